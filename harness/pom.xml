@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.genlock</groupId>
+    <artifactId>genlock-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>genlock-harness</artifactId>
+  <description>Local clusters, workloads, benchmarks, the history checker and the simulator.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-registry</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.genlock</groupId>
+      <artifactId>genlock-store</artifactId>
+    </dependency>
+  </dependencies>
+</project>
