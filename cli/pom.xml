@@ -13,6 +13,10 @@
   <artifactId>genlock-cli</artifactId>
   <description>The genlock command.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-*</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>

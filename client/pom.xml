@@ -15,6 +15,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <allowed.modules>*:genlock-core,*:genlock-protocol</allowed.modules>
   </properties>
 
   <dependencies>

@@ -13,6 +13,10 @@
   <artifactId>genlock-gateway</artifactId>
   <description>The HTTP and gRPC gateway.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>

@@ -13,6 +13,10 @@
   <artifactId>genlock-harness</artifactId>
   <description>Local clusters, workloads, benchmarks, the history checker and the simulator.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-registry,*:genlock-store</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>

@@ -13,6 +13,10 @@
   <artifactId>genlock-ingest</artifactId>
   <description>File loads and stream ingestion.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>

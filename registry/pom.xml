@@ -13,6 +13,10 @@
   <artifactId>genlock-registry</artifactId>
   <description>The replicated registry: catalog, leases and placement.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-transform</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>

@@ -13,6 +13,10 @@
   <artifactId>genlock-store</artifactId>
   <description>The store node: replication, storage, serving and materialization.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-transform</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>

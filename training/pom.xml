@@ -13,6 +13,10 @@
   <artifactId>genlock-training</artifactId>
   <description>Point-in-time training sets.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-ingest</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>

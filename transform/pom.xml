@@ -13,6 +13,10 @@
   <artifactId>genlock-transform</artifactId>
   <description>Compilation and evaluation of feature expressions.</description>
 
+  <properties>
+    <allowed.modules>*:genlock-core</allowed.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>
