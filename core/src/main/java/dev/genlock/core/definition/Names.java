@@ -1,0 +1,75 @@
+package dev.genlock.core.definition;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+import static dev.genlock.core.error.GenlockException.limitExceeded;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The syntax and limits of names and free text in definitions. Names are case-sensitive. */
+public final class Names {
+  public static final int MAX_NAME_LENGTH = 128;
+  public static final int MAX_TEXT_LENGTH = 4096;
+  public static final int MAX_FIELD_COUNT = 2048;
+
+  private Names() {}
+
+  /** Checks the name of an entity, source or view, which may also contain hyphens. */
+  public static void checkName(String description, @Nullable String name) {
+    if (!isValid(name, true)) {
+      throw createNameError(description, name, "letters, digits, '_' and '-'");
+    }
+  }
+
+  /** Checks the name of a key, column, feature or alias. */
+  public static void checkFieldName(String description, @Nullable String name) {
+    if (!isValid(name, false)) {
+      throw createNameError(description, name, "letters, digits and '_'");
+    }
+  }
+
+  static void checkText(String description, @Nullable String text) {
+    if (text != null && text.length() > MAX_TEXT_LENGTH) {
+      throw limitExceeded(
+          description + " has " + text.length() + " characters; the limit is " + MAX_TEXT_LENGTH);
+    }
+  }
+
+  static void checkFields(String owner, List<String> fieldNames) {
+    if (fieldNames.size() > MAX_FIELD_COUNT) {
+      throw limitExceeded(
+          owner + " has " + fieldNames.size() + " fields; the limit is " + MAX_FIELD_COUNT);
+    }
+    Set<String> seen = new HashSet<>();
+    for (String name : fieldNames) {
+      if (!seen.add(name)) {
+        throw invalidArgument(owner + " declares the field " + formatValue(name) + " twice");
+      }
+    }
+  }
+
+  private static boolean isValid(@Nullable String name, boolean allowHyphen) {
+    if (name == null || name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+      return false;
+    }
+    for (int i = 0; i < name.length(); i++) {
+      char c = name.charAt(i);
+      boolean letter = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+      boolean other = (c >= '0' && c <= '9') || c == '_' || (allowHyphen && c == '-');
+      if (!letter && (i == 0 || !other)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static RuntimeException createNameError(
+      String description, @Nullable String name, String characters) {
+    return invalidArgument(
+        "%s %s is invalid; expected a letter followed by %s, at most %d characters in all"
+            .formatted(description, formatValue(name), characters, MAX_NAME_LENGTH));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.genlock.core.definition;
+
+import dev.genlock.core.error.GenlockException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schema of one source generation. {@code initialLoad}, {@code maxLag}, descriptions and {@code
+ * owner} are outside its fingerprint.
+ *
+ * @param entities the key's parts in order; empty for a source with one global row
+ * @param timestampField the field of a written row that holds its event time
+ * @param revision the producer's logic, which every write must state; null if undeclared
+ * @param maxLag the longest normal interval between writes; null for never
+ */
+public record SourceDefinition(
+    String name,
+    List<EntityDefinition> entities,
+    String timestampField,
+    @Nullable String revision,
+    List<ColumnDefinition> columns,
+    InitialLoad initialLoad,
+    @Nullable Duration maxLag,
+    @Nullable String description,
+    @Nullable String owner) {
+  public static final int MAX_ENTITY_COUNT = 8;
+
+  public SourceDefinition {
+    Names.checkName("source name", name);
+    entities = List.copyOf(entities);
+    columns = List.copyOf(columns);
+    Objects.requireNonNull(initialLoad, "initialLoad");
+    Names.checkFieldName("timestamp_field", timestampField);
+    Names.checkText("revision", revision);
+    Names.checkText("description", description);
+    Names.checkText("owner", owner);
+    Durations.checkRange("max_lag", maxLag);
+    if (entities.size() > MAX_ENTITY_COUNT) {
+      throw GenlockException.limitExceeded(
+          "source %s has %d entities; the limit is %d"
+              .formatted(name, entities.size(), MAX_ENTITY_COUNT));
+    }
+    if (columns.isEmpty()) {
+      throw GenlockException.invalidArgument("source " + name + " has no columns");
+    }
+    List<String> fieldNames = new ArrayList<>();
+    entities.forEach(entity -> fieldNames.add(entity.key()));
+    fieldNames.add(timestampField);
+    columns.forEach(column -> fieldNames.add(column.name()));
+    Names.checkFields("source " + name + " (keys, timestamp_field and columns)", fieldNames);
+  }
+
+  /** Returns the index of the column named {@code columnName}, or -1. */
+  public int findColumnIndex(String columnName) {
+    for (int i = 0; i < columns.size(); i++) {
+      if (columns.get(i).name().equals(columnName)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Returns whether a row of {@code wider} is also a row of this source once the added columns are
+   * dropped. Nothing else in the fingerprint may differ, apart from the order of columns.
+   */
+  public boolean isExactProjectionOf(SourceDefinition wider) {
+    if (!name.equals(wider.name)
+        || !entities.equals(wider.entities)
+        || !timestampField.equals(wider.timestampField)
+        || !Objects.equals(revision, wider.revision)) {
+      return false;
+    }
+    for (ColumnDefinition column : columns) {
+      int index = wider.findColumnIndex(column.name());
+      if (index < 0
+          || wider.columns.get(index).type() != column.type()
+          || !Objects.equals(wider.columns.get(index).unit(), column.unit())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.genlock.core.error;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A failure with an {@link ErrorCode} and a message that can be shown to the caller. */
+public class GenlockException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+  private static final int MAX_QUOTED_LENGTH = 80;
+
+  private final ErrorCode code;
+
+  public GenlockException(ErrorCode code, String message) {
+    this(code, message, null);
+  }
+
+  public GenlockException(ErrorCode code, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.code = code;
+  }
+
+  /** Creates an exception with {@link ErrorCode#INVALID_ARGUMENT}. */
+  public static GenlockException invalidArgument(String message) {
+    return new GenlockException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+
+  /** Creates an exception with {@link ErrorCode#LIMIT_EXCEEDED}. */
+  public static GenlockException limitExceeded(String message) {
+    return new GenlockException(ErrorCode.LIMIT_EXCEEDED, message);
+  }
+
+  /** Formats a caller's value for a message: text is quoted and long values are truncated. */
+  public static String formatValue(@Nullable Object value) {
+    String text = value instanceof byte[] bytes ? bytes.length + " bytes" : String.valueOf(value);
+    if (text.length() > MAX_QUOTED_LENGTH) {
+      text = text.substring(0, MAX_QUOTED_LENGTH) + "...";
+    }
+    text = text.replaceAll("\\p{Cntrl}", " ");
+    return value instanceof CharSequence ? '"' + text + '"' : text;
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return Objects.requireNonNull(super.getMessage());
+  }
+
+  /** Returns a copy whose message starts with {@code context}, such as a file and line. */
+  public GenlockException withContext(String context) {
+    return new GenlockException(code, context + ": " + getMessage(), this);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.genlock.core.manifest;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.GenlockException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One use of a view in a manifest: a vector reads one row for each binding.
+ *
+ * @param alias distinguishes several uses of one view; null for none
+ * @param keyFields the request fields that hold the key, one for each of the view's entities
+ * @param generations the accepted generations, the trained one first; all have the same entities
+ */
+public record ViewBinding(
+    @Nullable String alias,
+    String view,
+    List<String> keyFields,
+    List<AcceptedGeneration> generations) {
+  public ViewBinding {
+    if (alias != null) {
+      Names.checkFieldName("alias", alias);
+    }
+    Names.checkName("view name", view);
+    keyFields = List.copyOf(keyFields);
+    keyFields.forEach(field -> Names.checkFieldName("key field", field));
+    generations = List.copyOf(generations);
+    if (generations.isEmpty()) {
+      throw GenlockException.invalidArgument("view " + view + " has no accepted generation");
+    }
+  }
+
+  /** Returns the generation that the model was trained on. */
+  public AcceptedGeneration getTrainedGeneration() {
+    return generations.get(0);
+  }
+
+  /** Returns the view's entities, in the order of {@code keyFields}. */
+  public List<EntityDefinition> getEntities() {
+    return getTrainedGeneration().definition().source().entities();
+  }
+
+  /** Returns the accepted generation with {@code fingerprint}, or null. */
+  public @Nullable AcceptedGeneration findGeneration(String fingerprint) {
+    for (AcceptedGeneration generation : generations) {
+      if (generation.fingerprint().equals(fingerprint)) {
+        return generation;
+      }
+    }
+    return null;
+  }
+}
