@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class CanonicalForm {
   private final StringBuilder text = new StringBuilder();
 
-  /** Starts a sequence with {@code domain}, which names the kind of object and the format version. */
+  /**
+   * Starts a sequence with {@code domain}, which names the kind of object and the format version.
+   */
   public CanonicalForm(String domain) {
     add(domain);
   }

@@ -13,7 +13,8 @@ public record GenerationName(String name, int number) implements Comparable<Gene
   public GenerationName {
     Names.checkName("name", name);
     if (number < 1) {
-      throw invalidArgument("generation " + number + " of " + name + " is invalid; numbers start at 1");
+      throw invalidArgument(
+          "generation " + number + " of " + name + " is invalid; numbers start at 1");
     }
   }
 

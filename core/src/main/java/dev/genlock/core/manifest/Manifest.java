@@ -15,7 +15,8 @@ public record Manifest(String id, List<ManifestFeature> features, List<ViewBindi
   public int getBindingIndex(ManifestFeature feature) {
     for (int i = 0; i < views.size(); i++) {
       ViewBinding binding = views.get(i);
-      if (binding.view().equals(feature.view()) && Objects.equals(binding.alias(), feature.alias())) {
+      if (binding.view().equals(feature.view())
+          && Objects.equals(binding.alias(), feature.alias())) {
         return i;
       }
     }

@@ -1,0 +1,73 @@
+package dev.genlock.core.image;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * An immutable view of the cluster at one epoch. The maps are persistent and sorted, so a change
+ * costs time logarithmic in the image size and iteration order is deterministic.
+ */
+public record ClusterImage(
+    long epoch,
+    PSortedMap<Integer, Keyspace> keyspaces,
+    PSortedMap<Integer, SourceGeneration> sources,
+    PSortedMap<Integer, ViewGeneration> views,
+    PSortedMap<String, Deployment> deployments,
+    PSortedMap<String, NodeInfo> nodes,
+    PSortedMap<Integer, Roster> rosters) {
+  public static final ClusterImage EMPTY =
+      new ClusterImage(
+          0,
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty());
+
+  /** Returns the next image. {@code delta} must start at this epoch or hold a whole image. */
+  public ClusterImage apply(ImageDelta delta) {
+    ClusterImage base = delta.fromEpoch() == 0 ? EMPTY : this;
+    if (delta.fromEpoch() != base.epoch) {
+      throw new IllegalArgumentException(
+          "delta starts at epoch " + delta.fromEpoch() + ", but the image is at " + epoch);
+    }
+    return new ClusterImage(
+        delta.epoch(),
+        delta.keyspaces().applyTo(base.keyspaces, Keyspace::id),
+        delta.sources().applyTo(base.sources, SourceGeneration::id),
+        delta.views().applyTo(base.views, ViewGeneration::id),
+        delta.deployments().applyTo(base.deployments, Deployment::name),
+        delta.nodes().applyTo(base.nodes, NodeInfo::id),
+        delta.rosters().applyTo(base.rosters, Roster::shardId));
+  }
+
+  /** Returns the delta from {@code older} to this image, in time linear in both. */
+  public ImageDelta computeDeltaFrom(ClusterImage older) {
+    return new ImageDelta(
+        older.epoch,
+        epoch,
+        computeDelta(older.keyspaces, keyspaces),
+        computeDelta(older.sources, sources),
+        computeDelta(older.views, views),
+        computeDelta(older.deployments, deployments),
+        computeDelta(older.nodes, nodes),
+        computeDelta(older.rosters, rosters));
+  }
+
+  private static <K extends Comparable<? super K>, V> TableDelta<K, V> computeDelta(
+      Map<K, V> older, Map<K, V> newer) {
+    List<V> updated = new ArrayList<>();
+    newer.forEach(
+        (key, value) -> {
+          if (!value.equals(older.get(key))) {
+            updated.add(value);
+          }
+        });
+    return new TableDelta<>(
+        updated, older.keySet().stream().filter(key -> !newer.containsKey(key)).toList());
+  }
+}

@@ -1,0 +1,104 @@
+package dev.genlock.core.image;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+
+/** Collects the changes of one registry command. Discarding the editor discards them. */
+public final class ImageEditor {
+  private final long fromEpoch;
+  public final Table<Integer, Keyspace> keyspaces;
+  public final Table<Integer, SourceGeneration> sources;
+  public final Table<Integer, ViewGeneration> views;
+  public final Table<String, Deployment> deployments;
+  public final Table<String, NodeInfo> nodes;
+  public final Table<Integer, Roster> rosters;
+
+  public ImageEditor(ClusterImage image) {
+    fromEpoch = image.epoch();
+    keyspaces = new Table<>(image.keyspaces(), Keyspace::id);
+    sources = new Table<>(image.sources(), SourceGeneration::id);
+    views = new Table<>(image.views(), ViewGeneration::id);
+    deployments = new Table<>(image.deployments(), Deployment::name);
+    nodes = new Table<>(image.nodes(), NodeInfo::id);
+    rosters = new Table<>(image.rosters(), Roster::shardId);
+  }
+
+  /** Returns the epoch that the changes will have. */
+  public long getNextEpoch() {
+    return fromEpoch + 1;
+  }
+
+  public boolean hasChanges() {
+    return Stream.<Table<?, ?>>of(keyspaces, sources, views, deployments, nodes, rosters)
+        .anyMatch(table -> !table.changedKeys.isEmpty());
+  }
+
+  public ImageDelta toDelta() {
+    return new ImageDelta(
+        fromEpoch,
+        getNextEpoch(),
+        keyspaces.toDelta(),
+        sources.toDelta(),
+        views.toDelta(),
+        deployments.toDelta(),
+        nodes.toDelta(),
+        rosters.toDelta());
+  }
+
+  /** One collection of the image. Reads see earlier changes. */
+  public static final class Table<K extends Comparable<? super K>, V> {
+    private final Function<V, K> getKey;
+    private final Set<K> changedKeys = new TreeSet<>();
+    private PSortedMap<K, V> current;
+
+    private Table(PSortedMap<K, V> initial, Function<V, K> getKey) {
+      this.current = initial;
+      this.getKey = getKey;
+    }
+
+    /** Returns an immutable snapshot, which can be iterated during further changes. */
+    public SortedMap<K, V> getAll() {
+      return current;
+    }
+
+    public @Nullable V find(K key) {
+      return current.get(key);
+    }
+
+    public void put(V value) {
+      K key = getKey.apply(value);
+      if (!value.equals(current.get(key))) {
+        current = current.plus(key, value);
+        changedKeys.add(key);
+      }
+    }
+
+    public void remove(K key) {
+      if (current.containsKey(key)) {
+        current = current.minus(key);
+        changedKeys.add(key);
+      }
+    }
+
+    private TableDelta<K, V> toDelta() {
+      List<V> updated = new ArrayList<>();
+      List<K> removed = new ArrayList<>();
+      for (K key : changedKeys) {
+        V value = current.get(key);
+        if (value == null) {
+          removed.add(key);
+        } else {
+          updated.add(value);
+        }
+      }
+      return new TableDelta<>(updated, removed);
+    }
+  }
+}

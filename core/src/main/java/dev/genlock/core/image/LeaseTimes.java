@@ -1,0 +1,15 @@
+package dev.genlock.core.image;
+
+/** The durations that fencing rests on. Monotonic clocks may run up to 1% fast or slow. */
+public final class LeaseTimes {
+  /** A lease ends this long after the node noted the time of its request. */
+  public static final long LEASE_NANOS = 3_000_000_000L;
+
+  /** No lease on an older epoch outlives the commit of an epoch by more than this. */
+  public static final long FENCE_NANOS = 3_100_000_000L;
+
+  /** The interval between a store node's lease requests, which are also its heartbeats. */
+  public static final long RENEWAL_INTERVAL_NANOS = 250_000_000L;
+
+  private LeaseTimes() {}
+}

@@ -1,0 +1,72 @@
+package dev.genlock.core.image;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of one shard. Lists are sorted by node id.
+ *
+ * @param version grows with every change, including a change of {@code target}
+ * @param term grows with every change of primary, and when cold recovery starts or ends
+ * @param primary a member of {@code durable} and, unless {@code recovering}, of {@code readers}
+ * @param recovering true during cold recovery: {@code readers} is empty, and {@code primary} only
+ *     finds the highest log
+ * @param durable the node ids of the voters that each commit waits for on disk; at least a majority
+ * @param readers the processes that each commit waits for in memory, and that may answer reads
+ * @param departing removed readers that may still hold a lease; commits wait for them too
+ * @param target where the placement wants the shard; the primary moves the roster towards it
+ */
+public record Roster(
+    int shardId,
+    int keyspaceId,
+    long version,
+    long term,
+    String primary,
+    boolean recovering,
+    List<Voter> voters,
+    List<String> durable,
+    List<Reader> readers,
+    List<Departing> departing,
+    Target target) {
+  /** A replica with a disk. */
+  public record Voter(String nodeId, String diskId) {}
+
+  /** One process of a node. */
+  public record Reader(String nodeId, long incarnation) {}
+
+  /** A reader that was removed at {@code epoch}. */
+  public record Departing(String nodeId, long incarnation, long epoch) {}
+
+  /** The desired members by node id. {@code caches} and {@code voters} are disjoint. */
+  public record Target(String primary, List<String> voters, List<String> caches) {
+    public boolean contains(String nodeId) {
+      return voters.contains(nodeId) || caches.contains(nodeId);
+    }
+  }
+
+  public int getMajority() {
+    return voters.size() / 2 + 1;
+  }
+
+  public @Nullable Voter findVoter(String nodeId) {
+    for (Voter voter : voters) {
+      if (voter.nodeId().equals(nodeId)) {
+        return voter;
+      }
+    }
+    return null;
+  }
+
+  public boolean hasReader(String nodeId, long incarnation) {
+    return readers.contains(new Reader(nodeId, incarnation));
+  }
+
+  public boolean hasDeparting(String nodeId, long incarnation) {
+    for (Departing member : departing) {
+      if (member.incarnation() == incarnation && member.nodeId().equals(nodeId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

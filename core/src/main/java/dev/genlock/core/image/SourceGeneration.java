@@ -1,0 +1,21 @@
+package dev.genlock.core.image;
+
+import dev.genlock.core.definition.SourceDefinition;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An unretired source generation. Retiring it removes it from the image, and shards drop its rows.
+ *
+ * @param id the table id, unique among all source and view generations and never reused
+ * @param projectionIds older generations of this source that every write also feeds
+ * @param writerTokens the newest fencing token of each named writer
+ */
+public record SourceGeneration(
+    int id,
+    int number,
+    String fingerprint,
+    SourceDefinition definition,
+    int keyspaceId,
+    List<Integer> projectionIds,
+    Map<String, Long> writerTokens) {}

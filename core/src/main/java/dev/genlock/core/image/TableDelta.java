@@ -1,0 +1,20 @@
+package dev.genlock.core.image;
+
+import java.util.List;
+import java.util.function.Function;
+import org.pcollections.PSortedMap;
+
+/** The changes to one keyed collection of the image. */
+public record TableDelta<K extends Comparable<? super K>, V>(List<V> updated, List<K> removed) {
+  public boolean isEmpty() {
+    return updated.isEmpty() && removed.isEmpty();
+  }
+
+  PSortedMap<K, V> applyTo(PSortedMap<K, V> table, Function<V, K> getKey) {
+    PSortedMap<K, V> result = table.minusAll(removed);
+    for (V value : updated) {
+      result = result.plus(getKey.apply(value), value);
+    }
+    return result;
+  }
+}

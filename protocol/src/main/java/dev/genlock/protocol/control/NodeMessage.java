@@ -1,0 +1,79 @@
+package dev.genlock.protocol.control;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.Roster;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store node sends on its one connection to the registry. A registry node that does not lead
+ * answers with {@link RegistryMessage.NotLeader}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface NodeMessage {
+  /**
+   * Registers a process, repeated until {@link RegistryMessage.Registered} arrives.
+   *
+   * @param processId random for each start; a repeated request returns the same incarnation
+   * @param clusterId the cluster that the disk belongs to, or null for a new disk
+   */
+  record Register(
+      String nodeId,
+      long processId,
+      @Nullable String clusterId,
+      String diskId,
+      String zone,
+      Address clientAddress,
+      Address peerAddress,
+      long memoryLimitBytes)
+      implements NodeMessage {}
+
+  /**
+   * The heartbeat, answered by {@link RegistryMessage.LeaseGrant} after a barrier that began after
+   * it arrived. Several may be outstanding.
+   *
+   * @param knownEpoch the epoch of the node's image
+   * @param suspects nodes whose missing acknowledgements have stalled this primary's commits
+   * @param completedBackfills committed on shards that this node leads, for generations that its
+   *     image shows as BACKFILLING; repeated about once a second until the image changes
+   */
+  record LeaseRequest(
+      long requestId,
+      String nodeId,
+      long incarnation,
+      long knownEpoch,
+      long memoryUsedBytes,
+      List<String> suspects,
+      List<CompletedBackfill> completedBackfills)
+      implements NodeMessage {}
+
+  /** The shards that have committed the end of one backfill. */
+  record CompletedBackfill(int viewId, long backfillEpoch, List<Integer> shardIds) {}
+
+  /**
+   * A primary's compare-and-set, repeated until the image shows a newer version of the roster. It
+   * has no reply. If {@code expectedVersion} matches, the registry always raises the version, even
+   * when it rejects the members, because the primary waits for joiners until then. Removed readers
+   * become departing, and a new primary raises the term. A proposal for a recovering roster ends
+   * the recovery: it names the process with the highest log as primary and only reader.
+   */
+  record ProposeRoster(
+      int shardId,
+      long expectedVersion,
+      String primary,
+      List<Roster.Voter> voters,
+      List<String> durable,
+      List<Roster.Reader> readers)
+      implements NodeMessage {}
+
+  /** The answer to {@link RegistryMessage.StatusRequest}. */
+  record StatusReply(long requestId, NodeStatus status) implements NodeMessage {}
+
+  /** A client's encoded administrative request. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record AdminCall(long requestId, byte[] request) implements NodeMessage {}
+
+  /** The node stopped serving, for example because its disk failed. It has no reply. */
+  record Stopped(String nodeId, long incarnation, String reason) implements NodeMessage {}
+}

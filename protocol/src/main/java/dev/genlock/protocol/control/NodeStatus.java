@@ -1,0 +1,82 @@
+package dev.genlock.protocol.control;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The state of one store node. {@code sources} and {@code views} are summed over the shards that it
+ * leads, and omit tables that none of them holds.
+ *
+ * @param shards every replica on the node
+ */
+public record NodeStatus(
+    long epoch, List<Shard> shards, List<Source> sources, List<View> views, List<RouteUse> routes) {
+  /**
+   * One replica. The counters run from the replica's creation.
+   *
+   * @param leading true if the node is the primary and has committed an entry of {@code term}
+   * @param byteCount the memory of all its tables
+   * @param viewByteCount the part of {@code byteCount} that a cache would hold
+   */
+  public record Shard(
+      int shardId,
+      long term,
+      boolean leading,
+      long byteCount,
+      long viewByteCount,
+      long readKeyCount,
+      long writtenRowCount) {}
+
+  /**
+   * The progress of a source generation.
+   *
+   * @param newestEventTimeMicros {@code Long.MIN_VALUE} if there is no row
+   * @param activity the most recent periods of cluster time in which pushes advanced a key with no
+   *     silence longer than {@code max_lag}, in ascending order. Each shard keeps its last 16.
+   */
+  public record Source(
+      int sourceId,
+      long rowCount,
+      long byteCount,
+      long newestEventTimeMicros,
+      List<Interval> activity) {}
+
+  /** A closed interval of cluster time. */
+  public record Interval(long startMicros, long endMicros) {
+    /** Returns the union, joining intervals that are at most {@code maxSilenceMicros} apart. */
+    public static List<Interval> merge(Collection<Interval> intervals, long maxSilenceMicros) {
+      List<Interval> sorted = new ArrayList<>(intervals);
+      sorted.sort(Comparator.comparingLong(Interval::startMicros));
+      List<Interval> merged = new ArrayList<>();
+      for (Interval next : sorted) {
+        Interval last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
+        if (last != null && next.startMicros - last.endMicros <= maxSilenceMicros) {
+          merged.set(
+              merged.size() - 1,
+              new Interval(last.startMicros, Math.max(last.endMicros, next.endMicros)));
+        } else {
+          merged.add(next);
+        }
+      }
+      return merged;
+    }
+  }
+
+  /**
+   * The rows of a view generation. A backfill is done when {@code rowCount} reaches the source's.
+   *
+   * @param freshRowCount the estimated rows that are not deleted, stale or failed; -1 if unsampled
+   */
+  public record View(int viewId, long rowCount, long byteCount, long freshRowCount) {}
+
+  /**
+   * The use of one manifest through this node.
+   *
+   * @param processCount the subscribed clients that have it open
+   * @param lastReadMicros the cluster time of a recent read, or 0
+   */
+  public record RouteUse(
+      String deployment, String manifestId, int processCount, long lastReadMicros) {}
+}

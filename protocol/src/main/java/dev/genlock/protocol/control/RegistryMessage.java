@@ -1,0 +1,51 @@
+package dev.genlock.protocol.control;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ImageDelta;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the registry sends to a store node. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface RegistryMessage {
+  /** The node must connect to {@code leader}, or to any other registry node if that is null. */
+  record NotLeader(@Nullable Address leader) implements RegistryMessage {}
+
+  /** The process is registered. */
+  record Registered(String clusterId, long incarnation) implements RegistryMessage {}
+
+  /** The process must stop: it was superseded or removed, or its disk is another cluster's. */
+  record Rejected(String reason) implements RegistryMessage {}
+
+  /**
+   * A lease on {@code epoch}, until the lease time after the node sent the request.
+   *
+   * @param deltas consecutive deltas from the request's {@code knownEpoch}, or one whole image
+   */
+  record LeaseGrant(long requestId, long epoch, long clusterTimeMicros, List<ImageDelta> deltas)
+      implements RegistryMessage {}
+
+  /** A hint to renew at once. */
+  record EpochNotice(long epoch) implements RegistryMessage {}
+
+  /**
+   * Asks for a {@link NodeStatus}.
+   *
+   * @param sourceIds the source generations to report, or null for all
+   * @param viewIds the view generations to report, or null for all
+   * @param sampleCoverage whether to estimate fresh row counts, which reads a sample of each table
+   * @param includeRoutes whether to report the use of routes
+   */
+  record StatusRequest(
+      long requestId,
+      @Nullable List<Integer> sourceIds,
+      @Nullable List<Integer> viewIds,
+      boolean sampleCoverage,
+      boolean includeRoutes)
+      implements RegistryMessage {}
+
+  /** The encoded reply to {@link NodeMessage.AdminCall}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record AdminResult(long requestId, byte[] reply) implements RegistryMessage {}
+}

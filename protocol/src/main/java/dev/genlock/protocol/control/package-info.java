@@ -1,0 +1,5 @@
+/** Messages between store nodes and the registry. */
+@NullMarked
+package dev.genlock.protocol.control;
+
+import org.jspecify.annotations.NullMarked;

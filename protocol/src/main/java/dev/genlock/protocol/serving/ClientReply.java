@@ -1,0 +1,63 @@
+package dev.genlock.protocol.serving;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.TableDelta;
+import dev.genlock.core.image.ViewGeneration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link ClientRequest}, or with request id 0 an unsolicited {@link Update}. */
+public record ClientReply(long requestId, Body body) {
+  /** The kinds of reply. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  public sealed interface Body {}
+
+  /** Success without a result. */
+  public record Done() implements Body {}
+
+  /** A refusal or failure, with the node's epoch. */
+  public record Failure(ErrorCode code, String message, long epoch) implements Body {}
+
+  /**
+   * The changes that matter to this connection between two epochs; whole if {@code fromEpoch} is 0.
+   * Epochs without such changes are skipped, so {@code fromEpoch} is the {@code epoch} of the
+   * connection's previous update. A client that missed an update subscribes again.
+   */
+  public record Update(
+      String clusterId,
+      long fromEpoch,
+      long epoch,
+      TableDelta<String, NodeInfo> nodes,
+      TableDelta<Integer, Keyspace> keyspaces,
+      TableDelta<Integer, ShardLocation> shards,
+      List<RouteState> routes)
+      implements Body {}
+
+  /**
+   * The node holds a lease on {@code epoch}.
+   *
+   * @param updateEpoch the epoch of the last update sent on this connection, or 0
+   */
+  public record Pong(long epoch, long updateEpoch, long clusterTimeMicros) implements Body {}
+
+  /** One state for each requested key, in order. */
+  public record Routes(List<RouteState> routes) implements Body {}
+
+  /** A source generation as of {@code epoch}. */
+  public record Source(SourceGeneration source, long epoch) implements Body {}
+
+  /** A view generation as of {@code epoch}. */
+  public record View(ViewGeneration view, long epoch) implements Body {}
+
+  /** A row block, and the cursor of the next page or null at the end. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record ScanPage(byte[] rows, ClientRequest.@Nullable ScanCursor next) implements Body {}
+
+  /** The registry's encoded reply. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Admin(byte[] reply) implements Body {}
+}

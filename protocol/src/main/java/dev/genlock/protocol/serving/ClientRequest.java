@@ -1,0 +1,80 @@
+package dev.genlock.protocol.serving;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a client asks of a store node, apart from reads. Each is answered by its request id. */
+public record ClientRequest(long requestId, Body body) {
+  /** The kinds of request. Any of them may be answered by {@link ClientReply.Failure}. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  public sealed interface Body {}
+
+  /**
+   * Makes this node the client's source of updates. The reply is a whole {@link
+   * ClientReply.Update}, and further updates follow with request id 0. Refused without a lease.
+   */
+  public record Subscribe() implements Body {}
+
+  /** Asks for {@link ClientReply.Pong}. Refused without a lease. */
+  public record Ping() implements Body {}
+
+  /**
+   * Asks for {@link ClientReply.Routes} at {@code minimumEpoch} or later. The connection then
+   * counts as one process on each manifest, and updates carry the changes of these routes. Before
+   * it reports a route as refused, the node renews its lease.
+   */
+  public record ResolveRoutes(List<RouteKey> keys, long minimumEpoch) implements Body {}
+
+  /** Undoes {@link ResolveRoutes}. Answered by {@link ClientReply.Done}. */
+  public record ReleaseRoutes(List<RouteKey> keys) implements Body {}
+
+  /** Asks for {@link ClientReply.Source}. */
+  public record ResolveSource(String name, int number) implements Body {}
+
+  /** Asks for {@link ClientReply.View}, whose id is a route id with that one view. */
+  public record ResolveView(String name, int number) implements Body {}
+
+  /**
+   * Writes source rows of one shard at its primary. {@link ClientReply.Done} means that all are
+   * saved. Writes are idempotent, so any retryable failure can be retried.
+   *
+   * @param rows a row block whose table ids are source generations
+   * @param epoch the newest epoch that the client has seen
+   * @param writer the fencing identity if {@code kind} is SESSION
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Write(int shardId, long epoch, WriteKind kind, @Nullable Writer writer, byte[] rows)
+      implements Body {}
+
+  /** How a write proves progress. */
+  public enum WriteKind {
+    /** The write itself is progress if it advances the event time of a key. */
+    PUSH,
+    /** Progress is recorded when the load is sealed. */
+    LOAD,
+    /** Progress is recorded by the checkpoints of the writer session. */
+    SESSION
+  }
+
+  /** A named writer and its fencing token. */
+  public record Writer(String name, long token) {}
+
+  /**
+   * Reads a page of a source or view table at the shard's primary, tombstones included. Answered by
+   * {@link ClientReply.ScanPage}. A scan visits every key that was saved before it began.
+   *
+   * @param cursor null for the first page. CONFLICT means that the scan must start again.
+   */
+  public record Scan(int shardId, int tableId, @Nullable ScanCursor cursor) implements Body {}
+
+  /** A position in a scan, valid for one term of the shard. */
+  public record ScanCursor(long term, long position) {}
+
+  /**
+   * Relays an encoded administrative request to the registry leader. Answered by {@link
+   * ClientReply.Admin}.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Admin(byte[] request) implements Body {}
+}

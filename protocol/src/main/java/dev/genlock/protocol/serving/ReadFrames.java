@@ -1,0 +1,44 @@
+package dev.genlock.protocol.serving;
+
+/**
+ * The layout of read requests and replies. All numbers are little-endian.
+ *
+ * <pre>
+ * request: u8 type, i32 requestId, i64 routeId, i64 epoch, group*
+ * group:   u16 viewCount, u16 keyCount, u16 viewIndex * viewCount, (u16 length, key) * keyCount
+ * reply:   u8 type, i32 requestId, u8 status, i64 epoch, i32 leaseMicros, i64 clusterTimeMicros,
+ *          (i32 length, row) for each group, then each key, then each view
+ * </pre>
+ *
+ * <p>A {@code viewIndex} indexes the route's views, and the views of a group share a keyspace. The
+ * request's epoch is the newest that the client has seen; a node that is behind and cannot serve
+ * the request renews its lease first. A row of length 0 does not exist. The reply is valid until
+ * {@code leaseMicros} after the client sent the request.
+ *
+ * <p>A reply whose status is not {@link #STATUS_OK} holds the wire number of an error code there,
+ * the node's epoch, and UTF-8 text instead of rows. ROUTE_UNKNOWN asks the client to resolve the
+ * route again. NOT_READER, LEASE_EXPIRED, OVERLOADED and UNAVAILABLE ask it to try another reader.
+ */
+public final class ReadFrames {
+  public static final int REQUEST_ID_OFFSET = 1;
+
+  public static final int REQUEST_ROUTE_OFFSET = 5;
+  public static final int REQUEST_EPOCH_OFFSET = 13;
+  public static final int REQUEST_HEADER_BYTES = 21;
+
+  public static final int REPLY_STATUS_OFFSET = 5;
+  public static final int REPLY_EPOCH_OFFSET = 6;
+  public static final int REPLY_LEASE_OFFSET = 14;
+  public static final int REPLY_CLUSTER_TIME_OFFSET = 18;
+  public static final int REPLY_HEADER_BYTES = 26;
+
+  public static final byte STATUS_OK = 0;
+
+  /** The limit on keys times views in one request. */
+  public static final int MAX_ROWS_PER_REQUEST = 1 << 16;
+
+  /** The limit on the length of one reply. */
+  public static final int MAX_REPLY_BYTES = 32 << 20;
+
+  private ReadFrames() {}
+}

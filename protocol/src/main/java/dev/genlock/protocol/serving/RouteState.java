@@ -1,0 +1,26 @@
+package dev.genlock.protocol.serving;
+
+import dev.genlock.core.error.ErrorCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one manifest of a deployment is served at {@code epoch}.
+ *
+ * @param routeId 0 if the manifest is not admitted
+ * @param views the served generation of each view binding; empty if the manifest is not admitted
+ * @param refusal why the route cannot be read, or null if it can
+ */
+public record RouteState(
+    RouteKey key,
+    long epoch,
+    @Nullable String activeManifestId,
+    long routeId,
+    List<View> views,
+    @Nullable Refusal refusal) {
+  /** A served generation. */
+  public record View(int number, String fingerprint, int keyspaceId) {}
+
+  /** The error that reads of the route must report. */
+  public record Refusal(ErrorCode code, String message) {}
+}

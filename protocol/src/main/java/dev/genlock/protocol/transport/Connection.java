@@ -1,0 +1,29 @@
+package dev.genlock.protocol.transport;
+
+/**
+ * A bidirectional stream of frames that belongs to one event loop. Protocol logic must tolerate
+ * frames that are lost, delayed, reordered or duplicated.
+ */
+public interface Connection {
+  /** The limit on the length of one frame. */
+  int MAX_FRAME_BYTES = 64 << 20;
+
+  EventLoop getLoop();
+
+  /**
+   * Copies one frame into the send buffer, or drops it if the connection is closed. Frames sent
+   * before the connection is established are queued, and frames of one loop pass share one socket
+   * write. Must be called on the connection's loop.
+   */
+  void send(byte[] frame, int offset, int length);
+
+  default void send(byte[] frame) {
+    send(frame, 0, frame.length);
+  }
+
+  /** Returns false while the send buffer is above its limit, or after the connection closed. */
+  boolean isWritable();
+
+  /** Closes the connection, which later calls {@link FrameHandler#onClosed}. Thread-safe. */
+  void close();
+}

@@ -1,0 +1,26 @@
+package dev.genlock.protocol.transport;
+
+import java.util.random.RandomGenerator;
+
+/** One thread with its clocks. Everything that it runs is serialized. */
+public interface EventLoop {
+  /** Returns the monotonic time of this process. Only differences are meaningful. Thread-safe. */
+  long getNanoTime();
+
+  /** Returns the wall clock, which may be wrong or step. Thread-safe. */
+  long getWallTimeMicros();
+
+  /** Returns a generator for use on this loop. */
+  RandomGenerator getRandom();
+
+  /** Runs {@code task} on this loop, in submission order and never inline. Thread-safe. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} on this loop once after {@code delayNanos}. Thread-safe. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}

@@ -1,0 +1,15 @@
+package dev.genlock.protocol.transport;
+
+/** The first byte of a frame. */
+public final class FrameType {
+  /** A record encoded by {@link MessageCodec}. */
+  public static final byte MESSAGE = 1;
+
+  public static final byte READ_REQUEST = 2;
+  public static final byte READ_REPLY = 3;
+
+  /** A batch of replication messages between store nodes. */
+  public static final byte REPLICATION = 4;
+
+  private FrameType() {}
+}

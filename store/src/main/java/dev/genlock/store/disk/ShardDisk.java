@@ -1,0 +1,79 @@
+package dev.genlock.store.disk;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of all voter replicas on one node: for each shard, one checkpoint and the log
+ * entries after it. Entries, headers and chunks are opaque and never modified by either side.
+ *
+ * <p>All methods are called on the node's event loop and only {@link #recover} and {@link
+ * #saveClusterId} block. Callbacks run on the same loop, never inline. Changes to one shard's log
+ * become durable, and report it, in submission order, so a crash keeps a prefix of them. After an
+ * I/O error no further callback runs, and the owner of the disk is told.
+ */
+public interface ShardDisk {
+  /** Returns the random id that was assigned when the directory was created. */
+  String getDiskId();
+
+  /** Returns the cluster that the data belongs to, or null before the first registration. */
+  @Nullable String getClusterId();
+
+  void saveClusterId(String clusterId);
+
+  /**
+   * Replays everything, once, before any other change. For each shard it gives the checkpoint, if
+   * there is one, and then the surviving entries after it in index order. Calls for different
+   * shards may interleave.
+   */
+  void recover(RecoveryVisitor visitor);
+
+  /** Saves {@code entry} at {@code index}, and discards any entries at or after that index. */
+  void append(int shardId, long index, byte[] entry, Runnable onDurable);
+
+  /**
+   * Reads consecutive durable entries from {@code firstIndex} up to at most {@code lastIndex}: at
+   * least one, and more while they fit in {@code maxBytes}. The list is empty if a checkpoint
+   * replaced the entry at {@code firstIndex}.
+   */
+  void readEntries(
+      int shardId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<byte[]>> onRead);
+
+  /**
+   * Starts a checkpoint that replaces the previous one and the entries up to {@code index}. A shard
+   * has at most one checkpoint in progress, and appends may continue meanwhile. For a shard without
+   * entries, {@code index} is arbitrary and the next append follows it.
+   */
+  CheckpointWriter beginCheckpoint(int shardId, long index, byte[] header);
+
+  /** Returns the shards whose logs should be replaced by a checkpoint, the most urgent first. */
+  List<Integer> listShardsToCheckpoint();
+
+  /**
+   * Deletes a shard, together with any checkpoint in progress or finishing, whose writer must not
+   * be used again. A later append at index 1 or a checkpoint starts the shard again.
+   */
+  void deleteShard(int shardId);
+
+  /** A checkpoint in progress. A crash before {@link #finish} completes keeps the old state. */
+  interface CheckpointWriter {
+    /** Adds a chunk. {@code onWritten} provides flow control and does not imply durability. */
+    void write(byte[] chunk, Runnable onWritten);
+
+    /** Makes the checkpoint durable, after every append of the shard submitted before this call. */
+    void finish(Runnable onDurable);
+
+    /** Discards the checkpoint. Not allowed after {@link #finish}. */
+    void abort();
+  }
+
+  /** Receives the recovered state. */
+  interface RecoveryVisitor {
+    void onCheckpoint(int shardId, long index, byte[] header);
+
+    void onChunk(int shardId, byte[] chunk);
+
+    void onEntry(int shardId, long index, byte[] entry);
+  }
+}
