@@ -1,0 +1,13 @@
+package dev.genlock.registry.consensus;
+
+/** One member's access to a replicated log. Committed entries reach its {@link LogListener}. */
+public interface ConsensusLog {
+  /**
+   * Tries to append {@code entry}, and returns at once. The listener learns of success by applying
+   * the entry. An entry may be lost, delayed, reordered or committed twice.
+   *
+   * @param onFailure may be run, on the listener's loop and never inline, if the entry was refused
+   *     or its outcome is unknown
+   */
+  void append(byte[] entry, Runnable onFailure);
+}

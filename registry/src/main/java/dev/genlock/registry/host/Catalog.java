@@ -1,0 +1,41 @@
+package dev.genlock.registry.host;
+
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.control.NodeMessage;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The owner of definitions, manifests and rollouts. A registry node creates one with its {@link
+ * CatalogHost}, and calls it only on the host's loop.
+ */
+public interface Catalog {
+  /**
+   * Applies a committed command, on every registry node. It must be a deterministic function of the
+   * arguments and of the state in the snapshot. The epoch rises if {@code editor} has changes.
+   *
+   * @param clusterTimeMicros the time of the log entry, which never decreases
+   * @return the result for the submitter
+   * @throws GenlockException to discard the changes in {@code editor}. Any other exception is
+   *     logged and treated in the same way.
+   */
+  byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros);
+
+  /** Encodes the replicated state that is not part of the image. */
+  byte[] takeSnapshot();
+
+  /** Replaces the replicated state. {@link CatalogHost#getImage} is already restored. */
+  void restoreSnapshot(byte[] snapshot);
+
+  /**
+   * Reports true when this node leads, has applied all earlier entries and knows the cluster time,
+   * and false when that ends. The calls alternate, and the remaining methods run only in between.
+   */
+  void onLeadershipChanged(boolean leading);
+
+  /** Handles an encoded administrative request, and passes the encoded reply on at most once. */
+  void handleAdminRequest(byte[] request, Consumer<byte[]> sendReply);
+
+  /** Receives the non-empty backfill reports of a store node's heartbeat. */
+  void onBackfillsCompleted(String nodeId, List<NodeMessage.CompletedBackfill> backfills);
+}

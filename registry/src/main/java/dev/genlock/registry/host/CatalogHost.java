@@ -1,0 +1,82 @@
+package dev.genlock.registry.host;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a registry node offers to its {@link Catalog}. Every method runs on {@link #getLoop}. */
+public interface CatalogHost {
+  EventLoop getLoop();
+
+  /** Returns the image after the last applied log entry. It is current only after a barrier. */
+  ClusterImage getImage();
+
+  /** Returns the cluster time, which never decreases. Valid on the leader, outside apply. */
+  long getClusterTimeMicros();
+
+  /** Returns the service addresses of all registry nodes. */
+  List<Address> getRegistryAddresses();
+
+  /** Returns the service address of this registry node. */
+  Address getAddress();
+
+  /**
+   * Appends {@code command} to the log. Exactly one callback runs later, never inline.
+   *
+   * @param onApplied receives the result of {@link Catalog#apply}, after the image has changed
+   * @param onFailure receives the exception that {@link Catalog#apply} threw, or UNAVAILABLE if the
+   *     outcome is unknown: the command may still be applied, in any order with later commands
+   */
+  void submit(byte[] command, Consumer<byte[]> onApplied, Consumer<GenlockException> onFailure);
+
+  /**
+   * Runs {@code onPassed} once this node has applied everything that was committed before this
+   * call, or else {@code onFailure} with UNAVAILABLE. Exactly one runs later, never inline.
+   */
+  void runAfterBarrier(Runnable onPassed, Consumer<GenlockException> onFailure);
+
+  /**
+   * Asks one store node for its status. The {@code requestId} of {@code request} is ignored. {@code
+   * onReply} runs exactly once, never inline, with null if the node is not connected or does not
+   * answer within 2 s.
+   */
+  void requestStatus(
+      String nodeId, RegistryMessage.StatusRequest request, Consumer<@Nullable NodeStatus> onReply);
+
+  /**
+   * Adds the rosters of a new keyspace to {@code editor} and returns {@link Keyspace#shardIds}. The
+   * caller adds the keyspace, and never removes it. Deterministic.
+   *
+   * @throws GenlockException UNAVAILABLE if too few store nodes are live
+   */
+  List<Integer> createShards(ImageEditor editor, int keyspaceId);
+
+  /**
+   * Starts or cancels moving every replica off a store node. Deterministic.
+   *
+   * @throws GenlockException if the node is unknown or too few nodes would remain
+   */
+  void setDraining(ImageEditor editor, String nodeId, boolean draining);
+
+  /**
+   * Removes a store node that is in no roster. Deterministic.
+   *
+   * @throws GenlockException if the node is unknown or still holds replicas
+   */
+  void removeNode(ImageEditor editor, String nodeId);
+
+  /**
+   * Recovers a shard that has too few live durable replicas from those that remain, at the risk of
+   * losing acknowledged writes. Deterministic.
+   *
+   * @throws GenlockException if the shard is unknown or has a live primary
+   */
+  void forceRecovery(ImageEditor editor, int shardId);
+}
