@@ -1,0 +1,309 @@
+package dev.genlock.protocol.admin;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.manifest.Manifest;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to the registry leader whose reply is an {@code R}. In queries, generation 0 names the
+ * newest generation.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface AdminRequest<R> {
+
+  Class<R> getReplyType();
+
+  /** A request that changes nothing, so it can be retried without an idempotency key. */
+  sealed interface Query<R> extends AdminRequest<R> {}
+
+  /** A change whose only result is its epoch. */
+  sealed interface Change extends AdminRequest<EpochReply> {
+    @Override
+    default Class<EpochReply> getReplyType() {
+      return EpochReply.class;
+    }
+  }
+
+  /** A change of the cluster's nodes. */
+  sealed interface MembershipChange extends Change {}
+
+  /** A change of routes, applied to all its deployments in one epoch or to none. */
+  sealed interface Rollout extends AdminRequest<RolloutReply> {
+    @Override
+    default Class<RolloutReply> getReplyType() {
+      return RolloutReply.class;
+    }
+  }
+
+  /** The YAML or JSON text of a definition file, and the name that errors cite. */
+  record DefinitionFile(String name, String text) {}
+
+  /** Registers definitions and starts the backfills of new view generations. */
+  record Apply(List<DefinitionFile> files) implements AdminRequest<DefinitionsReply> {
+    @Override
+    public Class<DefinitionsReply> getReplyType() {
+      return DefinitionsReply.class;
+    }
+  }
+
+  /** Reports what {@link Apply} would do. */
+  record Plan(List<DefinitionFile> files) implements Query<DefinitionsReply> {
+    @Override
+    public Class<DefinitionsReply> getReplyType() {
+      return DefinitionsReply.class;
+    }
+  }
+
+  /** Returns a source generation, retired ones included. */
+  record GetSource(String source, int generation) implements Query<SourceReply> {
+    @Override
+    public Class<SourceReply> getReplyType() {
+      return SourceReply.class;
+    }
+  }
+
+  /** Returns a view generation, retired ones included. */
+  record GetView(String view, int generation) implements Query<ViewReply> {
+    @Override
+    public Class<ViewReply> getReplyType() {
+      return ViewReply.class;
+    }
+  }
+
+  /** Ends the maintenance of a view generation. Refused while it is needed, unless forced. */
+  record StopView(String view, int generation, boolean force) implements Change {}
+
+  /** Starts a new backfill of a LAPSED generation. {@code force} skips the memory check. */
+  record BackfillView(String view, int generation, boolean force) implements Change {}
+
+  /** Ends a view generation permanently. Refused while it is needed, unless forced. */
+  record RetireView(String view, int generation, boolean force) implements Change {}
+
+  /**
+   * Ends a source generation permanently and drops its rows. Refused while an unretired view
+   * generation reads it or a writer session is open; {@code force} retires those views too.
+   */
+  record RetireSource(String source, int generation, boolean force) implements Change {}
+
+  /**
+   * Registers a manifest.
+   *
+   * @param features {@code view@3:feature}, {@code view@3,4:feature} or {@code view@3:*}
+   * @param allowDifferences accepts generations that differ in unit, expression or source
+   */
+  record CreateManifest(List<String> features, boolean allowDifferences)
+      implements AdminRequest<Manifest> {
+    @Override
+    public Class<Manifest> getReplyType() {
+      return Manifest.class;
+    }
+  }
+
+  /** Registers another cluster's manifest. The reply has this cluster's generation numbers. */
+  record ImportManifest(Manifest manifest) implements AdminRequest<Manifest> {
+    @Override
+    public Class<Manifest> getReplyType() {
+      return Manifest.class;
+    }
+  }
+
+  /** Returns a registered manifest. */
+  record GetManifest(String manifestId) implements Query<Manifest> {
+    @Override
+    public Class<Manifest> getReplyType() {
+      return Manifest.class;
+    }
+  }
+
+  /**
+   * Ends the admission of a manifest, so that its reads are refused within 5 s.
+   *
+   * @param deployments null for every deployment that admits it
+   * @param force required if it is a deployment's active manifest
+   */
+  record RevokeManifest(String manifestId, @Nullable List<String> deployments, boolean force)
+      implements Rollout {}
+
+  /**
+   * Lets processes use manifests without making them active.
+   *
+   * @param deployments the manifest id for each deployment name
+   * @param minCoverage the lowest accepted ratio of fresh rows, new to replaced; null for 0.9
+   */
+  record Admit(Map<String, String> deployments, @Nullable Double minCoverage) implements Rollout {}
+
+  /** Makes manifests active, and creates missing deployments. Parameters as in {@link Admit}. */
+  record PromoteDeployments(Map<String, String> deployments, @Nullable Double minCoverage)
+      implements Rollout {}
+
+  /**
+   * Moves the routes whose manifests accept a view generation.
+   *
+   * @param deployments null for all
+   */
+  record PromoteView(
+      String view, int generation, @Nullable List<String> deployments, @Nullable Double minCoverage)
+      implements Rollout {}
+
+  /**
+   * Restores earlier routes. At least one of {@code deployments} and {@code epoch} is required.
+   *
+   * @param epoch a promotion to undo, in all its deployments unless {@code deployments} names some
+   * @param to a manifest id, or an epoch whose routes to restore; null for one step back
+   * @param revoke true to end the admission of the abandoned manifests
+   */
+  record Rollback(
+      @Nullable List<String> deployments, @Nullable Long epoch, @Nullable String to, boolean revoke)
+      implements Rollout {}
+
+  /** Removes a deployment and its routes. Refused while processes read it, unless forced. */
+  record DeleteDeployment(String deployment, boolean force) implements Change {}
+
+  /**
+   * Reports the cluster's state. For each list, null selects all and an empty list none.
+   *
+   * @param sources {@code name} or {@code name@N}
+   * @param views {@code name} or {@code name@N}
+   */
+  record GetStatus(
+      @Nullable List<String> sources,
+      @Nullable List<String> views,
+      @Nullable List<String> deployments)
+      implements Query<StatusReply> {
+
+    public static final GetStatus ALL = new GetStatus(null, null, null);
+
+    @Override
+    public Class<StatusReply> getReplyType() {
+      return StatusReply.class;
+    }
+  }
+
+  /** Reports the nodes and the health of the shards. */
+  record GetNodes() implements Query<NodesReply> {
+    @Override
+    public Class<NodesReply> getReplyType() {
+      return NodesReply.class;
+    }
+  }
+
+  /**
+   * Returns recent changes, the newest first.
+   *
+   * @param subject a source, view, deployment or manifest id, or null for all changes
+   * @param limit the most entries to return; 0 for 100
+   */
+  record GetHistory(@Nullable String subject, int limit) implements Query<HistoryReply> {
+    @Override
+    public Class<HistoryReply> getReplyType() {
+      return HistoryReply.class;
+    }
+  }
+
+  /** Compares two view generations or two source generations, each given as {@code name@N}. */
+  record Diff(String left, String right) implements Query<DiffReply> {
+    @Override
+    public Class<DiffReply> getReplyType() {
+      return DiffReply.class;
+    }
+  }
+
+  /** Retires the superseded generations that nothing pins. */
+  record CollectGarbage() implements AdminRequest<GarbageReply> {
+    @Override
+    public Class<GarbageReply> getReplyType() {
+      return GarbageReply.class;
+    }
+  }
+
+  /**
+   * Checks that a load fits in memory, together with the view rows that it will produce.
+   *
+   * @param rowCount the estimated number of distinct keys
+   * @param byteCount the estimated encoded size of their rows, or 0 to derive it from the columns
+   */
+  record BeginLoad(String source, int generation, long rowCount, long byteCount)
+      implements Query<BeginLoadReply> {
+    @Override
+    public Class<BeginLoadReply> getReplyType() {
+      return BeginLoadReply.class;
+    }
+  }
+
+  /**
+   * Records a load whose rows are all saved. Refused unless the two counts are equal.
+   *
+   * @param asOf the time of the snapshot, only if the user stated it
+   * @param newestEventTime the newest event time in the files, or null if they have no row
+   * @param full true for a full snapshot, whose missing keys have been deleted
+   */
+  record SealLoad(
+      String source,
+      int generation,
+      long rowCount,
+      long expectedRowCount,
+      @Nullable Instant asOf,
+      @Nullable Instant newestEventTime,
+      boolean full)
+      implements AdminRequest<SealLoadReply> {
+    @Override
+    public Class<SealLoadReply> getReplyType() {
+      return SealLoadReply.class;
+    }
+  }
+
+  /** Starts a writer session, and fences the previous session of the same {@code writer}. */
+  record OpenWriter(String source, int generation, String writer)
+      implements AdminRequest<WriterReply> {
+    @Override
+    public Class<WriterReply> getReplyType() {
+      return WriterReply.class;
+    }
+  }
+
+  /**
+   * Proves that every record before {@code positions} is saved or reported here. It is idempotent,
+   * raises no epoch, and is also sent while idle, several times per {@code max_lag}.
+   *
+   * @param positions the next position to read in each partition; absent partitions are unchanged
+   * @param watermark the writer holds no unsaved record that is older; null if it has caught up
+   * @param skipped records that were lost, which make a gap
+   * @param rejectedRecordCount the undecodable records since this session was opened
+   * @param lastRejection the reason for the newest of them
+   */
+  record CheckpointWriter(
+      String source,
+      int generation,
+      String writer,
+      long token,
+      Map<String, Long> positions,
+      @Nullable Instant watermark,
+      List<SkippedPositions> skipped,
+      long rejectedRecordCount,
+      @Nullable String lastRejection)
+      implements Change {}
+
+  /** The positions of a partition from {@code from}, inclusive, to {@code to}, exclusive. */
+  record SkippedPositions(String partition, long from, long to) {}
+
+  /** Ends a writer session and fences its token. The positions are kept for the next session. */
+  record CloseWriter(String source, int generation, String writer, long token) implements Change {}
+
+  /** Moves every replica off a store node, or with {@code cancel} lets it hold replicas again. */
+  record DrainNode(String nodeId, boolean cancel) implements MembershipChange {}
+
+  /** Removes a store node. Refused while it holds replicas, unless forced. */
+  record RemoveNode(String nodeId, boolean force) implements MembershipChange {}
+
+  /** Recovers a shard from the disks that remain, although acknowledged writes may be lost. */
+  record RecoverShard(int shardId) implements MembershipChange {}
+
+  /** Adds a running registry node to the voters. {@code address} is its {@code host:port}. */
+  record AddRegistryVoter(String nodeId, String address) implements MembershipChange {}
+
+  /** Removes a registry node from the voters. */
+  record RemoveRegistryVoter(String nodeId) implements MembershipChange {}
+}

@@ -1,0 +1,49 @@
+package dev.genlock.protocol.admin;
+
+import dev.genlock.core.image.GenerationState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The generations that definition files resolve to, in the order of the files.
+ *
+ * @param requiredBytes the estimated memory of the new generations, over all replicas
+ * @param availableBytes the free memory of the live store nodes
+ */
+public record DefinitionsReply(
+    long epoch, List<Source> sources, List<View> views, long requiredBytes, long availableBytes) {
+
+  /**
+   * A source generation.
+   *
+   * @param created false if the definition matches an existing generation
+   * @param changes the differences from the previous generation
+   * @param affectedWriters the writer sessions of older generations, which must move to this one
+   */
+  public record Source(
+      String name,
+      int generation,
+      String fingerprint,
+      boolean created,
+      List<DiffReply.Difference> changes,
+      List<String> affectedWriters) {}
+
+  /**
+   * A view generation.
+   *
+   * @param source the source generation as {@code name@N}
+   * @param neededLoad the source generation whose initial load is not sealed, or null
+   * @param affectedDeployments the deployments that are served other generations of this view
+   */
+  public record View(
+      String name,
+      int generation,
+      String fingerprint,
+      boolean created,
+      GenerationState state,
+      String source,
+      @Nullable String neededLoad,
+      List<DiffReply.Difference> changes,
+      List<String> affectedDeployments,
+      long requiredBytes) {}
+}

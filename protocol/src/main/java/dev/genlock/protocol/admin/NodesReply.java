@@ -1,0 +1,38 @@
+package dev.genlock.protocol.admin;
+
+import java.util.List;
+
+/** The nodes of the cluster and the health of its shards. */
+public record NodesReply(
+    String clusterId,
+    long epoch,
+    List<RegistryNode> registryNodes,
+    List<StoreNode> storeNodes,
+    ShardHealth shards) {
+
+  /** A registry voter. */
+  public record RegistryNode(String id, String address, boolean leader) {}
+
+  /** A store node. The counts are of the shards in which it has each role. */
+  public record StoreNode(
+      String id,
+      String zone,
+      String address,
+      boolean live,
+      boolean draining,
+      long memoryUsedBytes,
+      long memoryLimitBytes,
+      int primaryCount,
+      int voterCount,
+      int cacheCount) {}
+
+  /**
+   * Counts of shards.
+   *
+   * @param underReplicatedCount with a voter that is not both durable and a reader
+   * @param unavailableCount without a live primary
+   * @param movingCount whose members differ from the placement's target
+   */
+  public record ShardHealth(
+      int shardCount, int underReplicatedCount, int unavailableCount, int movingCount) {}
+}

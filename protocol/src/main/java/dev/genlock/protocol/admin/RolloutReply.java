@@ -1,0 +1,19 @@
+package dev.genlock.protocol.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The epoch of a change of routes, and the resulting routes of the deployments it concerns. */
+public record RolloutReply(long epoch, List<Deployment> deployments) {
+
+  /** A deployment. {@code activeManifest} is null before its first promotion. */
+  public record Deployment(
+      String name, @Nullable String activeManifest, List<ManifestUse> manifests) {}
+
+  /**
+   * A manifest that is admitted, or that this change revoked.
+   *
+   * @param processCount the processes that had it open when the command arrived
+   */
+  public record ManifestUse(String id, boolean admitted, int processCount) {}
+}

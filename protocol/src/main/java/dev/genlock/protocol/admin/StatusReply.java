@@ -1,0 +1,99 @@
+package dev.genlock.protocol.admin;
+
+import dev.genlock.core.image.GenerationState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unretired generations, the deployments and the nodes.
+ *
+ * @param warnings for example, shards whose rows are missing from the counts
+ */
+public record StatusReply(
+    long epoch,
+    Instant clusterTime,
+    List<Source> sources,
+    List<View> views,
+    List<Deployment> deployments,
+    NodesReply cluster,
+    List<String> warnings) {
+
+  /**
+   * A source generation.
+   *
+   * @param lagSeconds the age of {@code lastProgress}
+   * @param problems why it is incomplete or lagging; empty if it is neither
+   */
+  public record Source(
+      String name,
+      int generation,
+      boolean complete,
+      boolean lagging,
+      Instant lastProgress,
+      double lagSeconds,
+      @Nullable Instant newestEventTime,
+      long rowCount,
+      long byteCount,
+      List<Gap> gaps,
+      List<Writer> writers,
+      List<String> problems) {}
+
+  /** A period whose updates may be missing from a source generation. */
+  public record Gap(Instant start, Instant end, String reason) {}
+
+  /** A named writer, and the last checkpoint of its sessions. */
+  public record Writer(
+      String name,
+      boolean open,
+      @Nullable Instant lastCheckpoint,
+      @Nullable Instant watermark,
+      Map<String, Long> positions,
+      long rejectedRecordCount,
+      @Nullable String lastRejection) {}
+
+  /**
+   * A view generation.
+   *
+   * @param source the source generation as {@code name@N}
+   * @param backfillProgress from 0 to 1
+   * @param neededLoad the source generation whose initial load is not sealed, or null
+   * @param refusals why it could not be promoted now; coverage is not sampled
+   * @param pinnedBy the deployments that admit it or would roll back to it
+   */
+  public record View(
+      String name,
+      int generation,
+      GenerationState state,
+      String fingerprint,
+      String source,
+      double backfillProgress,
+      long rowCount,
+      long byteCount,
+      @Nullable String neededLoad,
+      List<Refusal> refusals,
+      List<String> pinnedBy) {}
+
+  /**
+   * A deployment.
+   *
+   * @param rollbackManifest the manifest that a rollback would make active, or null
+   * @param rollbackRefusals empty if {@code canRollBack}
+   */
+  public record Deployment(
+      String name,
+      @Nullable String activeManifest,
+      List<AdmittedManifest> manifests,
+      boolean canRollBack,
+      @Nullable String rollbackManifest,
+      List<Refusal> rollbackRefusals) {}
+
+  /** An admitted manifest. {@code generations} holds {@code view@N} for each served view. */
+  public record AdmittedManifest(
+      String id,
+      boolean active,
+      List<String> generations,
+      int processCount,
+      @Nullable Instant lastRead) {}
+}

@@ -1,0 +1,5 @@
+/** Administrative requests to the registry and their replies. */
+@NullMarked
+package dev.genlock.protocol.admin;
+
+import org.jspecify.annotations.NullMarked;
