@@ -1,0 +1,111 @@
+package dev.genlock.cli;
+
+import dev.genlock.cli.cluster.ClusterCommand;
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.Output;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The root command. It owns the list of subcommands and the reporting of their failures. */
+@Command(
+    name = "genlock",
+    description =
+        "An online feature store that serves each model the feature generations it was trained on.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Success",
+      "1:Refused, or invalid input",
+      "2:Usage error",
+      "3:Unavailable, or outcome unknown"
+    },
+    subcommands = {
+      ClusterCommand.class,
+    })
+public final class Genlock {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    CommandLine commandLine =
+        new CommandLine(new Genlock())
+            .registerConverter(Address.class, Address::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setUsageHelpWidth(100)
+            .setParameterExceptionHandler(Genlock::reportUsageError)
+            .setExecutionExceptionHandler(Genlock::reportFailure);
+    commandLine
+        .getCommandSpec()
+        .version("genlock " + Genlock.class.getPackage().getImplementationVersion());
+    return commandLine;
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    PrintWriter stderr = command.getErr();
+    stderr.println("error: " + error.getMessage());
+    if (!CommandLine.UnmatchedArgumentException.printSuggestions(error, stderr)
+        && !command.getSubcommands().isEmpty()) {
+      command.usage(stderr);
+    } else {
+      stderr.printf("Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+    }
+    return ExitCodes.USAGE;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command, ParseResult arguments) {
+    GenlockException failure = convertFailure(error);
+    PrintWriter stderr = command.getErr();
+    stderr.println("error: " + failure.getCode() + ": " + failure.getMessage());
+    if (failure.getCode() == ErrorCode.INTERNAL && failure.getCause() != null) {
+      failure.getCause().printStackTrace(stderr);
+    }
+    if (command.getParseResult().hasMatchedOption("--json")) {
+      ObjectNode reply = Output.MAPPER.createObjectNode();
+      reply
+          .putObject("error")
+          .put("code", failure.getCode().name())
+          .put("message", failure.getMessage());
+      command.getOut().println(reply);
+    }
+    return ExitCodes.fromErrorCode(failure.getCode());
+  }
+
+  private static GenlockException convertFailure(Throwable error) {
+    return switch (error) {
+      case GenlockException failure -> failure;
+      case CompletionException _, ExecutionException _, UncheckedIOException _
+          when error.getCause() != null ->
+          convertFailure(error.getCause());
+      case NoSuchFileException missing ->
+          GenlockException.invalidArgument(missing.getFile() + ": no such file or directory");
+      case FileSystemException failure -> GenlockException.invalidArgument(failure.toString());
+      default -> new GenlockException(ErrorCode.INTERNAL, error.toString(), error);
+    };
+  }
+}

@@ -1,0 +1,115 @@
+package dev.genlock.cli.command;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Calls the gateway's HTTP API, and turns each error reply into a {@link GenlockException}.
+ *
+ * <p>It uses {@link HttpURLConnection} because a command makes few calls, and that class loads much
+ * faster than {@code java.net.http}.
+ */
+public final class GatewayClient {
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int READ_TIMEOUT_MILLIS = 60_000;
+
+  private final String baseUrl;
+
+  public GatewayClient(String url) {
+    String absoluteUrl = url.contains("://") ? url : "http://" + url;
+    if (!absoluteUrl.matches("https?://[\\w.\\[\\]:-]+(/[\\w./-]*)?")) {
+      throw GenlockException.invalidArgument(
+          "--url must be http://host:port, but is " + GenlockException.formatValue(url));
+    }
+    baseUrl = absoluteUrl.replaceAll("/+$", "");
+  }
+
+  /** Escapes a user's text for use as one path segment or query value. */
+  public static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  public JsonNode get(String path) {
+    return send("GET", path, null, Map.of());
+  }
+
+  public JsonNode post(String path, Object body) {
+    return send("POST", path, Output.MAPPER.writeValueAsBytes(body), Map.of());
+  }
+
+  /** Sends one request with an optional JSON body, and returns the body of a successful reply. */
+  public JsonNode send(
+      String method, String path, byte @Nullable [] body, Map<String, String> headers) {
+    HttpURLConnection connection;
+    try {
+      connection = (HttpURLConnection) URI.create(baseUrl + path).toURL().openConnection();
+      connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+      connection.setReadTimeout(READ_TIMEOUT_MILLIS);
+      connection.setRequestMethod(method);
+      connection.setRequestProperty("Accept", "application/json");
+      headers.forEach(connection::setRequestProperty);
+      if (body != null) {
+        connection.setRequestProperty("Content-Type", "application/json");
+        connection.setDoOutput(true);
+        // Streaming also disables the JDK's implicit retry of a failed POST.
+        connection.setFixedLengthStreamingMode(body.length);
+      }
+      connection.connect();
+    } catch (IOException | IllegalArgumentException error) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "cannot connect to the gateway at %s (%s). Set --url or GENLOCK_URL, or start a cluster with 'genlock cluster up'."
+              .formatted(baseUrl, error.getMessage()),
+          error);
+    }
+    try {
+      if (body != null) {
+        connection.getOutputStream().write(body);
+      }
+      return readReply(connection);
+    } catch (IOException error) {
+      throw new GenlockException(
+          method.equals("GET") ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+          "no reply from the gateway at %s (%s)".formatted(baseUrl, error.getMessage()),
+          error);
+    }
+  }
+
+  private JsonNode readReply(HttpURLConnection connection) throws IOException {
+    int status = connection.getResponseCode();
+    JsonNode reply;
+    try (InputStream body =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      reply = Output.MAPPER.readTree(body == null ? new byte[0] : body.readAllBytes());
+    } catch (JacksonException notJson) {
+      reply = Output.MAPPER.missingNode();
+    }
+    if (status / 100 == 2 && reply.isContainer()) {
+      return reply;
+    }
+    JsonNode error = reply.path("error");
+    if (!error.has("message")) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "%s answered with HTTP status %d and no Genlock reply"
+              .formatted(connection.getURL(), status));
+    }
+    ErrorCode code =
+        Stream.of(ErrorCode.values())
+            .filter(candidate -> candidate.name().equals(error.path("code").asString("")))
+            .findFirst()
+            .orElse(status < 500 ? ErrorCode.INVALID_ARGUMENT : ErrorCode.INTERNAL);
+    throw new GenlockException(code, error.path("message").asString());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.genlock.cli.command;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Formats rows as left-aligned columns. A null cell is shown as a hyphen. */
+public final class TextTable {
+  private final List<List<String>> rows = new ArrayList<>();
+  private final int[] columnWidths;
+
+  public TextTable(String... headers) {
+    columnWidths = new int[headers.length];
+    addRow((Object[]) headers);
+  }
+
+  public void addRow(@Nullable Object... cells) {
+    List<String> row = new ArrayList<>();
+    for (int index = 0; index < columnWidths.length; index++) {
+      // Stored strings must not reach the terminal as escape sequences.
+      String text = Objects.toString(cells[index], "").replaceAll("\\p{Cc}", " ");
+      row.add(text.isEmpty() ? "-" : text);
+      columnWidths[index] = Math.max(columnWidths[index], row.getLast().length());
+    }
+    rows.add(row);
+  }
+
+  public boolean isEmpty() {
+    return rows.size() == 1;
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder table = new StringBuilder();
+    for (List<String> row : rows) {
+      for (int index = 0; index < row.size() - 1; index++) {
+        table.append(row.get(index)).repeat(' ', columnWidths[index] - row.get(index).length() + 2);
+      }
+      table.append(row.getLast()).append('\n');
+    }
+    return table.toString();
+  }
+}

@@ -1,0 +1,358 @@
+package dev.genlock.harness.cluster;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts, inspects and stops the node processes of a cluster on this machine's loopback interface.
+ *
+ * <p>All state is in the cluster's directory, so any process can {@link #open} a running cluster.
+ * Nodes run with the current class path, which must include the cli module. A cluster from {@link
+ * #start} outlives this process; one from {@link #startTemporary} does not.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int REPORTED_LOG_LINE_COUNT = 12;
+
+  private final Path directory;
+  private final ClusterOptions options;
+  private final List<LocalNode> nodes;
+  private final NodeLauncher launcher;
+  private final @Nullable Thread cleanupHook;
+
+  private LocalCluster(Path directory, ClusterOptions options, boolean temporary) {
+    this.directory = directory.toAbsolutePath().normalize();
+    this.options = options;
+    this.nodes = createNodes(this.directory, options);
+    this.launcher = new NodeLauncher(options, nodes, !temporary);
+    this.cleanupHook = temporary ? new Thread(this::destroy, "local-cluster-cleanup") : null;
+  }
+
+  /** Returns the options of the cluster in {@code directory}, if it holds one. */
+  public static Optional<ClusterOptions> findOptions(Path directory) {
+    return ClusterFile.readOptions(directory);
+  }
+
+  /** Attaches to the cluster in {@code directory} without starting any node. */
+  public static LocalCluster open(Path directory) {
+    ClusterOptions options =
+        findOptions(directory)
+            .orElseThrow(
+                () ->
+                    new GenlockException(
+                        ErrorCode.NOT_FOUND,
+                        directory + " holds no cluster; create one with 'genlock cluster up'"));
+    return new LocalCluster(directory, options, false);
+  }
+
+  /**
+   * Creates or extends the cluster in {@code directory}, starts each node that is not running, and
+   * returns when all serve. On failure it stops the nodes that it started.
+   */
+  public static LocalCluster start(Path directory, ClusterOptions options) {
+    LocalCluster cluster = new LocalCluster(directory, options, false);
+    cluster.startMissingNodes();
+    return cluster;
+  }
+
+  /** Starts a cluster in a new directory that {@link #close}, or this process's exit, deletes. */
+  public static LocalCluster startTemporary(ClusterOptions options) {
+    LocalCluster cluster;
+    try {
+      cluster = new LocalCluster(Files.createTempDirectory("genlock-cluster-"), options, true);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    Runtime.getRuntime().addShutdownHook(Objects.requireNonNull(cluster.cleanupHook));
+    cluster.startMissingNodes();
+    return cluster;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the gateway's URL. */
+  public URI getUrl() {
+    return getNodes(NodeRole.GATEWAY).getFirst().getMetricsUrl();
+  }
+
+  public List<Address> getStoreAddresses() {
+    return getNodes(NodeRole.STORE).stream().map(LocalNode::getAddress).toList();
+  }
+
+  public List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  public List<LocalNode> getNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** Returns the node with an id such as {@code store-2}. */
+  public LocalNode getNode(String nodeId) {
+    return nodes.stream()
+        .filter(node -> node.getId().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () -> new GenlockException(ErrorCode.NOT_FOUND, "the cluster has no node " + nodeId));
+  }
+
+  /** Starts each node that is not running, and returns when all nodes serve. */
+  public void startMissingNodes() {
+    runLocked(
+        () -> {
+          findOptions(directory).ifPresent(this::checkCompatible);
+          List<LocalNode> missingNodes = nodes.stream().filter(node -> !isRunning(node)).toList();
+          missingNodes.forEach(LocalCluster::checkPortsFree);
+          ClusterFile.writeOptions(directory, options);
+          Map<LocalNode, Process> launched = new LinkedHashMap<>();
+          try {
+            missingNodes.forEach(node -> launched.put(node, launcher.launch(node)));
+            waitUntilReady(nodes, launched);
+          } catch (RuntimeException error) {
+            killNodes(List.copyOf(launched.keySet()));
+            throw error;
+          }
+        });
+  }
+
+  /** Starts a node unless it is running, and returns when it serves. */
+  public void startNode(String nodeId) {
+    LocalNode node = getNode(nodeId);
+    runLocked(
+        () -> {
+          Map<LocalNode, Process> launched = new HashMap<>();
+          if (!isRunning(node)) {
+            checkPortsFree(node);
+            launched.put(node, launcher.launch(node));
+          }
+          waitUntilReady(List.of(node), launched);
+        });
+  }
+
+  /** Sends SIGKILL to a node and returns when it has exited. */
+  public void killNode(String nodeId) {
+    killNodes(List.of(getNode(nodeId)));
+  }
+
+  /** Sends SIGKILL to all nodes and returns when they have exited. */
+  public void killAllNodes() {
+    killNodes(nodes);
+  }
+
+  /** Stops all nodes with SIGTERM, then SIGKILL after a timeout, and keeps their data. */
+  public void stop() {
+    runLocked(
+        () -> {
+          nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+          if (!waitUntil(STOP_TIMEOUT, () -> nodes.stream().noneMatch(LocalCluster::isRunning))) {
+            killNodes(nodes);
+          }
+        });
+  }
+
+  /** Stops all nodes. A temporary cluster's directory is deleted. */
+  @Override
+  public void close() {
+    if (cleanupHook == null) {
+      stop();
+      return;
+    }
+    destroy();
+    try {
+      Runtime.getRuntime().removeShutdownHook(cleanupHook);
+    } catch (IllegalStateException shutdownInProgress) {
+      // The hook is running, and finds nothing left to delete.
+    }
+  }
+
+  private synchronized void destroy() {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    killNodes(nodes);
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private void checkCompatible(ClusterOptions existing) {
+    checkUnchanged("base port", existing.basePort(), options.basePort());
+    checkUnchanged(
+        "registry node count", existing.registryNodeCount(), options.registryNodeCount());
+    if (options.storeNodeCount() < existing.storeNodeCount()) {
+      throw GenlockException.invalidArgument(
+          "the cluster in %s has %d store nodes, which cannot be reduced to %d"
+              .formatted(directory, existing.storeNodeCount(), options.storeNodeCount()));
+    }
+  }
+
+  private void checkUnchanged(String name, int existing, int requested) {
+    if (existing != requested) {
+      throw GenlockException.invalidArgument(
+          "the cluster in %s has %s %d, which cannot be changed to %d"
+              .formatted(directory, name, existing, requested));
+    }
+  }
+
+  /** Waits briefly, because a killed process holds its ports until its memory is released. */
+  private static void checkPortsFree(LocalNode node) {
+    for (int port : node.getPorts()) {
+      if (!waitUntil(PORT_RELEASE_TIMEOUT, () -> Ports.isFree(port))) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "port %d, which %s needs, is in use; stop its process or select another base port"
+                .formatted(port, node.getId()));
+      }
+    }
+  }
+
+  private static void waitUntilReady(List<LocalNode> nodes, Map<LocalNode, Process> launched) {
+    List<LocalNode> pendingNodes = new ArrayList<>(nodes);
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      BooleanSupplier allReady =
+          () -> {
+            for (LocalNode node : nodes) {
+              Process process = launched.get(node);
+              if (process == null ? !isRunning(node) : !process.isAlive()) {
+                throw createStartFailure(node, "exited during start-up");
+              }
+            }
+            while (!pendingNodes.isEmpty() && isReady(http, pendingNodes.getFirst())) {
+              pendingNodes.removeFirst();
+            }
+            return pendingNodes.isEmpty();
+          };
+      if (!waitUntil(START_TIMEOUT, allReady)) {
+        throw createStartFailure(
+            pendingNodes.getFirst(), "was not ready within " + START_TIMEOUT.toSeconds() + " s");
+      }
+    }
+  }
+
+  private static boolean isReady(HttpClient http, LocalNode node) {
+    HttpRequest request =
+        HttpRequest.newBuilder(node.getMetricsUrl().resolve("/health"))
+            .timeout(Duration.ofSeconds(5))
+            .build();
+    return http.sendAsync(request, BodyHandlers.discarding())
+        .thenApply(response -> response.statusCode() == 200)
+        .exceptionally(connectionFailure -> false)
+        .join();
+  }
+
+  private static GenlockException createStartFailure(LocalNode node, String reason) {
+    String logTail;
+    try {
+      List<String> lines = Files.readAllLines(node.getLogFile());
+      int firstIndex = Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT);
+      logTail = String.join("\n  ", lines.subList(firstIndex, lines.size()));
+    } catch (IOException error) {
+      logTail = error.toString();
+    }
+    return new GenlockException(
+        ErrorCode.UNAVAILABLE,
+        "%s %s. The end of %s:\n  %s".formatted(node.getId(), reason, node.getLogFile(), logTail));
+  }
+
+  private static void killNodes(List<LocalNode> nodes) {
+    List<LocalNode> runningNodes = nodes.stream().filter(LocalCluster::isRunning).toList();
+    runningNodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    for (LocalNode node : runningNodes) {
+      if (!waitUntil(
+              STOP_TIMEOUT,
+              () -> !isRunning(node) && node.getPorts().stream().allMatch(Ports::isFree))
+          && isRunning(node)) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE, node.getId() + " is still running after SIGKILL");
+      }
+    }
+  }
+
+  private static boolean isRunning(LocalNode node) {
+    return node.findProcess().isPresent();
+  }
+
+  /** Returns whether {@code condition} became true within {@code timeout}. */
+  private static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    return true;
+  }
+
+  /** Excludes other threads and processes, so that no node is started twice. */
+  private void runLocked(FileAction action) {
+    synchronized (nodes) {
+      try {
+        Files.createDirectories(directory);
+        try (FileChannel lockFile =
+            FileChannel.open(
+                directory.resolve("cluster.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)) {
+          lockFile.lock();
+          action.run();
+        }
+      } catch (IOException error) {
+        throw GenlockException.invalidArgument("cannot write to " + directory + ": " + error);
+      }
+    }
+  }
+
+  private static List<LocalNode> createNodes(Path directory, ClusterOptions options) {
+    List<LocalNode> nodes = new ArrayList<>();
+    for (NodeRole role : NodeRole.values()) {
+      int nodeCount =
+          switch (role) {
+            case REGISTRY -> options.registryNodeCount();
+            case STORE -> options.storeNodeCount();
+            case GATEWAY -> 1;
+          };
+      for (int number = 1; number <= nodeCount; number++) {
+        nodes.add(new LocalNode(role, number, options.basePort(), directory));
+      }
+    }
+    return List.copyOf(nodes);
+  }
+
+  private interface FileAction {
+    void run() throws IOException;
+  }
+}

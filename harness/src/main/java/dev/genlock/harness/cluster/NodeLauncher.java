@@ -1,0 +1,116 @@
+package dev.genlock.harness.cluster;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the {@code genlock server} command line of a local node and starts its process. */
+final class NodeLauncher {
+  // The cli module depends on this one, so its main class can only be named.
+  private static final String MAIN_CLASS = "dev.genlock.cli.Genlock";
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private final ClusterOptions options;
+  private final List<LocalNode> nodes;
+  private final boolean detached;
+
+  /** A node that is not {@code detached} exits when the current process does. */
+  NodeLauncher(ClusterOptions options, List<LocalNode> nodes, boolean detached) {
+    this.options = options;
+    this.nodes = nodes;
+    this.detached = detached;
+  }
+
+  Process launch(LocalNode node) {
+    String marker = PidFile.createMarker();
+    try {
+      Files.createDirectories(node.getLogFile().getParent());
+      ProcessBuilder builder =
+          new ProcessBuilder(createCommand(node, marker))
+              .directory(node.clusterDirectory().toFile())
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()));
+      Process process = builder.start();
+      try {
+        process.getOutputStream().close();
+        PidFile.write(node.getPidFile(), process.pid(), marker);
+      } catch (IOException error) {
+        process.destroyForcibly();
+        throw error;
+      }
+      return process;
+    } catch (IOException error) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE, "cannot start " + node.getId() + ": " + error, error);
+    }
+  }
+
+  private List<String> createCommand(LocalNode node, String marker) {
+    List<String> command = new ArrayList<>();
+    // Without its own session, a node would receive the terminal's SIGINT and SIGHUP.
+    command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    List<Integer> cpus = options.cpusByRole().get(node.role());
+    if (cpus != null) {
+      command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(cpus)));
+      processorCount = cpus.size();
+    }
+    NodeResources resources =
+        NodeResources.computeShare(
+            node.role(), options, NodeResources.getUsableMemoryBytes(), processorCount);
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(marker);
+    command.addAll(resources.createJvmOptions());
+    command.addAll(options.jvmOptions());
+    command.addAll(
+        List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--role=" + node.role()));
+    command.add("--port=" + node.getAddress().port());
+    command.add("--memory=" + resources.memoryBytes());
+    command.addAll(createRoleArguments(node));
+    if (!detached) {
+      command.add("--parent-pid=" + ProcessHandle.current().pid());
+    }
+    return command;
+  }
+
+  private List<String> createRoleArguments(LocalNode node) {
+    String dataDirectory = "--data-dir=" + node.getDataDirectory();
+    String registry = "--registry=" + joinAddresses(NodeRole.REGISTRY);
+    return switch (node.role()) {
+      case REGISTRY ->
+          List.of(
+              dataDirectory,
+              registry,
+              "--format",
+              "--replication-factor=" + (options.storeNodeCount() < 3 ? 1 : 3));
+      case STORE ->
+          List.of(dataDirectory, registry, "--id=" + node.getId(), "--zone=" + node.getZone());
+      case GATEWAY -> List.of("--stores=" + joinAddresses(NodeRole.STORE));
+    };
+  }
+
+  private String joinAddresses(NodeRole role) {
+    return joinWithCommas(
+        nodes.stream().filter(node -> node.role() == role).map(LocalNode::getAddress).toList());
+  }
+
+  private static String joinWithCommas(List<?> values) {
+    return values.stream().map(Object::toString).collect(Collectors.joining(","));
+  }
+
+  /** Prefers the launch script's wildcard form, which keeps process listings short. */
+  private static String getAbsoluteClassPath() {
+    String classPath =
+        System.getProperty("genlock.class.path", System.getProperty("java.class.path"));
+    return Stream.of(classPath.split(File.pathSeparator, -1))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.genlock.harness.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/**
+ * The memory and processors that one node may use, and the JVM options that follow from them.
+ *
+ * <p>A store node gives a quarter of its memory to the heap and half to its off-heap tables. The
+ * remainder covers RocksDB, network buffers and the JVM itself.
+ */
+public record NodeResources(NodeRole role, long memoryBytes, int processorCount) {
+  private static final long MIB = 1 << 20;
+  private static final long GIB = 1 << 30;
+
+  /** The smallest {@code memoryBytes} with which a node works. */
+  public static final long MIN_MEMORY_BYTES = 256 * MIB;
+
+  /** Returns 80% of the machine's memory, or of the container's limit. */
+  public static long getUsableMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        / 5
+        * 4;
+  }
+
+  /**
+   * Returns one node's share of a machine on which the whole cluster runs. Half of the processors
+   * and a quarter of {@code usableMemoryBytes} are left for clients.
+   *
+   * @param processorCount the processors on which nodes of this role may run
+   */
+  static NodeResources computeShare(
+      NodeRole role, ClusterOptions options, long usableMemoryBytes, int processorCount) {
+    long clusterBytes = usableMemoryBytes / 4 * 3;
+    long smallNodeBytes = Math.clamp(clusterBytes / 16, MIN_MEMORY_BYTES, 2 * GIB);
+    if (role != NodeRole.STORE) {
+      int processorLimit = role == NodeRole.REGISTRY ? 2 : 4;
+      return new NodeResources(role, smallNodeBytes, Math.min(processorCount, processorLimit));
+    }
+    long allStoresBytes = clusterBytes - smallNodeBytes * (options.registryNodeCount() + 1);
+    boolean pinned = options.cpusByRole().containsKey(role);
+    int storeProcessorCount = pinned ? processorCount : processorCount / 2;
+    return new NodeResources(
+        role,
+        Math.max(MIN_MEMORY_BYTES, allStoresBytes / options.storeNodeCount()),
+        Math.min(processorCount, Math.clamp(storeProcessorCount / options.storeNodeCount(), 2, 8)));
+  }
+
+  public long getHeapBytes() {
+    long share = role == NodeRole.STORE ? memoryBytes / 4 : memoryBytes / 5 * 3;
+    return Math.clamp(share, 128 * MIB, 8 * GIB);
+  }
+
+  public long getTableMemoryBytes() {
+    return Math.max(memoryBytes / 2, memoryBytes - 2 * getHeapBytes());
+  }
+
+  public List<String> createJvmOptions() {
+    return List.of(
+        "-Xmx" + getHeapBytes() / MIB + "m",
+        "-XX:ActiveProcessorCount=" + processorCount,
+        selectGarbageCollector(),
+        "-XX:+ExitOnOutOfMemoryError",
+        // Writes to the memory-mapped counter file can block a safepoint behind a busy disk.
+        "-XX:+PerfDisableSharedMem",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow");
+  }
+
+  /** A concurrent collector needs a spare processor, and ZGC also needs spare heap. */
+  private String selectGarbageCollector() {
+    if (processorCount == 1) {
+      return "-XX:+UseSerialGC";
+    }
+    return role != NodeRole.REGISTRY && getHeapBytes() >= GIB ? "-XX:+UseZGC" : "-XX:+UseG1GC";
+  }
+}
