@@ -1,5 +1,7 @@
 package dev.genlock.protocol.transport;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A bidirectional stream of frames that belongs to one event loop. Protocol logic must tolerate
  * frames that are lost, delayed, reordered or duplicated.
@@ -26,4 +28,9 @@ public interface Connection {
 
   /** Closes the connection, which later calls {@link FrameHandler#onClosed}. Thread-safe. */
   void close();
+
+  /** Returns why the connection closed, for error messages, or null if it is open or unknown. */
+  default @Nullable String getCloseReason() {
+    return null;
+  }
 }

@@ -13,6 +13,14 @@ public interface EventLoop {
   /** Returns a generator for use on this loop. */
   RandomGenerator getRandom();
 
+  /**
+   * Returns true only on this loop's thread, where a caller may skip {@link #execute} and must not
+   * block. Thread-safe.
+   */
+  default boolean isCurrentThread() {
+    return false;
+  }
+
   /** Runs {@code task} on this loop, in submission order and never inline. Thread-safe. */
   void execute(Runnable task);
 

@@ -1,0 +1,332 @@
+package dev.genlock.protocol.netty;
+
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.LittleEndian;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP connection. Each direction is a preamble (the ASCII letters GNLK and an i32 wire version)
+ * followed by frames, each prefixed by its i32 length. Numbers are little-endian.
+ *
+ * <p>An idle connection holds no buffer. An accepted connection stops reading while its peer does
+ * not consume the replies. An outbound one never does, so two peers cannot deadlock.
+ */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  static final int MAGIC = 'G' | 'N' << 8 | 'L' << 16 | 'K' << 24;
+  static final int WIRE_VERSION = 1;
+  static final int MAX_READ_BYTES = 128 << 10;
+  static final int WRITABLE_LIMIT_BYTES = 1 << 20;
+  static final long MAX_UNSENT_BYTES = 2L * MAX_FRAME_BYTES;
+
+  private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+  private static final int PREAMBLE_BYTES = 8;
+  private static final int MIN_CHUNK_BYTES = 2 << 10;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final NettyEventLoop loop;
+  private final String peer;
+
+  /** Null for an outbound connection. */
+  private final @Nullable Function<Connection, FrameHandler> createHandler;
+
+  private @Nullable FrameHandler handler;
+  private @Nullable Channel channel;
+  private boolean established;
+  private volatile @Nullable String closeReason;
+
+  private @Nullable ByteBuf sendChunk;
+  private int nextChunkBytes = MIN_CHUNK_BYTES;
+  private boolean flushScheduled;
+
+  private boolean preambleReceived;
+  private byte[] incompleteInput = NO_BYTES;
+  private int incompleteLength;
+
+  private NettyConnection(
+      NettyEventLoop loop,
+      String peer,
+      @Nullable FrameHandler handler,
+      @Nullable Function<Connection, FrameHandler> createHandler) {
+    this.loop = loop;
+    this.peer = peer;
+    this.handler = handler;
+    this.createHandler = createHandler;
+  }
+
+  static NettyConnection createOutbound(NettyEventLoop loop, String peer, FrameHandler handler) {
+    return new NettyConnection(loop, peer, handler, null);
+  }
+
+  static NettyConnection createAccepted(
+      NettyEventLoop loop, String peer, Function<Connection, FrameHandler> createHandler) {
+    return new NettyConnection(loop, peer, null, createHandler);
+  }
+
+  @Override
+  public NettyEventLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public void send(byte[] frame, int offset, int length) {
+    if (length <= 0 || length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "frame length must be from 1 to " + MAX_FRAME_BYTES + ", but is " + length);
+    }
+    if (!loop.isCurrentThread()) {
+      throw new IllegalStateException("send must be called on the connection's loop");
+    }
+    if (closeReason != null) {
+      return;
+    }
+    int byteCount = Integer.BYTES + length;
+    ByteBuf chunk = sendChunk;
+    if (chunk == null || chunk.writableBytes() < byteCount) {
+      if (getUnsentBytes() + byteCount > MAX_UNSENT_BYTES) {
+        closeWithWarning("the peer has not consumed " + getUnsentBytes() + " bytes");
+        return;
+      }
+      chunk = reserveChunk(byteCount);
+    }
+    chunk.writeIntLE(length).writeBytes(frame, offset, length);
+    if (!flushScheduled && established) {
+      flushScheduled = true;
+      loop.scheduleFlush(this);
+    }
+  }
+
+  /** Returns a chunk with space for {@code byteCount}. Full chunks join one gathering write. */
+  private ByteBuf reserveChunk(int byteCount) {
+    if (sendChunk != null) {
+      if (!established) {
+        return sendChunk.ensureWritable(byteCount);
+      }
+      writeChunk();
+      nextChunkBytes = Math.min(MAX_CHUNK_BYTES, 4 * nextChunkBytes);
+    }
+    sendChunk = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(nextChunkBytes, byteCount));
+    return sendChunk;
+  }
+
+  private void writeChunk() {
+    ByteBuf chunk = sendChunk;
+    if (chunk != null && channel != null) {
+      sendChunk = null;
+      ChannelFuture unused = channel.write(chunk, channel.voidPromise());
+    }
+  }
+
+  void flush() {
+    flushScheduled = false;
+    if (channel == null || !established) {
+      return;
+    }
+    if (sendChunk != null && sendChunk.readableBytes() < nextChunkBytes / 8) {
+      nextChunkBytes = Math.max(MIN_CHUNK_BYTES, nextChunkBytes / 2);
+    }
+    writeChunk();
+    channel.flush();
+  }
+
+  private long getUnsentBytes() {
+    long byteCount = sendChunk == null ? 0 : sendChunk.readableBytes();
+    if (channel == null || !established) {
+      return byteCount;
+    }
+    return byteCount
+        + (channel.isWritable()
+            ? WRITABLE_LIMIT_BYTES - channel.bytesBeforeUnwritable()
+            : WRITABLE_LIMIT_BYTES / 2 + channel.bytesBeforeWritable());
+  }
+
+  @Override
+  public boolean isWritable() {
+    return closeReason == null && getUnsentBytes() < WRITABLE_LIMIT_BYTES;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (closeReason != null) {
+      ChannelFuture unused = context.close();
+      return;
+    }
+    established = true;
+    ByteBuf preamble = context.alloc().directBuffer(PREAMBLE_BYTES);
+    ChannelFuture unused =
+        context.write(preamble.writeIntLE(MAGIC).writeIntLE(WIRE_VERSION), context.voidPromise());
+    if (createHandler != null) {
+      handler = createHandler.apply(this);
+    }
+    flush();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (createHandler != null) {
+      context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (closeReason == null && handler != null) {
+        receive(input, handler);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  private void receive(ByteBuf input, FrameHandler receiver) {
+    int end = incompleteLength + input.readableBytes();
+    byte[] buffer = loop.getReceiveBuffer();
+    if (end <= buffer.length) {
+      System.arraycopy(incompleteInput, 0, buffer, 0, incompleteLength);
+    } else {
+      // The buffer grows with the bytes received, never with the length that the peer announces.
+      if (end > incompleteInput.length) {
+        incompleteInput = Arrays.copyOf(incompleteInput, end + end / 2);
+      }
+      buffer = incompleteInput;
+    }
+    input.readBytes(buffer, incompleteLength, input.readableBytes());
+
+    int consumedBytes = deliverFrames(buffer, end, receiver);
+
+    incompleteLength = end - consumedBytes;
+    if (incompleteLength == 0) {
+      incompleteInput = NO_BYTES;
+    } else if (incompleteLength > incompleteInput.length) {
+      incompleteInput = Arrays.copyOfRange(buffer, consumedBytes, end);
+    } else if (consumedBytes > 0 || buffer != incompleteInput) {
+      System.arraycopy(buffer, consumedBytes, incompleteInput, 0, incompleteLength);
+    }
+  }
+
+  /** Delivers the complete frames before {@code end} and returns the offset after them. */
+  private int deliverFrames(byte[] buffer, int end, FrameHandler receiver) {
+    int offset = 0;
+    if (!preambleReceived) {
+      if (end < PREAMBLE_BYTES) {
+        return 0;
+      }
+      checkPreamble(LittleEndian.getInt(buffer, 0), LittleEndian.getInt(buffer, Integer.BYTES));
+      preambleReceived = true;
+      offset = PREAMBLE_BYTES;
+    }
+    int firstOffset = offset;
+    while (end - offset >= Integer.BYTES && closeReason == null) {
+      int length = LittleEndian.getInt(buffer, offset);
+      if (length <= 0 || length > MAX_FRAME_BYTES) {
+        closeWithWarning(
+            "frame length must be from 1 to " + MAX_FRAME_BYTES + ", but is " + length);
+      } else if (length > end - offset - Integer.BYTES) {
+        break;
+      } else {
+        try {
+          receiver.onFrame(buffer, offset + Integer.BYTES, length);
+        } catch (RuntimeException error) {
+          closeAfterError(error);
+        }
+        offset += Integer.BYTES + length;
+      }
+    }
+    // Also after a failure, because the handler may hold offsets into the shared buffer.
+    if (offset > firstOffset) {
+      receiver.onBatchEnd();
+    }
+    return offset;
+  }
+
+  private void checkPreamble(int magic, int version) {
+    if (magic != MAGIC) {
+      closeWithWarning(
+          "the peer does not speak the Genlock wire protocol: its first bytes are 0x%08x"
+              .formatted(Integer.reverseBytes(magic)));
+    } else if (version != WIRE_VERSION) {
+      closeWithWarning(
+          "the peer uses wire version " + version + ", but this process uses " + WIRE_VERSION);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    closeAfterError(error);
+  }
+
+  private void closeAfterError(Throwable error) {
+    closeWithReason(error.toString());
+    if (error instanceof Error) {
+      loop.reportUncaught(error);
+    } else if (error instanceof IOException) {
+      LOG.debug("closing the connection with {}", peer, error);
+    } else {
+      LOG.warn("closing the connection with {}", peer, error);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeWithReason("closed by the peer");
+  }
+
+  @Override
+  public void close() {
+    closeWithReason("closed locally");
+  }
+
+  @Override
+  public @Nullable String getCloseReason() {
+    return closeReason;
+  }
+
+  private void closeWithWarning(String reason) {
+    LOG.warn("closing the connection with {}: {}", peer, reason);
+    closeWithReason(reason);
+  }
+
+  /** Closes the connection unless it is closed already. Thread-safe. */
+  synchronized void closeWithReason(String reason) {
+    if (closeReason == null) {
+      closeReason = reason;
+      loop.execute(this::finishClose);
+    }
+  }
+
+  private void finishClose() {
+    if (channel != null) {
+      if (channel.isActive()) {
+        flush();
+      }
+      ChannelFuture unused = channel.close();
+    }
+    if (sendChunk != null) {
+      sendChunk.release();
+      sendChunk = null;
+    }
+    incompleteInput = NO_BYTES;
+    if (handler != null) {
+      handler.onClosed();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.genlock.protocol.netty;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.Network;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Owns a bound port and the connections that it accepted, which it assigns to loops in turn. */
+final class NettyListener extends ChannelInboundHandlerAdapter implements Network.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyListener.class);
+  private static final int BACKLOG = 4096;
+  private static final long ACCEPT_BACKOFF_NANOS = 1_000_000_000L;
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final Channel serverChannel;
+  private final List<NettyEventLoop> loops;
+  private final Function<Connection, FrameHandler> createHandler;
+  private final ChannelGroup acceptedChannels =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+  private int nextLoopIndex;
+
+  private NettyListener(
+      Channel serverChannel,
+      List<NettyEventLoop> loops,
+      Function<Connection, FrameHandler> createHandler) {
+    this.serverChannel = serverChannel;
+    this.loops = loops;
+    this.createHandler = createHandler;
+  }
+
+  static NettyListener bind(
+      Channel serverChannel,
+      Address address,
+      List<NettyEventLoop> loops,
+      Function<Connection, FrameHandler> createHandler) {
+    NettyListener listener = new NettyListener(serverChannel, loops, createHandler);
+    serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    serverChannel.pipeline().addLast(listener);
+    ChannelFuture result =
+        loops.get(0).getExecutor().register(serverChannel).awaitUninterruptibly();
+    if (result.isSuccess()) {
+      result =
+          serverChannel
+              .bind(new InetSocketAddress(address.host(), address.port()))
+              .awaitUninterruptibly();
+    }
+    if (!result.isSuccess()) {
+      listener.close();
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE, "cannot listen on " + address + ": " + result.cause());
+    }
+    return listener;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Channel channel = NettyNetwork.configureChannel((Channel) message);
+    NettyEventLoop loop = loops.get(nextLoopIndex);
+    nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+    String peer = String.valueOf(channel.remoteAddress());
+    channel.pipeline().addLast(NettyConnection.createAccepted(loop, peer, createHandler));
+    if (loop.getExecutor().register(channel).cause() == null) {
+      acceptedChannels.add(channel);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    // Without the pause, a process that is out of file descriptors would spin on accept.
+    LOG.warn("cannot accept on {}: {}", serverChannel.localAddress(), error.toString());
+    serverChannel.config().setAutoRead(false);
+    loops.get(0).schedule(ACCEPT_BACKOFF_NANOS, () -> serverChannel.config().setAutoRead(true));
+  }
+
+  @Override
+  public void close() {
+    if (loops.get(0).getExecutor().isShuttingDown()) {
+      return;
+    }
+    ChannelFuture serverClosed = serverChannel.close();
+    var acceptedClosed = acceptedChannels.close();
+    if (loops.stream().noneMatch(NettyEventLoop::isCurrentThread)) {
+      serverClosed.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      acceptedClosed.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

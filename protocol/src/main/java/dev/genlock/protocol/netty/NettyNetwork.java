@@ -1,0 +1,155 @@
+package dev.genlock.protocol.netty;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns event loop threads and the TCP connections on them. It uses epoll where the native library
+ * loads, and NIO elsewhere. The threads are daemons. Thread-safe.
+ */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
+  private static final int KEEPALIVE_IDLE_SECONDS = 30;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
+  private static final int MIN_READ_BYTES = 8 << 10;
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(
+          NettyConnection.WRITABLE_LIMIT_BYTES / 2, NettyConnection.WRITABLE_LIMIT_BYTES);
+
+  private final boolean useEpoll = Epoll.isAvailable();
+  private final List<NettyEventLoop> createdLoops = new CopyOnWriteArrayList<>();
+  private final ExecutorService resolver =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("genlock-resolver", true));
+  private volatile Thread.UncaughtExceptionHandler uncaughtExceptionHandler =
+      (thread, error) -> LOG.error("uncaught exception on {}", thread.getName(), error);
+
+  /** Starts a loop on a new thread, which runs until this network is closed. */
+  public EventLoop createLoop(String threadName) {
+    NettyEventLoop loop =
+        new NettyEventLoop(
+            threadName,
+            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            (thread, error) -> uncaughtExceptionHandler.uncaughtException(thread, error));
+    createdLoops.add(loop);
+    return loop;
+  }
+
+  /**
+   * Replaces the default handler, which logs. It receives whatever a task, a timer or {@link
+   * FrameHandler#onClosed} throws, and an {@link Error} from a frame handler. The loop continues.
+   */
+  public void setUncaughtExceptionHandler(Thread.UncaughtExceptionHandler handler) {
+    uncaughtExceptionHandler = handler;
+  }
+
+  @Override
+  public Connection connect(Address address, EventLoop loop, FrameHandler handler) {
+    NettyConnection connection =
+        NettyConnection.createOutbound((NettyEventLoop) loop, address.toString(), handler);
+    if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
+      openChannel(connection, new InetSocketAddress(address.host(), address.port()));
+    } else {
+      // A name lookup blocks, so it must not run on the loop.
+      resolver.execute(
+          () -> {
+            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+            loop.execute(() -> openChannel(connection, resolved));
+          });
+    }
+    return connection;
+  }
+
+  private void openChannel(NettyConnection connection, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      connection.closeWithReason("cannot resolve host name " + address.getHostString());
+      return;
+    }
+    ChannelFactory<Channel> factory =
+        () -> configureChannel(useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
+    ChannelFuture unused =
+        new Bootstrap()
+            .group(connection.getLoop().getExecutor())
+            .channelFactory(factory)
+            .handler(connection)
+            .connect(address)
+            .addListener(
+                result -> {
+                  if (!result.isSuccess()) {
+                    connection.closeWithReason(String.valueOf(result.cause().getMessage()));
+                  }
+                });
+  }
+
+  /** Applies the settings of connected and accepted sockets. */
+  static Channel configureChannel(Channel channel) {
+    ChannelConfig config = channel.config();
+    config.setOption(ChannelOption.TCP_NODELAY, true);
+    config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    if (channel instanceof EpollSocketChannel epollChannel) {
+      // A partitioned connection closes and is reopened, instead of waiting out TCP's backoff.
+      epollChannel
+          .config()
+          .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS)
+          .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
+          .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS);
+    }
+    config.setAllocator(PooledByteBufAllocator.DEFAULT);
+    config.setWriteBufferWaterMark(WATER_MARK);
+    // One read per pass, so that a busy connection cannot delay the others on its loop.
+    config.setRecvByteBufAllocator(
+        new AdaptiveRecvByteBufAllocator(
+                MIN_READ_BYTES, MIN_READ_BYTES, NettyConnection.MAX_READ_BYTES)
+            .maxMessagesPerRead(1));
+    return channel;
+  }
+
+  @Override
+  public Listener listen(
+      Address address, List<EventLoop> loops, Function<Connection, FrameHandler> createHandler) {
+    return NettyListener.bind(
+        useEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel(),
+        address,
+        loops.stream().map(NettyEventLoop.class::cast).toList(),
+        createHandler);
+  }
+
+  /** Closes all connections and stops the loops, after the tasks that are already queued. */
+  @Override
+  public void close() {
+    createdLoops.forEach(NettyEventLoop::startShutdown);
+    createdLoops.forEach(NettyEventLoop::awaitTermination);
+    resolver.shutdownNow();
+  }
+}

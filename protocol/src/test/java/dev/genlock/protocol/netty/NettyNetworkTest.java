@@ -1,0 +1,246 @@
+package dev.genlock.protocol.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyNetworkTest {
+  private final NettyNetwork network = new NettyNetwork();
+  private final EventLoop serverLoop = network.createLoop("server");
+  private final EventLoop clientLoop = network.createLoop("client");
+  private final Address address = findFreeAddress();
+  private final Recorder client = new Recorder();
+
+  private static class Recorder implements FrameHandler {
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final CountDownLatch closed = new CountDownLatch(1);
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) {
+      frames.add(Arrays.copyOfRange(buffer, offset, offset + length));
+    }
+
+    @Override
+    public void onClosed() {
+      closed.countDown();
+    }
+  }
+
+  @AfterEach
+  void closeNetwork() {
+    network.close();
+  }
+
+  private static Address findFreeAddress() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Network.Listener startEchoServer() {
+    return network.listen(
+        address,
+        List.of(serverLoop),
+        connection ->
+            new Recorder() {
+              @Override
+              public void onFrame(byte[] buffer, int offset, int length) {
+                connection.send(buffer, offset, length);
+              }
+            });
+  }
+
+  private Connection connectAndSend(Address target, List<byte[]> frames) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Connection connection = network.connect(target, clientLoop, client);
+              frames.forEach(connection::send);
+              return connection;
+            },
+            clientLoop::execute)
+        .join();
+  }
+
+  private static byte[] encodeInts(int... values) {
+    ByteBuffer buffer = ByteBuffer.allocate(4 * values.length).order(ByteOrder.LITTLE_ENDIAN);
+    Arrays.stream(values).forEach(buffer::putInt);
+    return buffer.array();
+  }
+
+  /** Returns why a connection closes when the server's first bytes are {@code greeting}. */
+  private @Nullable String getCloseReasonAfter(byte[] greeting) throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Connection connection =
+          connectAndSend(new Address("127.0.0.1", server.getLocalPort()), List.of());
+      try (Socket socket = server.accept()) {
+        socket.getOutputStream().write(greeting);
+        client.closed.await();
+        return connection.getCloseReason();
+      }
+    }
+  }
+
+  @Test
+  void deliversFramesOfAnySizeIntactAndInOrder() throws Exception {
+    startEchoServer();
+    Random random = new Random(1);
+    List<byte[]> frames = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      byte[] frame = new byte[1 + random.nextInt(i % 200 == 0 ? 3 << 20 : 1 << random.nextInt(16))];
+      random.nextBytes(frame);
+      frames.add(frame);
+    }
+    connectAndSend(new Address("localhost", address.port()), frames);
+    for (byte[] expected : frames) {
+      assertThat(Arrays.mismatch(client.frames.take(), expected)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void reportsARefusedConnection() throws Exception {
+    Connection connection = connectAndSend(address, List.of(new byte[] {1}));
+    client.closed.await();
+    assertThat(connection.getCloseReason()).contains("refused");
+    assertThat(connection.isWritable()).isFalse();
+  }
+
+  @Test
+  void namesBothVersionsOnAMismatch() throws Exception {
+    assertThat(getCloseReasonAfter(encodeInts(NettyConnection.MAGIC, 9)))
+        .isEqualTo("the peer uses wire version 9, but this process uses 1");
+  }
+
+  @Test
+  void refusesAPeerWithAnotherProtocol() throws Exception {
+    assertThat(getCloseReasonAfter("HTTP/1.1 400 Bad Request".getBytes(StandardCharsets.UTF_8)))
+        .contains("does not speak the Genlock wire protocol");
+  }
+
+  @Test
+  void refusesAnOversizedFrame() throws Exception {
+    assertThat(getCloseReasonAfter(encodeInts(NettyConnection.MAGIC, 1, Integer.MAX_VALUE)))
+        .contains("frame length", "2147483647");
+  }
+
+  @Test
+  void closingAListenerClosesItsConnections() throws Exception {
+    Network.Listener listener = startEchoServer();
+    Connection connection = connectAndSend(address, List.of(new byte[] {1}));
+    client.frames.take();
+    listener.close();
+    client.closed.await();
+    assertThat(connection.getCloseReason()).isEqualTo("closed by the peer");
+  }
+
+  @Test
+  void refusesToListenOnABoundPort() {
+    startEchoServer();
+    assertThatThrownBy(this::startEchoServer).hasMessageContaining("cannot listen on " + address);
+  }
+
+  @Test
+  void closesAConnectionWhosePeerConsumesNothing() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Connection connection =
+          connectAndSend(
+              new Address("127.0.0.1", server.getLocalPort()),
+              Collections.nCopies(200, new byte[1 << 20]));
+      client.closed.await();
+      assertThat(connection.getCloseReason()).contains("has not consumed");
+    }
+  }
+
+  @Test
+  void stopsReadingUntilThePeerConsumesItsReplies() throws Exception {
+    startEchoServer();
+    // Three times the unsent limit: a server that kept reading would close the connection.
+    int frameCount = 384;
+    byte[] frame = Arrays.copyOf(encodeInts(1 << 20), 4 + (1 << 20));
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      AtomicInteger sentCount = new AtomicInteger();
+      Thread sender =
+          new Thread(
+              () -> {
+                try {
+                  socket.getOutputStream().write(encodeInts(NettyConnection.MAGIC, 1));
+                  while (sentCount.getAndIncrement() < frameCount) {
+                    socket.getOutputStream().write(frame);
+                  }
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+      sender.start();
+      AtomicInteger previousCount = new AtomicInteger(-1);
+      await().until(() -> previousCount.getAndSet(sentCount.get()) == sentCount.get());
+      assertThat(sentCount.get()).isLessThan(128);
+
+      socket.getInputStream().skipNBytes(8 + (long) frameCount * frame.length);
+      sender.join();
+    }
+  }
+
+  @Test
+  void servesSocketsWhileATaskResubmitsItself() throws Exception {
+    startEchoServer();
+    AtomicBoolean running = new AtomicBoolean(true);
+    serverLoop.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            if (running.get()) {
+              serverLoop.execute(this);
+            }
+          }
+        });
+    connectAndSend(address, List.of(new byte[] {7}));
+    assertThat(client.frames.take()).containsExactly(7);
+    running.set(false);
+  }
+
+  @Test
+  void passesExceptionsOfTasksAndTimersToTheHandler() throws Exception {
+    BlockingQueue<Throwable> errors = new LinkedBlockingQueue<>();
+    network.setUncaughtExceptionHandler((thread, error) -> errors.add(error));
+    Runnable failingTask =
+        () -> {
+          throw new IllegalStateException("expected");
+        };
+    clientLoop.execute(failingTask);
+    clientLoop.schedule(1000, failingTask);
+    assertThat(errors.take()).hasMessage("expected");
+    assertThat(errors.take()).hasMessage("expected");
+  }
+}
