@@ -1,0 +1,43 @@
+package dev.genlock.core.row;
+
+/**
+ * The fields at the start of every row, which can be read without its {@link RowLayout}.
+ *
+ * <pre>
+ * offset 0   int   tag: the first 4 bytes of the generation's fingerprint
+ * offset 4   long  event time, in microseconds
+ * offset 12  byte  flags: 1 = tombstone, 2 = source row; a later format sets another bit
+ * offset 13  long  created time, in microseconds; source rows only
+ * </pre>
+ */
+public final class RowHeader {
+  public static final int TAG_OFFSET = 0;
+  public static final int EVENT_TIME_OFFSET = 4;
+  public static final int FLAGS_OFFSET = 12;
+  public static final int CREATED_TIME_OFFSET = 13;
+  public static final int GENERATION_HEADER_SIZE = 13;
+  public static final int SOURCE_HEADER_SIZE = 21;
+  public static final int TOMBSTONE_FLAG = 1;
+  public static final int SOURCE_FLAG = 2;
+
+  private RowHeader() {}
+
+  public static int getTag(byte[] row, int offset) {
+    return LittleEndian.getInt(row, offset + TAG_OFFSET);
+  }
+
+  public static long getEventTimeMicros(byte[] row, int offset) {
+    return LittleEndian.getLong(row, offset + EVENT_TIME_OFFSET);
+  }
+
+  /** Returns the created time of a source row, or 0 for a generation row, which has none. */
+  public static long getCreatedTimeMicros(byte[] row, int offset) {
+    boolean sourceRow = (row[offset + FLAGS_OFFSET] & SOURCE_FLAG) != 0;
+    return sourceRow ? LittleEndian.getLong(row, offset + CREATED_TIME_OFFSET) : 0;
+  }
+
+  /** Returns whether the row is a delete. A tombstone consists of its header only. */
+  public static boolean isTombstone(byte[] row, int offset) {
+    return (row[offset + FLAGS_OFFSET] & TOMBSTONE_FLAG) != 0;
+  }
+}

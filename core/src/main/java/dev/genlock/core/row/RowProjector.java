@@ -1,0 +1,42 @@
+package dev.genlock.core.row;
+
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.error.GenlockException;
+
+/** Converts source rows to an exact projection of their source generation. Not thread-safe. */
+public final class RowProjector {
+  private final RowLayout fromLayout;
+  private final RowWriter writer;
+  private final int[] fromColumns;
+
+  /** Requires {@code toSource.isExactProjectionOf(fromSource)}. */
+  public RowProjector(SourceDefinition fromSource, SourceDefinition toSource) {
+    if (!toSource.isExactProjectionOf(fromSource)) {
+      throw GenlockException.invalidArgument(
+          "toSource " + toSource.name() + " is not an exact projection of fromSource");
+    }
+    fromLayout = RowLayout.of(fromSource);
+    writer = new RowWriter(RowLayout.of(toSource));
+    fromColumns =
+        toSource.columns().stream().mapToInt(c -> fromSource.findColumnIndex(c.name())).toArray();
+  }
+
+  /** Projects a valid row and returns the size of the result in {@link #getOutput}. */
+  public int apply(byte[] row, int offset, int length) {
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
+    long createdTimeMicros = RowHeader.getCreatedTimeMicros(row, offset);
+    if (RowHeader.isTombstone(row, offset)) {
+      return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
+    }
+    writer.begin(eventTimeMicros, createdTimeMicros);
+    for (int column = 0; column < fromColumns.length; column++) {
+      writer.copyColumn(column, fromLayout, row, offset, fromColumns[column]);
+    }
+    return writer.finish();
+  }
+
+  /** Returns the array that holds the last result at offset 0. {@link #apply} may replace it. */
+  public byte[] getOutput() {
+    return writer.getBuffer();
+  }
+}
