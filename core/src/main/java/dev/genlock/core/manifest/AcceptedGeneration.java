@@ -1,7 +1,12 @@
 package dev.genlock.core.manifest;
 
+import static dev.genlock.core.error.GenlockException.formatValue;
+
+import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.GenlockException;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -18,5 +23,17 @@ public record AcceptedGeneration(int number, String fingerprint, ViewDefinition 
 
   public static AcceptedGeneration of(int number, ViewDefinition definition) {
     return new AcceptedGeneration(number, Fingerprints.compute(definition), definition);
+  }
+
+  /** Returns the feature named {@code name}, or throws INVALID_ARGUMENT. */
+  public FeatureDefinition getFeature(String name) {
+    int index = definition.findFeatureIndex(name);
+    if (index < 0) {
+      List<String> names = definition.features().stream().map(FeatureDefinition::name).toList();
+      throw GenlockException.invalidArgument(
+          "%s@%d has no feature %s; it has %s"
+              .formatted(definition.name(), number, formatValue(name), formatValue(names)));
+    }
+    return definition.features().get(index);
   }
 }

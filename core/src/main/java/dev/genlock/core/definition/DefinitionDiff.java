@@ -1,0 +1,124 @@
+package dev.genlock.core.definition;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the differences between two definitions, matching columns and features by name. */
+public final class DefinitionDiff {
+  private final List<DefinitionChange> changes = new ArrayList<>();
+
+  private DefinitionDiff() {}
+
+  public static List<DefinitionChange> compute(SourceDefinition before, SourceDefinition after) {
+    DefinitionDiff diff = new DefinitionDiff();
+    diff.compareSources("", before, after);
+    return List.copyOf(diff.changes);
+  }
+
+  /** Compares two views, including their sources under the path {@code source}. */
+  public static List<DefinitionChange> compute(ViewDefinition before, ViewDefinition after) {
+    DefinitionDiff diff = new DefinitionDiff();
+    diff.compareValues("name", before.name(), after.name(), true);
+    diff.compareSources("source.", before.source(), after.source());
+    diff.compareValues(
+        "max_staleness",
+        Durations.format(before.maxStaleness()),
+        Durations.format(after.maxStaleness()),
+        true);
+    diff.compareFields("features", before.features(), after.features());
+    diff.compareValues("description", before.description(), after.description(), false);
+    diff.compareValues("owner", before.owner(), after.owner(), false);
+    return List.copyOf(diff.changes);
+  }
+
+  private void compareSources(String prefix, SourceDefinition before, SourceDefinition after) {
+    compareValues(prefix + "name", before.name(), after.name(), true);
+    compareValues(prefix + "entities", formatEntities(before), formatEntities(after), true);
+    compareValues(
+        prefix + "timestamp_field", before.timestampField(), after.timestampField(), true);
+    compareValues(prefix + "revision", before.revision(), after.revision(), true);
+    compareFields(prefix + "columns", convertColumns(before), convertColumns(after));
+    compareValues(
+        prefix + "initial_load", formatInitialLoad(before), formatInitialLoad(after), false);
+    compareValues(
+        prefix + "max_lag",
+        Durations.format(before.maxLag()),
+        Durations.format(after.maxLag()),
+        false);
+    compareValues(prefix + "description", before.description(), after.description(), false);
+    compareValues(prefix + "owner", before.owner(), after.owner(), false);
+  }
+
+  private void compareFields(
+      String path, List<FeatureDefinition> before, List<FeatureDefinition> after) {
+    Map<String, FeatureDefinition> oldFields = indexByName(before);
+    Map<String, FeatureDefinition> newFields = indexByName(after);
+    for (FeatureDefinition oldField : before) {
+      String field = path + "." + oldField.name();
+      FeatureDefinition newField = newFields.get(oldField.name());
+      if (newField == null) {
+        compareValues(field, formatField(oldField), null, true);
+        continue;
+      }
+      compareValues(field + ".type", oldField.type().toString(), newField.type().toString(), true);
+      compareValues(field + ".unit", oldField.unit(), newField.unit(), true);
+      compareValues(
+          field + ".expression",
+          oldField.expression(),
+          newField.expression(),
+          !oldField.toCanonicalExpression().equals(newField.toCanonicalExpression()));
+      compareValues(field + ".description", oldField.description(), newField.description(), false);
+    }
+    for (FeatureDefinition newField : after) {
+      if (!oldFields.containsKey(newField.name())) {
+        compareValues(path + "." + newField.name(), null, formatField(newField), true);
+      }
+    }
+    compareValues(
+        path + " (order)",
+        oldFields.keySet().stream().filter(newFields::containsKey).toList().toString(),
+        newFields.keySet().stream().filter(oldFields::containsKey).toList().toString(),
+        true);
+  }
+
+  private void compareValues(
+      String field, @Nullable String before, @Nullable String after, boolean affectsFingerprint) {
+    if (!Objects.equals(before, after)) {
+      changes.add(new DefinitionChange(field, before, after, affectsFingerprint));
+    }
+  }
+
+  private static Map<String, FeatureDefinition> indexByName(List<FeatureDefinition> fields) {
+    Map<String, FeatureDefinition> byName = new LinkedHashMap<>();
+    fields.forEach(field -> byName.put(field.name(), field));
+    return byName;
+  }
+
+  /** A column compares like a feature without an expression. */
+  private static List<FeatureDefinition> convertColumns(SourceDefinition source) {
+    return source.columns().stream()
+        .map(c -> new FeatureDefinition(c.name(), c.type(), c.unit(), null, c.description()))
+        .toList();
+  }
+
+  private static String formatField(FeatureDefinition field) {
+    return field.type()
+        + (field.unit() == null ? "" : " (" + field.unit() + ")")
+        + (field.expression() == null ? "" : " = " + field.expression());
+  }
+
+  private static String formatEntities(SourceDefinition source) {
+    return source.entities().stream()
+        .map(entity -> entity.name() + " (" + entity.key() + " " + entity.type() + ")")
+        .toList()
+        .toString();
+  }
+
+  private static String formatInitialLoad(SourceDefinition source) {
+    return source.initialLoad() == InitialLoad.NONE ? "none" : "required";
+  }
+}

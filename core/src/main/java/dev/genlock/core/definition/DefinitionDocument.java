@@ -1,0 +1,111 @@
+package dev.genlock.core.definition;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.error.GenlockException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The parsed contents of one or more definition files, before references are resolved. */
+public record DefinitionDocument(
+    List<EntityDefinition> entities, List<SourceDeclaration> sources, List<ViewDeclaration> views) {
+  public static final int MAX_DEFINITION_COUNT = 10_000;
+
+  public DefinitionDocument {
+    entities = List.copyOf(entities);
+    sources = List.copyOf(sources);
+    views = List.copyOf(views);
+    int count = entities.size() + sources.size() + views.size();
+    if (count > MAX_DEFINITION_COUNT) {
+      throw GenlockException.limitExceeded(
+          "found " + count + " definitions; the limit is " + MAX_DEFINITION_COUNT);
+    }
+  }
+
+  /** Concatenates the documents of several files, which may refer to each other. */
+  public static DefinitionDocument merge(List<DefinitionDocument> documents) {
+    return new DefinitionDocument(
+        documents.stream().flatMap(document -> document.entities.stream()).toList(),
+        documents.stream().flatMap(document -> document.sources.stream()).toList(),
+        documents.stream().flatMap(document -> document.views.stream()).toList());
+  }
+
+  /**
+   * Resolves each name to its definition in this document, or else in {@code registered}. A name
+   * may be declared twice only with equal contents. Expressions are not checked here.
+   */
+  public ResolvedDefinitions resolve(DefinitionLookup registered) {
+    Map<String, EntityDefinition> entitiesByName = new LinkedHashMap<>();
+    for (EntityDefinition entity : entities) {
+      putUnique(entitiesByName, "entity", entity.name(), entity);
+    }
+    Map<String, SourceDefinition> sourcesByName = new LinkedHashMap<>();
+    for (SourceDeclaration source : sources) {
+      try {
+        List<EntityDefinition> keys = resolveEntities(source, entitiesByName, registered);
+        putUnique(sourcesByName, "source", source.name(), source.resolve(keys));
+      } catch (GenlockException e) {
+        throw e.withContext(source.location());
+      }
+    }
+    Map<String, ViewDefinition> viewsByName = new LinkedHashMap<>();
+    for (ViewDeclaration view : views) {
+      try {
+        SourceDefinition source = resolveSource(view, sourcesByName, registered);
+        putUnique(viewsByName, "view", view.name(), view.resolve(source));
+      } catch (GenlockException e) {
+        throw e.withContext(view.location());
+      }
+    }
+    return new ResolvedDefinitions(
+        List.copyOf(entitiesByName.values()),
+        List.copyOf(sourcesByName.values()),
+        List.copyOf(viewsByName.values()));
+  }
+
+  private static List<EntityDefinition> resolveEntities(
+      SourceDeclaration source,
+      Map<String, EntityDefinition> declared,
+      DefinitionLookup registered) {
+    List<EntityDefinition> result = new ArrayList<>();
+    for (String name : source.entities()) {
+      EntityDefinition entity =
+          declared.containsKey(name) ? declared.get(name) : registered.findEntity(name);
+      if (entity == null) {
+        throw invalidArgument(
+            "source %s: entity %s is neither declared nor registered"
+                .formatted(source.name(), formatValue(name)));
+      }
+      result.add(entity);
+    }
+    return result;
+  }
+
+  private static SourceDefinition resolveSource(
+      ViewDeclaration view, Map<String, SourceDefinition> declared, DefinitionLookup registered) {
+    Integer number = view.sourceGeneration();
+    SourceDefinition source =
+        number == null && declared.containsKey(view.source())
+            ? declared.get(view.source())
+            : registered.findSource(view.source(), number);
+    if (source == null) {
+      throw invalidArgument(
+          number == null
+              ? "view %s: source \"%s\" is neither declared nor registered"
+                  .formatted(view.name(), view.source())
+              : "view %s: source \"%s@%d\" is not registered"
+                  .formatted(view.name(), view.source(), number));
+    }
+    return source;
+  }
+
+  private static <T> void putUnique(Map<String, T> byName, String kind, String name, T definition) {
+    T previous = byName.putIfAbsent(name, definition);
+    if (previous != null && !previous.equals(definition)) {
+      throw invalidArgument(kind + " " + name + " is declared twice with different contents");
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.genlock.core.definition;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+import static dev.genlock.core.error.GenlockException.limitExceeded;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.events.CollectionEndEvent;
+import org.snakeyaml.engine.v2.events.CollectionStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
+import org.snakeyaml.engine.v2.events.ScalarEvent;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.Node;
+
+/** Parses definition files: YAML 1.2, of which JSON is a subset, with any number of documents. */
+public final class DefinitionParser {
+  public static final int MAX_FILE_LENGTH = 16 << 20;
+  private static final int MAX_DEPTH = 16;
+  private static final int MAX_ALIAS_COUNT = 1000;
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private static final List<String> DOCUMENT_KEYS = List.of("entities", "sources", "views");
+  private static final List<String> ENTITY_KEYS =
+      List.of("name", "key", "type", "description", "owner");
+  private static final List<String> SOURCE_KEYS =
+      List.of(
+          "name",
+          "entities",
+          "timestamp_field",
+          "initial_load",
+          "max_lag",
+          "revision",
+          "columns",
+          "description",
+          "owner");
+  private static final List<String> COLUMN_KEYS = List.of("name", "type", "unit", "description");
+  private static final List<String> VIEW_KEYS =
+      List.of("name", "source", "max_staleness", "features", "description", "owner");
+  private static final List<String> FEATURE_KEYS =
+      List.of("name", "type", "unit", "expression", "description");
+
+  private DefinitionParser() {}
+
+  /**
+   * Parses one file. Combine several with {@link DefinitionDocument#merge}.
+   *
+   * @param fileName the name that error messages use
+   */
+  public static DefinitionDocument parse(String fileName, String text) {
+    if (text.length() > MAX_FILE_LENGTH) {
+      throw limitExceeded(
+          "%s has %d characters; the limit is %d"
+              .formatted(fileName, text.length(), MAX_FILE_LENGTH));
+    }
+    String content = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+    if (content.stripLeading().startsWith("{")) {
+      // JSON may be indented with tabs, which the YAML scanner rejects.
+      content = content.replace('\t', ' ');
+    }
+    LoadSettings settings =
+        LoadSettings.builder()
+            .setCodePointLimit(MAX_FILE_LENGTH)
+            .setMaxAliasesForCollections(MAX_ALIAS_COUNT)
+            .build();
+    List<DefinitionDocument> documents = new ArrayList<>();
+    try {
+      checkEvents(fileName, new Parse(settings).parseString(content));
+      for (Node root : new Compose(settings).composeAllFromString(content)) {
+        if (!YamlMapping.isNull(root)) {
+          documents.add(parseDocument(new YamlMapping(fileName, "", root, DOCUMENT_KEYS)));
+        }
+      }
+    } catch (MarkedYamlEngineException e) {
+      String location = YamlMapping.formatLocation(fileName, e.getProblemMark());
+      throw invalidArgument(location + ": invalid YAML: " + e.getProblem());
+    } catch (YamlEngineException e) {
+      throw invalidArgument(fileName + ": invalid YAML: " + e.getMessage());
+    }
+    if (documents.isEmpty()) {
+      throw invalidArgument(fileName + " is empty; expected the keys " + DOCUMENT_KEYS);
+    }
+    return DefinitionDocument.merge(documents);
+  }
+
+  /** Rejects deep nesting, on which the composer would recurse, and tags, which drop text. */
+  private static void checkEvents(String fileName, Iterable<Event> events) {
+    int depth = 0;
+    for (Event event : events) {
+      if (event instanceof CollectionStartEvent && ++depth > MAX_DEPTH) {
+        throw limitExceeded(
+            formatLocation(fileName, event) + ": nesting exceeds " + MAX_DEPTH + " levels");
+      } else if (event instanceof CollectionEndEvent) {
+        depth--;
+      } else if (event instanceof ScalarEvent scalar && scalar.getTag().isPresent()) {
+        // YAML reads the unquoted expression `! a` as the text `a` with the tag `!`.
+        throw invalidArgument(
+            "%s: %s is a YAML tag; put the whole value in quotes"
+                .formatted(formatLocation(fileName, event), formatValue(scalar.getTag().get())));
+      }
+    }
+  }
+
+  private static String formatLocation(String fileName, Event event) {
+    return YamlMapping.formatLocation(fileName, event.getStartMark());
+  }
+
+  private static DefinitionDocument parseDocument(YamlMapping root) {
+    return new DefinitionDocument(
+        parseSection(root, "entities", ENTITY_KEYS, DefinitionParser::parseEntity),
+        parseSection(root, "sources", SOURCE_KEYS, DefinitionParser::parseSource),
+        parseSection(root, "views", VIEW_KEYS, DefinitionParser::parseView));
+  }
+
+  private static <T> List<T> parseSection(
+      YamlMapping root, String key, List<String> allowedKeys, Function<YamlMapping, T> parser) {
+    return root.hasValue(key) ? root.parseMappings(key, allowedKeys, parser) : List.of();
+  }
+
+  private static EntityDefinition parseEntity(YamlMapping entity) {
+    String name = entity.getText("name");
+    String key = entity.getText("key");
+    ValueType type = entity.parseText("type", ValueType::parse);
+    return entity.construct(() -> new EntityDefinition(name, key, type));
+  }
+
+  private static SourceDeclaration parseSource(YamlMapping source) {
+    return new SourceDeclaration(
+        source.getLocation(),
+        source.getText("name"),
+        source.getTexts("entities"),
+        source.getText("timestamp_field"),
+        source.findText("revision"),
+        source.parseMappings("columns", COLUMN_KEYS, DefinitionParser::parseColumn),
+        source.hasValue("initial_load")
+            ? source.parseText("initial_load", DefinitionParser::parseInitialLoad)
+            : InitialLoad.REQUIRED,
+        parseDuration(source, "max_lag"),
+        source.findText("description"),
+        source.findText("owner"));
+  }
+
+  private static ColumnDefinition parseColumn(YamlMapping column) {
+    String name = column.getText("name");
+    ValueType type = column.parseText("type", ValueType::parse);
+    String unit = column.findText("unit");
+    String description = column.findText("description");
+    return column.construct(() -> new ColumnDefinition(name, type, unit, description));
+  }
+
+  private static ViewDeclaration parseView(YamlMapping view) {
+    String source = view.getText("source");
+    GenerationName generation =
+        source.contains("@") ? view.parseText("source", GenerationName::parse) : null;
+    return new ViewDeclaration(
+        view.getLocation(),
+        view.getText("name"),
+        generation == null ? source : generation.name(),
+        generation == null ? null : Integer.valueOf(generation.number()),
+        view.parseMappings("features", FEATURE_KEYS, DefinitionParser::parseFeature),
+        parseDuration(view, "max_staleness"),
+        view.findText("description"),
+        view.findText("owner"));
+  }
+
+  private static FeatureDefinition parseFeature(YamlMapping feature) {
+    String name = feature.getText("name");
+    ValueType type = feature.parseText("type", ValueType::parse);
+    String unit = feature.findText("unit");
+    String expression = feature.findText("expression");
+    String description = feature.findText("description");
+    return feature.construct(
+        () -> new FeatureDefinition(name, type, unit, expression, description));
+  }
+
+  private static @Nullable Duration parseDuration(YamlMapping mapping, String key) {
+    return mapping.<@Nullable Duration>parseText(key, Durations::parse);
+  }
+
+  private static InitialLoad parseInitialLoad(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "required" -> InitialLoad.REQUIRED;
+      case "none" -> InitialLoad.NONE;
+      default ->
+          throw invalidArgument(formatValue(text) + " is invalid; expected required or none");
+    };
+  }
+}
