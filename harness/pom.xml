@@ -30,5 +30,27 @@
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-store</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-rng-sampling</artifactId>
+      <version>1.7</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>workloads</directory>
+        <targetPath>dev/genlock/harness/workload</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

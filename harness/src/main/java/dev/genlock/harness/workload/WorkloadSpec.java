@@ -1,0 +1,200 @@
+package dev.genlock.harness.workload;
+
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * The parameters of a workload file. Every constructor refuses a value outside its range. Maps keep
+ * the order of the file.
+ */
+public record WorkloadSpec(
+    long seed,
+    Map<String, Entity> entities,
+    Views views,
+    Deployments deployments,
+    Reads reads,
+    Writes writes,
+    Rollouts rollouts,
+    Cluster cluster,
+    Measurement measurement) {
+
+  public WorkloadSpec {
+    checkRange("the number of entities", entities.size(), 1, 16);
+    if (reads.vectorsPerCall() > 1 && !entities.containsKey(reads.candidateEntity())) {
+      throw new IllegalArgumentException(
+          "reads.candidate_entity must be one of %s, but is '%s'"
+              .formatted(entities.keySet(), reads.candidateEntity()));
+    }
+  }
+
+  /** One keyspace with the int64 keys 0 to {@code keyCount - 1}. */
+  public record Entity(
+      int keyCount,
+      double zipfExponent,
+      int viewsPerManifest,
+      double writeWeight,
+      double embeddingViewFraction,
+      Map<String, ViewGroup> viewGroups) {
+    public Entity {
+      checkRange("key_count", keyCount, 1, 1_000_000_000);
+      checkRange("zipf_exponent", zipfExponent, 0, 10);
+      checkRange("write_weight", writeWeight, 0, 1e9);
+      checkRange("embedding_view_fraction", embeddingViewFraction, 0, 1);
+      int viewCount = viewGroups.values().stream().mapToInt(ViewGroup::viewCount).sum();
+      checkRange("views_per_manifest", viewsPerManifest, 1, viewCount);
+    }
+  }
+
+  /**
+   * Views that hold a row for the same fraction of keys.
+   *
+   * @param manifestWeight the relative probability that a manifest selects one view of this group
+   */
+  public record ViewGroup(int viewCount, double coverage, double manifestWeight) {
+    public ViewGroup {
+      checkRange("view_count", viewCount, 0, 100_000);
+      checkRange("coverage", coverage, 0.001, 1);
+      checkRange("manifest_weight", manifestWeight, 0.001, 1e9);
+    }
+  }
+
+  /**
+   * The features of every view.
+   *
+   * @param transformedFraction the features that have an expression; the first one always has
+   * @param maxStalenessSeconds 0 for no bound
+   */
+  public record Views(
+      int minFeatureCount,
+      double meanFeatureCount,
+      int maxFeatureCount,
+      Map<ColumnKind, Double> typeWeights,
+      int embeddingLength,
+      double nullFraction,
+      double transformedFraction,
+      long maxStalenessSeconds) {
+    public Views {
+      checkRange("min_feature_count", minFeatureCount, 1, 1000);
+      checkRange("max_feature_count", maxFeatureCount, minFeatureCount, 1000);
+      checkRange("mean_feature_count", meanFeatureCount, minFeatureCount, maxFeatureCount);
+      typeWeights.values().forEach(weight -> checkRange("type_weights", weight, 0, 1e9));
+      double weightSum = typeWeights.values().stream().mapToDouble(weight -> weight).sum();
+      checkRange("the sum of type_weights", weightSum, 0.001, 1e10);
+      checkRange("embedding_length", embeddingLength, 1, 4096);
+      checkRange("null_fraction", nullFraction, 0, 1);
+      checkRange("transformed_fraction", transformedFraction, 0, 1);
+      checkRange("max_staleness_seconds", (double) maxStalenessSeconds, 0, 1e9);
+    }
+  }
+
+  /** The deployments and the skew of their traffic. */
+  public record Deployments(int count, double zipfExponent) {
+    public Deployments {
+      checkRange("count", count, 1, 100_000);
+      checkRange("zipf_exponent", zipfExponent, 0, 10);
+    }
+  }
+
+  /**
+   * The read traffic.
+   *
+   * @param candidateEntity the one entity whose key differs between the vectors of a call
+   * @param driftKeysPerSecond how fast the popularity ranks move through the keys
+   */
+  public record Reads(
+      double vectorsPerSecond,
+      int clientCount,
+      int vectorsPerCall,
+      String candidateEntity,
+      double unknownKeyFraction,
+      double driftKeysPerSecond,
+      double timeoutSeconds) {
+    public Reads {
+      checkRange("vectors_per_second", vectorsPerSecond, 0.1, 1e9);
+      checkRange("client_count", clientCount, 1, 100_000);
+      checkRange("vectors_per_call", vectorsPerCall, 1, 10_000);
+      checkRange("unknown_key_fraction", unknownKeyFraction, 0, 1);
+      checkRange("drift_keys_per_second", driftKeysPerSecond, 0, 1e6);
+      checkRange("timeout_seconds", timeoutSeconds, 0.001, 60);
+    }
+
+    public Duration toTimeout() {
+      return Duration.ofNanos((long) (timeoutSeconds * 1e9));
+    }
+  }
+
+  /**
+   * The streaming writes. One call writes {@code rowsPerCall} rows of one source.
+   *
+   * @param maxLagSeconds the {@code max_lag} of streaming sources; 0 for never
+   */
+  public record Writes(
+      double rowsPerSecond,
+      int rowsPerCall,
+      int clientCount,
+      double streamingSourceFraction,
+      double lateFraction,
+      double maxLatenessSeconds,
+      long maxLagSeconds) {
+    public Writes {
+      checkRange("rows_per_second", rowsPerSecond, 0, 1e9);
+      checkRange("rows_per_call", rowsPerCall, 1, 10_000);
+      checkRange("client_count", clientCount, 1, 100_000);
+      checkRange("streaming_source_fraction", streamingSourceFraction, 0, 1);
+      checkRange("late_fraction", lateFraction, 0, 1);
+      checkRange("max_lateness_seconds", maxLatenessSeconds, 0, 86_400);
+      checkRange("max_lag_seconds", (double) maxLagSeconds, 0, 1e9);
+    }
+  }
+
+  /**
+   * The definition changes during a measurement.
+   *
+   * @param intervalSeconds 0 for no periodic change
+   * @param deploymentsPerChange how many of a changed view's busiest deployments are promoted
+   * @param massPromotion whether all deployments are promoted and rolled back together once
+   */
+  public record Rollouts(double intervalSeconds, int deploymentsPerChange, boolean massPromotion) {
+    public Rollouts {
+      checkRange("interval_seconds", intervalSeconds, 0, 86_400);
+      checkRange("deployments_per_change", deploymentsPerChange, 1, 100_000);
+    }
+  }
+
+  /** The local cluster, and the fraction of the machine's cores that it is pinned to. */
+  public record Cluster(int registryNodeCount, int storeNodeCount, double serverCoreFraction) {
+    public Cluster {
+      checkRange("registry_node_count", registryNodeCount, 1, 7);
+      checkRange("store_node_count", storeNodeCount, 1, 64);
+      checkRange("server_core_fraction", serverCoreFraction, 0.01, 1);
+    }
+  }
+
+  /** The length of a run and the limits that each of its windows must meet. */
+  public record Measurement(
+      int warmupSeconds,
+      int durationSeconds,
+      int windowSeconds,
+      double maxP99Millis,
+      double minSuccessFraction) {
+    public Measurement {
+      checkRange("warmup_seconds", warmupSeconds, 0, 3600);
+      checkRange("duration_seconds", durationSeconds, 1, 7200);
+      checkRange("window_seconds", windowSeconds, 1, 3600);
+      checkRange("max_p99_millis", maxP99Millis, 0.001, 60_000);
+      checkRange("min_success_fraction", minSuccessFraction, 0, 1);
+    }
+  }
+
+  private static void checkRange(String name, double value, double minimum, double maximum) {
+    if (!(value >= minimum && value <= maximum)) {
+      throw new IllegalArgumentException(
+          "%s must be between %s and %s, but is %s"
+              .formatted(name, formatNumber(minimum), formatNumber(maximum), formatNumber(value)));
+    }
+  }
+
+  private static String formatNumber(double value) {
+    return value == Math.rint(value) ? Long.toString((long) value) : Double.toString(value);
+  }
+}

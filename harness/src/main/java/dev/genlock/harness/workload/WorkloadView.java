@@ -1,0 +1,143 @@
+package dev.genlock.harness.workload;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One view of a workload, with the source that only it reads. Each feature derives from the column
+ * of the same index and name. Immutable.
+ */
+public final class WorkloadView {
+  public static final String TIMESTAMP_FIELD = "event_time";
+
+  private final WorkloadSpec spec;
+  private final int index;
+  private final String name;
+  private final WorkloadEntity entity;
+  private final WorkloadSpec.ViewGroup group;
+  private final boolean streaming;
+
+  // The oracle reads these for every served row.
+  final long seed;
+  final long coverageThreshold;
+  final int nullThreshold;
+  final int embeddingLength;
+  final ColumnKind[] kinds;
+  final boolean[] transformed;
+
+  WorkloadView(
+      WorkloadSpec spec,
+      int index,
+      String name,
+      WorkloadEntity entity,
+      WorkloadSpec.ViewGroup group,
+      boolean streaming,
+      List<ColumnKind> kinds,
+      RandomGenerator random) {
+    this.spec = spec;
+    this.index = index;
+    this.name = name;
+    this.entity = entity;
+    this.group = group;
+    this.streaming = streaming;
+    this.kinds = kinds.toArray(new ColumnKind[0]);
+    seed = random.nextLong();
+    coverageThreshold = (long) (group.coverage() * Oracle.COVERAGE_SCALE);
+    nullThreshold = (int) (spec.views().nullFraction() * Oracle.NULL_SCALE);
+    embeddingLength = spec.views().embeddingLength();
+    transformed = new boolean[kinds.size()];
+    for (int column = 0; column < transformed.length; column++) {
+      transformed[column] = column == 0 || random.nextDouble() < spec.views().transformedFraction();
+    }
+  }
+
+  /** Returns the index in {@link Workload#getViews}. */
+  public int getIndex() {
+    return index;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public String getSourceName() {
+    return name + "_source";
+  }
+
+  public WorkloadEntity getEntity() {
+    return entity;
+  }
+
+  public WorkloadSpec.ViewGroup getGroup() {
+    return group;
+  }
+
+  /** Returns whether the source receives writes after its initial load. */
+  public boolean isStreaming() {
+    return streaming;
+  }
+
+  public int getFeatureCount() {
+    return kinds.length;
+  }
+
+  public ColumnKind getKind(int column) {
+    return kinds[column];
+  }
+
+  public static String getColumnName(int column) {
+    return "f" + column;
+  }
+
+  public SourceDefinition createSourceDefinition() {
+    List<ColumnDefinition> columns = new ArrayList<>();
+    for (int column = 0; column < kinds.length; column++) {
+      columns.add(ColumnDefinition.of(getColumnName(column), kinds[column].getType()));
+    }
+    return new SourceDefinition(
+        getSourceName(),
+        List.of(entity.createDefinition()),
+        TIMESTAMP_FIELD,
+        null,
+        columns,
+        InitialLoad.REQUIRED,
+        toDuration(streaming ? spec.writes().maxLagSeconds() : 0),
+        null,
+        null);
+  }
+
+  /** Returns the definition that must be registered as number {@code generation}, from 1. */
+  public ViewDefinition createViewDefinition(int generation) {
+    List<FeatureDefinition> features = new ArrayList<>();
+    for (int column = 0; column < kinds.length; column++) {
+      String columnName = getColumnName(column);
+      String expression =
+          transformed[column] ? kinds[column].formatExpression(columnName, generation) : null;
+      features.add(FeatureDefinition.of(columnName, kinds[column].getType(), expression));
+    }
+    Duration maxStaleness = toDuration(spec.views().maxStalenessSeconds());
+    return new ViewDefinition(name, createSourceDefinition(), features, maxStaleness, null, null);
+  }
+
+  /** Returns a feature reference that selects all features of {@code generation}. */
+  public String formatReference(int generation) {
+    return name + "@" + generation + ":*";
+  }
+
+  private static @Nullable Duration toDuration(long seconds) {
+    return seconds == 0 ? null : Duration.ofSeconds(seconds);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
