@@ -11,5 +11,11 @@ public final class FrameType {
   /** A batch of replication messages between store nodes. */
   public static final byte REPLICATION = 4;
 
+  /** A clock reading between registry nodes. */
+  public static final byte REGISTRY_CLOCK = 16;
+
+  /** The consensus identity and log position of a registry node. */
+  public static final byte REGISTRY_MEMBER = 17;
+
   private FrameType() {}
 }

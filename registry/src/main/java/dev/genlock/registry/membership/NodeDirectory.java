@@ -1,0 +1,164 @@
+package dev.genlock.registry.membership;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.roster.RosterRepair;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The replicated record of store node processes, and the commands that change the nodes. */
+public final class NodeDirectory {
+  /** The limit on the store nodes of one cluster. */
+  public static final int MAX_NODE_COUNT = 4096;
+
+  private static final int RETAINED_PROCESS_COUNT = 8;
+
+  /** The most recently registered process ids of each node, the current one last. */
+  private final TreeMap<String, List<Long>> processIds;
+
+  public NodeDirectory(Map<String, List<Long>> processIds) {
+    this.processIds = new TreeMap<>(processIds);
+  }
+
+  public SortedMap<String, List<Long>> getProcessIds() {
+    return Collections.unmodifiableSortedMap(processIds);
+  }
+
+  /** Returns true if the process was registered, even if another has superseded it since. */
+  public boolean wasRegistered(NodeMessage.Register request) {
+    return processIds.getOrDefault(request.nodeId(), List.of()).contains(request.processId());
+  }
+
+  public boolean isCurrent(NodeMessage.Register request) {
+    List<Long> ids = processIds.get(request.nodeId());
+    return ids != null && ids.getLast() == request.processId();
+  }
+
+  /**
+   * Registers new processes. A node that is live is skipped: its previous process is declared
+   * failed first, together with all others that failed at the same time.
+   */
+  public void register(ImageEditor editor, List<NodeMessage.Register> requests) {
+    Set<String> registeredIds = new HashSet<>();
+    for (NodeMessage.Register request : requests) {
+      NodeInfo previous = editor.nodes.find(request.nodeId());
+      if (wasRegistered(request) || (previous != null && previous.live())) {
+        continue;
+      }
+      List<Long> ids = new ArrayList<>(processIds.getOrDefault(request.nodeId(), List.of()));
+      ids.add(request.processId());
+      if (ids.size() > RETAINED_PROCESS_COUNT) {
+        ids.removeFirst();
+      }
+      processIds.put(request.nodeId(), ids);
+      registeredIds.add(request.nodeId());
+      editor.nodes.put(
+          new NodeInfo(
+              request.nodeId(),
+              editor.getNextEpoch(),
+              request.diskId(),
+              request.zone(),
+              request.clientAddress(),
+              request.peerAddress(),
+              request.memoryLimitBytes(),
+              true,
+              previous != null && previous.draining()));
+    }
+    new RosterRepair(editor).repairAll(registeredIds);
+  }
+
+  /** Marks processes as failed or live again, ignoring those that were superseded. */
+  public static void setLiveness(
+      ImageEditor editor, List<ProcessRef> failed, List<ProcessRef> returned) {
+    for (ProcessRef process : failed) {
+      setLive(editor, process, false);
+    }
+    Set<String> returnedIds = new HashSet<>();
+    for (ProcessRef process : returned) {
+      if (setLive(editor, process, true)) {
+        returnedIds.add(process.nodeId());
+      }
+    }
+    new RosterRepair(editor).repairAll(returnedIds);
+  }
+
+  private static boolean setLive(ImageEditor editor, ProcessRef process, boolean live) {
+    NodeInfo node = editor.nodes.find(process.nodeId());
+    if (node == null || !process.matches(node) || node.live() == live) {
+      return false;
+    }
+    editor.nodes.put(copyNode(node, live, node.draining()));
+    return true;
+  }
+
+  /** Refuses to drain a node if fewer than {@code replicationFactor} others could hold replicas. */
+  public static void setDraining(
+      ImageEditor editor, String nodeId, boolean draining, int replicationFactor) {
+    NodeInfo node = getNode(editor, nodeId);
+    long remainingCount =
+        editor.nodes.getAll().values().stream()
+            .filter(other -> other.live() && !other.draining() && !other.id().equals(nodeId))
+            .count();
+    if (draining && remainingCount < replicationFactor) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "draining node %s would leave %d live store nodes, but each shard needs %d; add a node first"
+              .formatted(nodeId, remainingCount, replicationFactor));
+    }
+    editor.nodes.put(copyNode(node, node.live(), draining));
+  }
+
+  /** Refuses to remove a node that any roster names. */
+  public void remove(ImageEditor editor, String nodeId) {
+    getNode(editor, nodeId);
+    long replicaCount =
+        editor.rosters.getAll().values().stream().filter(r -> namesNode(r, nodeId)).count();
+    if (replicaCount > 0) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "node %s is still a member of %d shards; drain it and wait for the replicas to move"
+              .formatted(nodeId, replicaCount));
+    }
+    editor.nodes.remove(nodeId);
+  }
+
+  private static boolean namesNode(Roster roster, String nodeId) {
+    return roster.findVoter(nodeId) != null
+        || roster.target().contains(nodeId)
+        || roster.readers().stream().anyMatch(reader -> reader.nodeId().equals(nodeId))
+        || roster.departing().stream().anyMatch(member -> member.nodeId().equals(nodeId));
+  }
+
+  private static NodeInfo getNode(ImageEditor editor, String nodeId) {
+    NodeInfo node = editor.nodes.find(nodeId);
+    if (node == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "store node " + GenlockException.formatValue(nodeId) + " does not exist");
+    }
+    return node;
+  }
+
+  private static NodeInfo copyNode(NodeInfo node, boolean live, boolean draining) {
+    return new NodeInfo(
+        node.id(),
+        node.incarnation(),
+        node.diskId(),
+        node.zone(),
+        node.clientAddress(),
+        node.peerAddress(),
+        node.memoryLimitBytes(),
+        live,
+        draining);
+  }
+}

@@ -1,0 +1,192 @@
+package dev.genlock.registry.membership;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Roster;
+import dev.genlock.registry.roster.MemberHealth;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns the reports of stalled primaries into exclusions of nodes that still reach the registry.
+ *
+ * <p>Each report is an edge between two nodes that cannot work together, and excluding either end
+ * resolves it. A greedy vertex cover approximates the fewest exclusions, so a primary that reaches
+ * nobody is excluded instead of its peers. An excluded node stays failed for a back-off that
+ * doubles with each repetition. At most a third of the nodes are excluded at once.
+ */
+final class Suspicions {
+  private static final Logger LOG = LoggerFactory.getLogger(Suspicions.class);
+
+  private static final long REPORT_LIFETIME_NANOS = 750_000_000L;
+
+  /** Longer than one heartbeat interval, so that every affected primary has reported. */
+  private static final long GATHERING_NANOS = 300_000_000L;
+
+  /** How long a node is spared if some shard cannot commit without it. */
+  private static final long INDISPENSABLE_GRACE_NANOS = 5_000_000_000L;
+
+  private static final long MIN_BACKOFF_NANOS = 2_000_000_000L;
+  private static final long MAX_BACKOFF_NANOS = 64_000_000_000L;
+  private static final long BACKOFF_RESET_NANOS = 120_000_000_000L;
+
+  private record Report(String primary, String suspect, long firstNanos, long lastNanos) {
+    boolean involves(String nodeId) {
+      return primary.equals(nodeId) || suspect.equals(nodeId);
+    }
+  }
+
+  private record Exclusion(long backoffNanos, long endNanos) {}
+
+  private final Map<String, List<Report>> reportsByPrimary = new TreeMap<>();
+  private final Map<String, Exclusion> exclusions = new TreeMap<>();
+
+  /** Replaces the reports of {@code primary}. */
+  void record(String primary, List<String> suspects, long nowNanos) {
+    List<Report> previous = reportsByPrimary.remove(primary);
+    for (String suspect : new TreeSet<>(suspects)) {
+      long firstNanos = nowNanos;
+      for (Report report : previous == null ? List.<Report>of() : previous) {
+        if (report.suspect.equals(suspect)) {
+          firstNanos = report.firstNanos;
+        }
+      }
+      reportsByPrimary
+          .computeIfAbsent(primary, _ -> new ArrayList<>())
+          .add(new Report(primary, suspect, firstNanos, nowNanos));
+    }
+  }
+
+  /** Forgets what concerned the previous process of a node. */
+  void forgetProcess(String nodeId) {
+    exclusions.remove(nodeId);
+    reportsByPrimary.values().forEach(reports -> reports.removeIf(r -> r.involves(nodeId)));
+  }
+
+  boolean isExcluded(String nodeId, long nowNanos) {
+    Exclusion exclusion = exclusions.get(nodeId);
+    return exclusion != null && nowNanos < exclusion.endNanos;
+  }
+
+  /** Returns the members of {@code responsiveIds} that must be marked as failed. */
+  List<String> chooseExclusions(ClusterImage image, Set<String> responsiveIds, long nowNanos) {
+    exclusions.values().removeIf(entry -> nowNanos - entry.endNanos > BACKOFF_RESET_NANOS);
+    Set<String> excludedIds = new TreeSet<>(exclusions.keySet());
+    excludedIds.removeIf(nodeId -> !isExcluded(nodeId, nowNanos));
+    List<Report> reports = new ArrayList<>();
+    reportsByPrimary.values().forEach(reports::addAll);
+    reports.removeIf(
+        report ->
+            nowNanos - report.lastNanos > REPORT_LIFETIME_NANOS
+                || !responsiveIds.contains(report.primary)
+                || !responsiveIds.contains(report.suspect)
+                || excludedIds.stream().anyMatch(report::involves));
+    if (reports.stream().anyMatch(report -> nowNanos - report.firstNanos >= GATHERING_NANOS)) {
+      retainResolvable(reports, image);
+      int limit = Math.max(1, image.nodes().size() / 3);
+      while (excludedIds.size() < limit) {
+        String nodeId = chooseNode(reports, image, excludedIds, nowNanos);
+        if (nodeId == null) {
+          break;
+        }
+        exclude(nodeId, reports, nowNanos);
+        excludedIds.add(nodeId);
+        reports.removeIf(report -> report.involves(nodeId));
+      }
+    }
+    return excludedIds.stream().filter(responsiveIds::contains).toList();
+  }
+
+  /** Keeps the reports about members that the primary's shards can commit without. */
+  private static void retainResolvable(List<Report> reports, ClusterImage image) {
+    MemberHealth health = new MemberHealth(image.nodes());
+    Map<String, Set<String>> removableByPrimary = new HashMap<>();
+    reports.forEach(report -> removableByPrimary.put(report.primary, new HashSet<>()));
+    for (Roster roster : image.rosters().values()) {
+      Set<String> removable = removableByPrimary.get(roster.primary());
+      if (removable == null) {
+        continue;
+      }
+      if (health.findIntactDurable(roster).size() > roster.getMajority()) {
+        removable.addAll(roster.durable());
+      }
+      for (Roster.Reader reader : roster.readers()) {
+        if (!roster.durable().contains(reader.nodeId())) {
+          removable.add(reader.nodeId());
+        }
+      }
+    }
+    reports.removeIf(
+        report ->
+            !removableByPrimary.getOrDefault(report.primary, Set.of()).contains(report.suspect));
+  }
+
+  /** Returns the node in the most reports, preferring a suspect to its accuser. */
+  private static @Nullable String chooseNode(
+      List<Report> reports, ClusterImage image, Set<String> excludedIds, long nowNanos) {
+    Map<String, Set<String>> neighbours = new TreeMap<>();
+    Map<String, Integer> accuserCounts = new HashMap<>();
+    long longestNanos = 0;
+    for (Report report : reports) {
+      neighbours.computeIfAbsent(report.primary, _ -> new HashSet<>()).add(report.suspect);
+      neighbours.computeIfAbsent(report.suspect, _ -> new HashSet<>()).add(report.primary);
+      accuserCounts.merge(report.suspect, 1, Integer::sum);
+      longestNanos = Math.max(longestNanos, nowNanos - report.firstNanos);
+    }
+    if (longestNanos < GATHERING_NANOS) {
+      return null;
+    }
+    String nodeId =
+        Collections.max(
+            neighbours.keySet(),
+            Comparator.comparingInt((String id) -> neighbours.getOrDefault(id, Set.of()).size())
+                .thenComparingInt(id -> accuserCounts.getOrDefault(id, 0)));
+    boolean spared =
+        longestNanos < INDISPENSABLE_GRACE_NANOS && isIndispensable(nodeId, image, excludedIds);
+    return spared ? null : nodeId;
+  }
+
+  private static boolean isIndispensable(
+      String nodeId, ClusterImage image, Set<String> excludedIds) {
+    MemberHealth health = new MemberHealth(image.nodes());
+    Predicate<String> remains = id -> !id.equals(nodeId) && !excludedIds.contains(id);
+    for (Roster roster : image.rosters().values()) {
+      if (roster.durable().contains(nodeId)
+          && (health.findIntactDurable(roster).stream().filter(remains).count()
+                  < roster.getMajority()
+              || health.findPrimaryCandidates(roster).stream().noneMatch(remains))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void exclude(String nodeId, List<Report> reports, long nowNanos) {
+    Exclusion previous = exclusions.get(nodeId);
+    long backoffNanos =
+        previous == null
+            ? MIN_BACKOFF_NANOS
+            : Math.min(MAX_BACKOFF_NANOS, 2 * previous.backoffNanos);
+    exclusions.put(nodeId, new Exclusion(backoffNanos, nowNanos + backoffNanos));
+    LOG.warn(
+        "Excluding store node {} for {} s because commits stall: {}",
+        nodeId,
+        TimeUnit.NANOSECONDS.toSeconds(backoffNanos),
+        reports.stream()
+            .filter(report -> report.involves(nodeId))
+            .map(report -> report.primary + " waits for " + report.suspect)
+            .toList());
+  }
+}

@@ -1,0 +1,119 @@
+package dev.genlock.registry.node;
+
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.membership.ProcessRef;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current connection of each store node, and the requests and notices that the leader sends.
+ */
+final class ConnectedNodes {
+  private static final long STATUS_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** Each notice causes one lease request per node, so this bounds them to 10,000 a second. */
+  private static final long NOTICE_INTERVAL_PER_NODE_NANOS = 100_000L;
+
+  private record StatusCall(
+      NodeConnection connection, EventLoop.Timer timeout, Consumer<@Nullable NodeStatus> onReply) {}
+
+  private final EventLoop loop;
+  private final Map<String, NodeConnection> connections = new TreeMap<>();
+  private final Map<Long, StatusCall> statusCalls = new TreeMap<>();
+  private long nextRequestId = 1;
+  private long newestEpoch;
+  private boolean noticeScheduled;
+  private long noticeSentNanos;
+
+  ConnectedNodes(EventLoop loop) {
+    this.loop = loop;
+    this.noticeSentNanos = loop.getNanoTime();
+  }
+
+  /** Makes {@code connection} the current one of {@code node}, unless a newer one is open. */
+  void bind(NodeInfo node, NodeConnection connection) {
+    connection.setProcess(ProcessRef.of(node));
+    NodeConnection current = connections.get(node.id());
+    if (current == null || current.getSerialNumber() < connection.getSerialNumber()) {
+      connections.put(node.id(), connection);
+    }
+  }
+
+  /** Returns true if the closed {@code connection} was the current one of its node. */
+  boolean unbind(NodeConnection connection) {
+    statusCalls.entrySet().stream()
+        .filter(entry -> entry.getValue().connection == connection)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(requestId -> completeStatusCall(requestId, null));
+    ProcessRef process = connection.getProcess();
+    return process != null && connections.remove(process.nodeId(), connection);
+  }
+
+  /** Asks every node to renew its lease soon. */
+  void announceEpoch(long epoch) {
+    newestEpoch = epoch;
+    if (!noticeScheduled) {
+      noticeScheduled = true;
+      long dueNanos = noticeSentNanos + connections.size() * NOTICE_INTERVAL_PER_NODE_NANOS;
+      loop.schedule(Math.max(0, dueNanos - loop.getNanoTime()), this::sendNotice);
+    }
+  }
+
+  private void sendNotice() {
+    noticeScheduled = false;
+    noticeSentNanos = loop.getNanoTime();
+    byte[] frame = MessageCodec.encodeFrame(new RegistryMessage.EpochNotice(newestEpoch));
+    for (NodeConnection connection : List.copyOf(connections.values())) {
+      if (connection.isWritable()) {
+        connection.sendFrame(frame);
+      }
+    }
+  }
+
+  /** See {@link CatalogHost#requestStatus}. */
+  void requestStatus(
+      String nodeId,
+      RegistryMessage.StatusRequest request,
+      Consumer<@Nullable NodeStatus> onReply) {
+    NodeConnection connection = connections.get(nodeId);
+    if (connection == null) {
+      loop.execute(() -> onReply.accept(null));
+      return;
+    }
+    long requestId = nextRequestId++;
+    EventLoop.Timer timeout =
+        loop.schedule(STATUS_TIMEOUT_NANOS, () -> completeStatusCall(requestId, null));
+    statusCalls.put(requestId, new StatusCall(connection, timeout, onReply));
+    connection.send(
+        new RegistryMessage.StatusRequest(
+            requestId,
+            request.sourceIds(),
+            request.viewIds(),
+            request.sampleCoverage(),
+            request.includeRoutes()));
+  }
+
+  void onStatusReply(NodeConnection connection, NodeMessage.StatusReply reply) {
+    StatusCall call = statusCalls.get(reply.requestId());
+    if (call != null && call.connection == connection) {
+      completeStatusCall(reply.requestId(), reply.status());
+    }
+  }
+
+  private void completeStatusCall(long requestId, @Nullable NodeStatus status) {
+    StatusCall call = statusCalls.remove(requestId);
+    if (call != null) {
+      call.timeout.cancel();
+      call.onReply.accept(status);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.genlock.registry.node;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** The recent changes of the image, and when this process saw them commit. */
+final class ImageHistory {
+  private static final int MAX_DELTA_COUNT = 256;
+
+  private record Removal(long epoch, long seenNanos) {}
+
+  private final EventLoop loop;
+  private final ArrayDeque<ImageDelta> deltas = new ArrayDeque<>();
+  private final ArrayDeque<Removal> unfencedRemovals = new ArrayDeque<>();
+  private long fencedEpoch;
+
+  ImageHistory(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void record(ImageDelta delta) {
+    deltas.addLast(delta);
+    if (deltas.size() > MAX_DELTA_COUNT) {
+      deltas.removeFirst();
+    }
+    boolean removesReader =
+        delta.rosters().updated().stream()
+            .flatMap(roster -> roster.departing().stream())
+            .anyMatch(member -> member.epoch() == delta.epoch());
+    if (removesReader) {
+      unfencedRemovals.addLast(new Removal(delta.epoch(), loop.getNanoTime()));
+    }
+  }
+
+  /** Restarts at the image of a snapshot, whose departing readers wait a whole fence time. */
+  void reset(ClusterImage image) {
+    deltas.clear();
+    unfencedRemovals.addLast(new Removal(image.epoch(), loop.getNanoTime()));
+  }
+
+  /**
+   * Returns the consecutive deltas from {@code knownEpoch} to {@code image}, or the whole image.
+   */
+  List<ImageDelta> getDeltas(long knownEpoch, ClusterImage image) {
+    if (knownEpoch == image.epoch()) {
+      return List.of();
+    }
+    if (knownEpoch == 0 || deltas.isEmpty() || deltas.getFirst().fromEpoch() > knownEpoch) {
+      return List.of(image.computeDeltaFrom(ClusterImage.EMPTY));
+    }
+    return deltas.stream().filter(delta -> delta.epoch() > knownEpoch).toList();
+  }
+
+  /**
+   * Returns the highest epoch that removed a reader and was applied here at least one fence time
+   * ago. Applying follows the commit on followers too, so a new leader need not restart the wait.
+   */
+  long advanceFencedEpoch() {
+    while (!unfencedRemovals.isEmpty()
+        && loop.getNanoTime() - unfencedRemovals.getFirst().seenNanos >= LeaseTimes.FENCE_NANOS) {
+      fencedEpoch = Math.max(fencedEpoch, unfencedRemovals.removeFirst().epoch);
+    }
+    return fencedEpoch;
+  }
+}

@@ -1,0 +1,240 @@
+package dev.genlock.registry.node;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.membership.FailureDetector;
+import dev.genlock.registry.membership.NodeDirectory;
+import dev.genlock.registry.membership.ProcessRef;
+import dev.genlock.registry.placement.PlacementPlanner;
+import dev.genlock.registry.placement.TargetChange;
+import dev.genlock.registry.roster.MemberHealth;
+import dev.genlock.registry.state.Command;
+import dev.genlock.registry.state.RegistryState;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The duties of one period of leadership: it turns heartbeats, registrations and proposals into
+ * commands, with at most one command of each kind pending. It holds no state that must survive.
+ */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  /** A longer gap between ticks is a pause of this process, in which it observed nothing. */
+  private static final long MAX_TICK_GAP_NANOS = 2 * RegistryNode.TICK_NANOS;
+
+  private static final int MAX_NAME_LENGTH = 255;
+
+  private record Registration(NodeConnection connection, NodeMessage.Register request) {}
+
+  private final EventLoop loop;
+  private final RegistryState state;
+  private final Proposer proposer;
+  private final ConnectedNodes connectedNodes;
+  private final long replacementDelayNanos;
+  private final FailureDetector detector = new FailureDetector();
+  private final PlacementPlanner planner;
+  private final Map<String, Registration> registrations = new TreeMap<>();
+  private final Map<Integer, NodeMessage.ProposeRoster> proposals = new TreeMap<>();
+  private final Set<String> pendingCommandKinds = new HashSet<>();
+  private long tickNanos;
+  private boolean flushScheduled;
+
+  Leader(
+      EventLoop loop,
+      RegistryState state,
+      Proposer proposer,
+      ConnectedNodes connectedNodes,
+      Duration replacementDelay) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    this.connectedNodes = connectedNodes;
+    this.replacementDelayNanos = replacementDelay.toNanos();
+    this.planner = new PlacementPlanner(loop, connectedNodes::requestStatus);
+    this.tickNanos = loop.getNanoTime();
+  }
+
+  /** Runs the periodic duties. */
+  void runTick(long fencedEpoch) {
+    long elapsedNanos = loop.getNanoTime() - tickNanos;
+    tickNanos += elapsedNanos;
+    if (!proposer.isStalled()) {
+      detector.advanceTime(Math.min(elapsedNanos, MAX_TICK_GAP_NANOS));
+    }
+    ClusterImage image = state.getImage();
+    FailureDetector.Verdict verdict = detector.evaluate(image);
+    if (!verdict.isEmpty() && !isPending(Command.SetLiveness.class)) {
+      LOG.info("Store nodes failed: {}; returned: {}", verdict.failed(), verdict.returned());
+      submit(new Command.SetLiveness(verdict.failed(), verdict.returned()));
+    }
+    if (fencedEpoch > state.getFencedEpoch() && !isPending(Command.ClearDeparting.class)) {
+      submit(new Command.ClearDeparting(fencedEpoch));
+    }
+    if (!isPending(Command.SetTargets.class)) {
+      List<TargetChange> changes =
+          planner.planChanges(
+              image, node -> detector.getFailedDurationNanos(node) >= replacementDelayNanos);
+      if (!changes.isEmpty()) {
+        submit(new Command.SetTargets(changes));
+      }
+    }
+    flushRequests();
+  }
+
+  /** Returns true if the request came from the current process of a registered node. */
+  boolean onHeartbeat(NodeConnection connection, NodeMessage.LeaseRequest request) {
+    NodeInfo node = findNode(new ProcessRef(request.nodeId(), request.incarnation()));
+    if (node == null || connection.isClosed()) {
+      return false;
+    }
+    connectedNodes.bind(node, connection);
+    detector.onHeartbeat(node, request.suspects());
+    planner.recordMemoryUse(node.id(), request.memoryUsedBytes());
+    return true;
+  }
+
+  void onDisconnected(ProcessRef process) {
+    NodeInfo node = findNode(process);
+    if (node != null) {
+      detector.onDisconnected(node);
+    }
+  }
+
+  void onStopped(NodeMessage.Stopped message) {
+    NodeInfo node = findNode(new ProcessRef(message.nodeId(), message.incarnation()));
+    if (node != null) {
+      LOG.info("Store node {} stopped: {}", node.id(), message.reason());
+      detector.onStopped(node);
+    }
+  }
+
+  void onProposal(NodeMessage.ProposeRoster proposal) {
+    if (isCurrent(proposal)) {
+      proposals.put(proposal.shardId(), proposal);
+      scheduleFlush();
+    }
+  }
+
+  void onRegister(NodeConnection connection, NodeMessage.Register request) {
+    String rejection = findRejection(request);
+    if (rejection != null) {
+      connection.send(new RegistryMessage.Rejected(rejection));
+      return;
+    }
+    Registration registration = new Registration(connection, request);
+    if (answerIfRegistered(registration)) {
+      return;
+    }
+    NodeInfo previous = state.getImage().nodes().get(request.nodeId());
+    if (previous != null) {
+      detector.onSuccessorStarted(previous);
+    }
+    registrations.put(request.nodeId(), registration);
+    scheduleFlush();
+  }
+
+  private @Nullable String findRejection(NodeMessage.Register request) {
+    if (request.clusterId() != null && !request.clusterId().equals(state.getClusterId())) {
+      return "the disk of node %s belongs to cluster %s, but this registry runs cluster %s"
+          .formatted(request.nodeId(), request.clusterId(), state.getClusterId());
+    }
+    for (String name : Arrays.asList(request.nodeId(), request.diskId(), request.zone())) {
+      if (name == null || name.length() > MAX_NAME_LENGTH) {
+        return "node id, disk id and zone must have at most %d characters, but one is %s"
+            .formatted(MAX_NAME_LENGTH, GenlockException.formatValue(name));
+      }
+    }
+    Map<String, NodeInfo> nodes = state.getImage().nodes();
+    if (nodes.size() >= NodeDirectory.MAX_NODE_COUNT && !nodes.containsKey(request.nodeId())) {
+      return "the cluster has reached its limit of "
+          + NodeDirectory.MAX_NODE_COUNT
+          + " store nodes";
+    }
+    return null;
+  }
+
+  private boolean answerIfRegistered(Registration registration) {
+    NodeMessage.Register request = registration.request;
+    if (!state.getNodeDirectory().wasRegistered(request)) {
+      return false;
+    }
+    NodeInfo node = state.getImage().nodes().get(request.nodeId());
+    registration.connection.send(
+        node != null && state.getNodeDirectory().isCurrent(request)
+            ? new RegistryMessage.Registered(state.getClusterId(), node.incarnation())
+            : new RegistryMessage.Rejected(
+                "this process of node " + request.nodeId() + " was superseded or removed"));
+    return true;
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.execute(this::flushRequests);
+    }
+  }
+
+  /** Submits the waiting registrations and proposals, each kind as one command. */
+  private void flushRequests() {
+    flushScheduled = false;
+    registrations
+        .values()
+        .removeIf(waiting -> waiting.connection.isClosed() || answerIfRegistered(waiting));
+    MemberHealth health = new MemberHealth(state.getImage().nodes());
+    List<NodeMessage.Register> requests =
+        registrations.values().stream()
+            .map(Registration::request)
+            .filter(request -> !health.isLive(request.nodeId()))
+            .toList();
+    if (!requests.isEmpty() && !isPending(Command.RegisterNodes.class)) {
+      LOG.info("Registering store nodes {}", requests.stream().map(r -> r.nodeId()).toList());
+      submit(new Command.RegisterNodes(requests));
+    }
+    proposals.values().removeIf(proposal -> !isCurrent(proposal));
+    if (!proposals.isEmpty() && !isPending(Command.ChangeRosters.class)) {
+      submit(new Command.ChangeRosters(List.copyOf(proposals.values())));
+      proposals.clear();
+    }
+  }
+
+  private boolean isCurrent(NodeMessage.ProposeRoster proposal) {
+    Roster roster = state.getImage().rosters().get(proposal.shardId());
+    return roster != null && roster.version() == proposal.expectedVersion();
+  }
+
+  private @Nullable NodeInfo findNode(ProcessRef process) {
+    NodeInfo node = state.getImage().nodes().get(process.nodeId());
+    return process.matches(node) ? node : null;
+  }
+
+  private boolean isPending(Class<? extends Command> kind) {
+    return pendingCommandKinds.contains(kind.getName());
+  }
+
+  /** After a failure, the next tick derives the command again. */
+  private void submit(Command command) {
+    String kind = command.getClass().getName();
+    pendingCommandKinds.add(kind);
+    proposer.submit(
+        command,
+        _ -> {
+          pendingCommandKinds.remove(kind);
+          scheduleFlush();
+        },
+        _ -> pendingCommandKinds.remove(kind));
+  }
+}

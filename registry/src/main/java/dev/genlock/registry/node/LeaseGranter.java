@@ -1,0 +1,76 @@
+package dev.genlock.registry.node;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.registry.state.RegistryState;
+import dev.genlock.registry.time.ClusterClock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Answers lease requests, each behind a barrier that began after the request arrived. */
+final class LeaseGranter {
+  private final RegistryState state;
+  private final Proposer proposer;
+  private final ImageHistory history;
+  private final ClusterClock clock;
+  private final Map<Long, GrantFrame> framesByKnownEpoch = new HashMap<>();
+  private long frameEpoch;
+
+  LeaseGranter(RegistryState state, Proposer proposer, ImageHistory history, ClusterClock clock) {
+    this.state = state;
+    this.proposer = proposer;
+    this.history = history;
+    this.clock = clock;
+  }
+
+  void requestLease(NodeConnection connection, NodeMessage.LeaseRequest request) {
+    boolean urgent = request.knownEpoch() != state.getImage().epoch() || connection.isNew();
+    // A failed barrier needs no reply, because the node repeats its request.
+    proposer.runAfterBarrier(urgent, () -> grantLease(connection, request), _ -> {});
+  }
+
+  private void grantLease(NodeConnection connection, NodeMessage.LeaseRequest request) {
+    ClusterImage image = state.getImage();
+    String rejection = findRejection(request, image);
+    if (rejection != null) {
+      connection.send(new RegistryMessage.Rejected(rejection));
+      return;
+    }
+    if (!connection.isWritable()) {
+      return;
+    }
+    if (frameEpoch != image.epoch()) {
+      framesByKnownEpoch.clear();
+      frameEpoch = image.epoch();
+    }
+    GrantFrame frame = framesByKnownEpoch.get(request.knownEpoch());
+    if (frame == null) {
+      List<ImageDelta> deltas = history.getDeltas(request.knownEpoch(), image);
+      frame = new GrantFrame(image.epoch(), deltas);
+      framesByKnownEpoch.put(request.knownEpoch(), frame);
+    }
+    connection.sendGrant(frame.getFrame(request.requestId(), clock.getTimeMicros()));
+  }
+
+  private static @Nullable String findRejection(
+      NodeMessage.LeaseRequest request, ClusterImage image) {
+    NodeInfo node = image.nodes().get(request.nodeId());
+    if (node == null) {
+      return "node " + request.nodeId() + " is not a member of this cluster; it was removed";
+    }
+    if (node.incarnation() != request.incarnation()) {
+      return "incarnation %d of node %s was superseded by incarnation %d at %s"
+          .formatted(request.incarnation(), node.id(), node.incarnation(), node.peerAddress());
+    }
+    if (request.knownEpoch() > image.epoch()) {
+      return "node %s has seen epoch %d, but the registry is at epoch %d"
+          .formatted(node.id(), request.knownEpoch(), image.epoch());
+    }
+    return null;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.genlock.registry.node;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.membership.NodeDirectory;
+import dev.genlock.registry.placement.ShardAllocator;
+import dev.genlock.registry.roster.RosterRepair;
+import dev.genlock.registry.state.Command;
+import dev.genlock.registry.state.RegistryState;
+import dev.genlock.registry.time.ClusterClock;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the catalog to the parts of a {@link RegistryNode}. */
+record NodeCatalogHost(
+    RegistryNodeSettings settings,
+    EventLoop loop,
+    RegistryState state,
+    ClusterClock clock,
+    Proposer proposer,
+    ConnectedNodes connectedNodes)
+    implements CatalogHost {
+  @Override
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public ClusterImage getImage() {
+    return state.getImage();
+  }
+
+  @Override
+  public long getClusterTimeMicros() {
+    return clock.getTimeMicros();
+  }
+
+  @Override
+  public List<Address> getRegistryAddresses() {
+    return settings.registryAddresses();
+  }
+
+  @Override
+  public Address getAddress() {
+    return settings.address();
+  }
+
+  @Override
+  public void submit(
+      byte[] command, Consumer<byte[]> onApplied, Consumer<GenlockException> onFailure) {
+    proposer.submit(new Command.CatalogCommand(command), onApplied, onFailure);
+  }
+
+  @Override
+  public void runAfterBarrier(Runnable onPassed, Consumer<GenlockException> onFailure) {
+    proposer.runAfterBarrier(true, onPassed, onFailure);
+  }
+
+  @Override
+  public void requestStatus(
+      String nodeId,
+      RegistryMessage.StatusRequest request,
+      Consumer<@Nullable NodeStatus> onReply) {
+    connectedNodes.requestStatus(nodeId, request, onReply);
+  }
+
+  @Override
+  public List<Integer> createShards(ImageEditor editor, int keyspaceId) {
+    return ShardAllocator.createShards(editor, keyspaceId, state.getReplicationFactor());
+  }
+
+  @Override
+  public void setDraining(ImageEditor editor, String nodeId, boolean draining) {
+    NodeDirectory.setDraining(editor, nodeId, draining, state.getReplicationFactor());
+  }
+
+  @Override
+  public void removeNode(ImageEditor editor, String nodeId) {
+    state.getNodeDirectory().remove(editor, nodeId);
+  }
+
+  @Override
+  public void forceRecovery(ImageEditor editor, int shardId) {
+    new RosterRepair(editor).forceRecovery(shardId);
+  }
+}

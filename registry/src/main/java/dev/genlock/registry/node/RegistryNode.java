@@ -1,0 +1,259 @@
+package dev.genlock.registry.node;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.registry.consensus.ConsensusLog;
+import dev.genlock.registry.consensus.LogListener;
+import dev.genlock.registry.host.Catalog;
+import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.membership.ProcessRef;
+import dev.genlock.registry.state.Command;
+import dev.genlock.registry.state.LogEntry;
+import dev.genlock.registry.state.RegistryState;
+import dev.genlock.registry.time.ClockExchange;
+import dev.genlock.registry.time.ClusterClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One registry node: it applies the log, and serves the store nodes while it leads. It runs on one
+ * event loop and takes its log, network and clocks as interfaces.
+ *
+ * <p>A node that the log names as leader first commits one command, which brings its state up to
+ * date, and holds the messages that arrive meanwhile. Every other node redirects them.
+ */
+public final class RegistryNode implements LogListener {
+  static final long TICK_NANOS = 50_000_000L;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RegistryNode.class);
+  private static final int MAX_HELD_MESSAGE_COUNT = 8192;
+
+  private record HeldMessage(NodeConnection connection, NodeMessage message) {}
+
+  private final RegistryNodeSettings settings;
+  private final EventLoop loop;
+  private final RegistryState state = new RegistryState();
+  private final ClusterClock clock;
+  private final ClockExchange clockExchange;
+  private final Proposer proposer;
+  private final ImageHistory history;
+  private final LeaseGranter leaseGranter;
+  private final ConnectedNodes connectedNodes;
+  private final Catalog catalog;
+  private final Map<Long, NodeConnection> storeConnections = new TreeMap<>();
+  private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
+  private long connectionCount;
+  private @Nullable Address leaderAddress;
+  private @Nullable Leader leader;
+  private boolean takeoverPending;
+
+  public RegistryNode(
+      RegistryNodeSettings settings,
+      EventLoop loop,
+      Network network,
+      ConsensusLog log,
+      Function<CatalogHost, Catalog> createCatalog) {
+    this.settings = settings;
+    this.loop = loop;
+    List<Address> peers = new ArrayList<>(settings.registryAddresses());
+    peers.remove(settings.address());
+    clock = new ClusterClock(loop, settings.registryAddresses().size());
+    clockExchange = new ClockExchange(loop, network, clock, peers);
+    proposer = new Proposer(loop, log, clock);
+    history = new ImageHistory(loop);
+    leaseGranter = new LeaseGranter(state, proposer, history, clock);
+    connectedNodes = new ConnectedNodes(loop);
+    catalog =
+        createCatalog.apply(
+            new NodeCatalogHost(settings, loop, state, clock, proposer, connectedNodes));
+  }
+
+  /** Starts the timers. Thread-safe. */
+  public void start() {
+    loop.execute(clockExchange::pollPeers);
+    loop.execute(this::runTick);
+  }
+
+  /** Returns the image after the last applied entry. */
+  public ClusterImage getImage() {
+    return state.getImage();
+  }
+
+  /** Returns true if this node serves the store nodes. */
+  public boolean isLeading() {
+    return leader != null;
+  }
+
+  /** Returns true if this node leads, or follows a leader and could take over from it. */
+  public boolean isReady() {
+    return isLeading()
+        || (leaderAddress != null
+            && !isNamedLeader()
+            && clock.isKnown()
+            && !state.getClusterId().isEmpty());
+  }
+
+  /** Returns the handler of a connection to the service address. */
+  public FrameHandler accept(Connection connection) {
+    NodeConnection nodeConnection = new NodeConnection(connection, connectionCount++);
+    return new FrameHandler() {
+      @Override
+      public void onFrame(byte[] buffer, int offset, int length) {
+        if (buffer[offset] == FrameType.REGISTRY_CLOCK) {
+          clockExchange.answerRequest(connection, buffer, offset, length);
+        } else if (!nodeConnection.isClosed()) {
+          storeConnections.put(nodeConnection.getSerialNumber(), nodeConnection);
+          handleMessage(
+              nodeConnection, MessageCodec.decodeFrame(buffer, offset, length, NodeMessage.class));
+        }
+      }
+
+      @Override
+      public void onClosed() {
+        nodeConnection.markClosed();
+        storeConnections.remove(nodeConnection.getSerialNumber());
+        ProcessRef process = nodeConnection.getProcess();
+        if (connectedNodes.unbind(nodeConnection) && leader != null && process != null) {
+          leader.onDisconnected(process);
+        }
+      }
+    };
+  }
+
+  @Override
+  public void apply(byte[] bytes) {
+    LogEntry entry = LogEntry.decode(bytes);
+    RegistryState.Outcome outcome = state.apply(entry, catalog);
+    clock.observeCommittedTime(state.getClusterTimeMicros());
+    ImageDelta delta = outcome.delta();
+    if (delta != null) {
+      history.record(delta);
+      if (leader != null) {
+        connectedNodes.announceEpoch(delta.epoch());
+      }
+    }
+    proposer.onApplied(entry, outcome);
+  }
+
+  @Override
+  public byte[] takeSnapshot() {
+    return state.takeSnapshot(catalog);
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    state.restoreSnapshot(snapshot, catalog);
+    clock.observeCommittedTime(state.getClusterTimeMicros());
+    history.reset(state.getImage());
+  }
+
+  @Override
+  public void onLeaderChanged(@Nullable Address newLeaderAddress) {
+    if (Objects.equals(leaderAddress, newLeaderAddress)) {
+      return;
+    }
+    leaderAddress = newLeaderAddress;
+    if (isNamedLeader()) {
+      startTakeover();
+      return;
+    }
+    heldMessages.clear();
+    proposer.failAll();
+    if (leader != null) {
+      LOG.info("Stopped leading at epoch {}", getImage().epoch());
+      leader = null;
+      catalog.onLeadershipChanged(false);
+    }
+    for (NodeConnection connection : List.copyOf(storeConnections.values())) {
+      connection.send(new RegistryMessage.NotLeader(leaderAddress));
+    }
+  }
+
+  private boolean isNamedLeader() {
+    return settings.address().equals(leaderAddress);
+  }
+
+  private void runTick() {
+    loop.schedule(TICK_NANOS, this::runTick);
+    long fencedEpoch = history.advanceFencedEpoch();
+    if (leader != null) {
+      leader.runTick(fencedEpoch);
+    } else {
+      startTakeover();
+    }
+  }
+
+  private void startTakeover() {
+    if (!isNamedLeader() || takeoverPending || !clock.isKnown()) {
+      return;
+    }
+    takeoverPending = true;
+    String clusterId = HexFormat.of().toHexDigits(loop.getRandom().nextLong());
+    proposer.submit(
+        new Command.Initialize(clusterId, settings.replicationFactor()),
+        _ -> finishTakeover(),
+        _ -> takeoverPending = false);
+  }
+
+  private void finishTakeover() {
+    takeoverPending = false;
+    LOG.info("Leading cluster {} from epoch {}", state.getClusterId(), getImage().epoch());
+    if (state.getReplicationFactor() != settings.replicationFactor()) {
+      LOG.warn(
+          "Ignoring replication factor {}: the cluster was created with {}",
+          settings.replicationFactor(),
+          state.getReplicationFactor());
+    }
+    leader = new Leader(loop, state, proposer, connectedNodes, settings.replacementDelay());
+    catalog.onLeadershipChanged(true);
+    while (!heldMessages.isEmpty()) {
+      HeldMessage held = heldMessages.removeFirst();
+      handleMessage(held.connection, held.message);
+    }
+  }
+
+  private void handleMessage(NodeConnection connection, NodeMessage message) {
+    if (leader == null) {
+      if (!isNamedLeader()) {
+        connection.send(new RegistryMessage.NotLeader(leaderAddress));
+      } else if (heldMessages.size() < MAX_HELD_MESSAGE_COUNT) {
+        heldMessages.addLast(new HeldMessage(connection, message));
+      }
+      return;
+    }
+    switch (message) {
+      case NodeMessage.Register request -> leader.onRegister(connection, request);
+      case NodeMessage.LeaseRequest request -> {
+        leaseGranter.requestLease(connection, request);
+        if (leader.onHeartbeat(connection, request) && !request.completedBackfills().isEmpty()) {
+          catalog.onBackfillsCompleted(request.nodeId(), request.completedBackfills());
+        }
+      }
+      case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
+      case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);
+      case NodeMessage.AdminCall call ->
+          catalog.handleAdminRequest(
+              call.request(),
+              reply -> connection.send(new RegistryMessage.AdminResult(call.requestId(), reply)));
+      case NodeMessage.Stopped stopped -> leader.onStopped(stopped);
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.genlock.registry.placement;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Decides how many readers each shard should have, and adds and removes caches to match.
+ *
+ * <p>A vector has a key in several keyspaces. If every node reads all of them but the largest, the
+ * node that holds the vector's key of the largest answers alone. So each other keyspace that is
+ * being read is cached on every node, the smallest first, while memory lasts and the cost of
+ * applying its writes everywhere is low or repaid by the saved messages. In a cluster larger than
+ * {@link #MAX_READER_COUNT}, and for the other keyspaces, only hot shards get caches.
+ *
+ * <p>Demand must persist before a cache is added, and must be absent far longer before one is
+ * removed, because a copy costs more than an idle cache.
+ */
+final class CachePlanner {
+  /** Every commit waits for every reader, so each one adds latency and a way to stall. */
+  static final int MAX_READER_COUNT = 48;
+
+  private static final long ADD_DELAY_NANOS = 2_000_000_000L;
+  private static final long REMOVE_DELAY_NANOS = 300_000_000_000L;
+
+  /** Keys per second below which the messages of a keyspace do not matter. */
+  private static final double MIN_READ_RATE = 200;
+
+  /** Rows per second that any node can apply for a few percent of one core. */
+  private static final double CHEAP_WRITE_RATE = 50_000;
+
+  /** The cost of a request and its reply, in units of applying one row to a cache. */
+  private static final double MESSAGE_COST_IN_ROWS = 12;
+
+  /** Keys per second and reader below which no shard is hot. */
+  private static final double MIN_HOT_READ_RATE = 5_000;
+
+  /** Above this share of its memory limit a node gives up caches. */
+  private static final double EVICTION_MEMORY_FRACTION = 0.75;
+
+  /** The time for departing readers to be cleared and for the freed memory to be reported. */
+  private static final long EVICTION_INTERVAL_NANOS = 10_000_000_000L;
+
+  private record KeyspaceLoad(
+      List<Roster> rosters, long viewByteCount, double readRate, double writeRate) {}
+
+  /** Since when a shard has had too few readers (positive sign) or too many (negative). */
+  private record Imbalance(int sign, long sinceNanos) {}
+
+  private final Map<Integer, Imbalance> imbalances = new HashMap<>();
+  private final Map<String, Long> evictionNanos = new HashMap<>();
+
+  void planCaches(PlacementDraft draft, ClusterLoad load, Set<String> leavingIds, long nowNanos) {
+    List<NodeInfo> nodes =
+        draft.getImage().nodes().values().stream()
+            .filter(node -> !leavingIds.contains(node.id()))
+            .toList();
+    removeUnaffordableCaches(draft, leavingIds, nowNanos);
+    List<KeyspaceLoad> keyspaces = measureKeyspaces(draft.getImage(), load);
+    KeyspaceLoad largest =
+        keyspaces.reversed().stream()
+            .filter(keyspace -> keyspace.readRate >= MIN_READ_RATE)
+            .findFirst()
+            .orElse(null);
+    double meanNodeReadRate =
+        keyspaces.stream().mapToDouble(KeyspaceLoad::readRate).sum() / Math.max(1, nodes.size());
+    boolean smallerIsIncomplete = false;
+    for (KeyspaceLoad keyspace : keyspaces) {
+      boolean everywhere =
+          !keyspace.equals(largest)
+              && isWorthCaching(keyspace, nodes.size())
+              && fitsEverywhere(keyspace, nodes, draft, load);
+      boolean incomplete = false;
+      for (Roster roster : keyspace.rosters) {
+        int readerCount =
+            everywhere ? nodes.size() : countReadersForRate(roster, load, meanNodeReadRate);
+        boolean mayAdd = !everywhere || !smallerIsIncomplete;
+        incomplete |= resize(draft, load, roster, nodes, readerCount, mayAdd, nowNanos);
+      }
+      smallerIsIncomplete |= everywhere && incomplete;
+    }
+  }
+
+  /** Returns the keyspaces in ascending order of size. */
+  private static List<KeyspaceLoad> measureKeyspaces(ClusterImage image, ClusterLoad load) {
+    Map<Integer, List<Roster>> rostersByKeyspace = new TreeMap<>();
+    for (Roster roster : image.rosters().values()) {
+      rostersByKeyspace.computeIfAbsent(roster.keyspaceId(), _ -> new ArrayList<>()).add(roster);
+    }
+    List<KeyspaceLoad> keyspaces = new ArrayList<>();
+    for (List<Roster> rosters : rostersByKeyspace.values()) {
+      List<ClusterLoad.Shard> shards =
+          rosters.stream().map(r -> load.getShard(r.shardId())).toList();
+      keyspaces.add(
+          new KeyspaceLoad(
+              rosters,
+              shards.stream().mapToLong(ClusterLoad.Shard::viewByteCount).sum(),
+              shards.stream().mapToDouble(ClusterLoad.Shard::readRate).sum(),
+              shards.stream().mapToDouble(ClusterLoad.Shard::writeRate).sum()));
+    }
+    keyspaces.sort(Comparator.comparingLong(KeyspaceLoad::viewByteCount));
+    return keyspaces;
+  }
+
+  /**
+   * With r of n nodes as readers, full caching saves a message on (n - r) / n of the reads, and
+   * applies every write n - r more times.
+   */
+  private static boolean isWorthCaching(KeyspaceLoad keyspace, int nodeCount) {
+    return nodeCount <= MAX_READER_COUNT
+        && keyspace.readRate >= MIN_READ_RATE
+        && (keyspace.writeRate <= CHEAP_WRITE_RATE
+            || keyspace.readRate * MESSAGE_COST_IN_ROWS >= keyspace.writeRate * nodeCount);
+  }
+
+  /** Returns true if most nodes have, or have room for, all shards of {@code keyspace}. */
+  private static boolean fitsEverywhere(
+      KeyspaceLoad keyspace, List<NodeInfo> nodes, PlacementDraft draft, ClusterLoad load) {
+    int fittingCount = 0;
+    for (NodeInfo node : nodes) {
+      long missingBytes =
+          keyspace.rosters.stream()
+              .filter(roster -> !draft.getTarget(roster).contains(node.id()))
+              .mapToLong(roster -> load.getShard(roster.shardId()).viewByteCount())
+              .sum();
+      fittingCount += missingBytes == 0 || draft.hasRoomForCache(node, missingBytes) ? 1 : 0;
+    }
+    return 2 * fittingCount > nodes.size();
+  }
+
+  /** Returns the readers that keep each one's share of the shard below the mean load of a node. */
+  private static int countReadersForRate(Roster roster, ClusterLoad load, double meanNodeReadRate) {
+    double readRate = load.getShard(roster.shardId()).readRate();
+    long readerCount = (long) Math.ceil(readRate / Math.max(meanNodeReadRate, MIN_HOT_READ_RATE));
+    return Math.clamp(readerCount, roster.target().voters().size(), MAX_READER_COUNT);
+  }
+
+  /** Moves the shard towards {@code readerCount}. Returns true if it can still gain a cache. */
+  private boolean resize(
+      PlacementDraft draft,
+      ClusterLoad load,
+      Roster roster,
+      List<NodeInfo> nodes,
+      int readerCount,
+      boolean mayAdd,
+      long nowNanos) {
+    Roster.Target target = draft.getTarget(roster);
+    int missingCount = readerCount - target.voters().size() - target.caches().size();
+    int sign = Integer.signum(missingCount);
+    Imbalance imbalance = imbalances.get(roster.shardId());
+    if (imbalance == null || imbalance.sign != sign) {
+      imbalance = new Imbalance(sign, nowNanos);
+      imbalances.put(roster.shardId(), imbalance);
+    }
+    long durationNanos = nowNanos - imbalance.sinceNanos;
+    if (missingCount < 0 && durationNanos >= REMOVE_DELAY_NANOS) {
+      target.caches().stream().limit(-missingCount).forEach(id -> draft.removeCache(roster, id));
+    }
+    if (missingCount <= 0 || !draft.hasPrimary(roster)) {
+      return false;
+    }
+    long byteCount = load.getShard(roster.shardId()).viewByteCount();
+    List<NodeInfo> candidates =
+        nodes.stream()
+            .filter(node -> node.live() && !target.contains(node.id()))
+            .filter(node -> draft.hasRoomForCache(node, byteCount))
+            .sorted(Comparator.comparingLong(node -> draft.getCommittedBytes(node.id())))
+            .limit(missingCount)
+            .toList();
+    int addedCount = 0;
+    if (mayAdd && durationNanos >= ADD_DELAY_NANOS) {
+      for (NodeInfo node : candidates) {
+        addedCount += tryAddCache(draft, roster, node.id()) ? 1 : 0;
+      }
+    }
+    return durationNanos >= ADD_DELAY_NANOS && addedCount < candidates.size();
+  }
+
+  private static boolean tryAddCache(PlacementDraft draft, Roster roster, String nodeId) {
+    Roster.Target target = draft.getTarget(roster);
+    List<String> caches = new ArrayList<>(target.caches());
+    caches.add(nodeId);
+    Collections.sort(caches);
+    return draft.trySetTarget(
+        roster,
+        new Roster.Target(target.primary(), target.voters(), List.copyOf(caches)),
+        PlacementDraft.Purpose.CACHE);
+  }
+
+  /** Removes the caches of leaving nodes, and the oldest of nodes that are short of memory. */
+  private void removeUnaffordableCaches(
+      PlacementDraft draft, Set<String> leavingIds, long nowNanos) {
+    evictionNanos.values().removeIf(nanos -> nowNanos - nanos >= EVICTION_INTERVAL_NANOS);
+    Set<String> recentlyEvictedIds = new HashSet<>(evictionNanos.keySet());
+    for (Roster roster : draft.getImage().rosters().values()) {
+      for (String nodeId : draft.getTarget(roster).caches()) {
+        NodeInfo node = Objects.requireNonNull(draft.getImage().nodes().get(nodeId));
+        if (leavingIds.contains(nodeId)) {
+          draft.removeCache(roster, nodeId);
+        } else if (!recentlyEvictedIds.contains(nodeId)
+            && draft.getCommittedBytes(nodeId)
+                > EVICTION_MEMORY_FRACTION * node.memoryLimitBytes()) {
+          draft.removeCache(roster, nodeId);
+          evictionNanos.put(nodeId, nowNanos);
+        }
+      }
+    }
+  }
+}

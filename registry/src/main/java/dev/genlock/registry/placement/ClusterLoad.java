@@ -1,0 +1,84 @@
+package dev.genlock.registry.placement;
+
+import dev.genlock.protocol.control.NodeStatus;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The measured sizes and rates of the shards, and the memory use of the nodes. */
+final class ClusterLoad {
+  /**
+   * One shard, over the last sampling interval.
+   *
+   * @param readRate keys per second, summed over the readers
+   * @param writeRate source rows per second
+   */
+  record Shard(long byteCount, long viewByteCount, double readRate, double writeRate) {
+    static final Shard UNMEASURED = new Shard(0, 0, 0, 0);
+
+    Shard mergeReplica(Shard other) {
+      return new Shard(
+          Math.max(byteCount, other.byteCount),
+          Math.max(viewByteCount, other.viewByteCount),
+          readRate + other.readRate,
+          Math.max(writeRate, other.writeRate));
+    }
+  }
+
+  private record Sample(
+      long takenNanos, Map<Integer, NodeStatus.Shard> counters, Map<Integer, Shard> replicas) {}
+
+  private final Map<String, Sample> samples = new TreeMap<>();
+  private final Map<String, Long> memoryUsedBytes = new HashMap<>();
+  private @Nullable Map<Integer, Shard> shards;
+
+  void recordMemoryUse(String nodeId, long byteCount) {
+    memoryUsedBytes.put(nodeId, byteCount);
+  }
+
+  long getMemoryUsedBytes(String nodeId) {
+    return memoryUsedBytes.getOrDefault(nodeId, 0L);
+  }
+
+  /** Derives rates from the difference to the node's previous status. */
+  void recordStatus(String nodeId, NodeStatus status, long nowNanos) {
+    Sample previous = samples.get(nodeId);
+    Sample sample = new Sample(nowNanos, new HashMap<>(), new HashMap<>());
+    for (NodeStatus.Shard counters : status.shards()) {
+      NodeStatus.Shard before = previous == null ? null : previous.counters.get(counters.shardId());
+      double readRate = 0;
+      double writeRate = 0;
+      if (previous != null && before != null && nowNanos > previous.takenNanos) {
+        double seconds = (nowNanos - previous.takenNanos) / 1e9;
+        readRate = Math.max(0, counters.readKeyCount() - before.readKeyCount()) / seconds;
+        writeRate = Math.max(0, counters.writtenRowCount() - before.writtenRowCount()) / seconds;
+      }
+      sample.counters.put(counters.shardId(), counters);
+      sample.replicas.put(
+          counters.shardId(),
+          new Shard(counters.byteCount(), counters.viewByteCount(), readRate, writeRate));
+    }
+    samples.put(nodeId, sample);
+    shards = null;
+  }
+
+  /** Forgets the samples of every node that {@code isLive} rejects. */
+  void retainNodes(Predicate<String> isLive) {
+    if (samples.keySet().removeIf(isLive.negate())) {
+      shards = null;
+    }
+  }
+
+  Shard getShard(int shardId) {
+    if (shards == null) {
+      Map<Integer, Shard> merged = new HashMap<>();
+      for (Sample sample : samples.values()) {
+        sample.replicas.forEach((id, replica) -> merged.merge(id, replica, Shard::mergeReplica));
+      }
+      shards = merged;
+    }
+    return shards.getOrDefault(shardId, Shard.UNMEASURED);
+  }
+}

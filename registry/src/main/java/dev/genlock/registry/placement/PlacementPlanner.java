@@ -1,0 +1,129 @@
+package dev.genlock.registry.placement;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.roster.MemberHealth;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's planner. It samples the load of the store nodes and derives new targets from the
+ * image, so a new leader continues where the previous one stopped.
+ */
+public final class PlacementPlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementPlanner.class);
+
+  private static final long MIN_PLANNING_INTERVAL_NANOS = 250_000_000L;
+
+  /** A pass takes time linear in the rosters, so this bounds its share of the event loop. */
+  private static final long PLANNING_INTERVAL_PER_ROSTER_NANOS = 500_000L;
+
+  private static final long SAMPLING_INTERVAL_NANOS = 2_000_000_000L;
+
+  /** Balancing waits this long after a node comes or goes, since others often follow. */
+  private static final long SETTLING_NANOS = 5_000_000_000L;
+
+  private static final RegistryMessage.StatusRequest SHARDS_ONLY =
+      new RegistryMessage.StatusRequest(0, List.of(), List.of(), false, false);
+
+  /** Asks a store node for its status, and passes null on if it does not answer. */
+  public interface StatusSource {
+    void requestStatus(
+        String nodeId,
+        RegistryMessage.StatusRequest request,
+        Consumer<@Nullable NodeStatus> onReply);
+  }
+
+  private final EventLoop loop;
+  private final StatusSource statusSource;
+  private final ClusterLoad load = new ClusterLoad();
+  private final CachePlanner cachePlanner = new CachePlanner();
+  private List<String> assignableIds = List.of();
+  private long membershipChangedNanos;
+  private long plannedNanos;
+  private long sampledNanos;
+
+  public PlacementPlanner(EventLoop loop, StatusSource statusSource) {
+    this.loop = loop;
+    this.statusSource = statusSource;
+    this.plannedNanos = loop.getNanoTime();
+    this.membershipChangedNanos = plannedNanos;
+    this.sampledNanos = plannedNanos - SAMPLING_INTERVAL_NANOS;
+  }
+
+  public void recordMemoryUse(String nodeId, long byteCount) {
+    load.recordMemoryUse(nodeId, byteCount);
+  }
+
+  /**
+   * Returns the next changes, or none if the previous pass is too recent.
+   *
+   * @param isLost true for a node that has been failed for so long that it must be replaced
+   */
+  public List<TargetChange> planChanges(ClusterImage image, Predicate<NodeInfo> isLost) {
+    long nowNanos = loop.getNanoTime();
+    long intervalNanos =
+        Math.max(
+            MIN_PLANNING_INTERVAL_NANOS,
+            image.rosters().size() * PLANNING_INTERVAL_PER_ROSTER_NANOS);
+    if (nowNanos - plannedNanos < intervalNanos || image.rosters().isEmpty()) {
+      return List.of();
+    }
+    plannedNanos = nowNanos;
+    if (nowNanos - sampledNanos >= SAMPLING_INTERVAL_NANOS) {
+      sampledNanos = nowNanos;
+      sampleLoad(image);
+    }
+    Set<String> leavingIds = new HashSet<>();
+    List<String> currentIds = new ArrayList<>();
+    for (NodeInfo node : image.nodes().values()) {
+      if (VoterLayout.isAssignable(node)) {
+        currentIds.add(node.id());
+      } else if (node.draining() || isLost.test(node)) {
+        leavingIds.add(node.id());
+      }
+    }
+    if (!currentIds.equals(assignableIds)) {
+      assignableIds = currentIds;
+      membershipChangedNanos = nowNanos;
+    }
+    PlacementDraft draft = new PlacementDraft(image, load);
+    VoterPlanner voterPlanner = new VoterPlanner(draft);
+    voterPlanner.replaceVoters(leavingIds);
+    if (nowNanos - membershipChangedNanos >= SETTLING_NANOS) {
+      voterPlanner.balance();
+    }
+    cachePlanner.planCaches(draft, load, leavingIds, nowNanos);
+    List<TargetChange> changes = draft.getChanges();
+    if (!changes.isEmpty()) {
+      LOG.info("Changing the targets of {} shards, first {}", changes.size(), changes.getFirst());
+    }
+    return changes;
+  }
+
+  private void sampleLoad(ClusterImage image) {
+    load.retainNodes(new MemberHealth(image.nodes())::isLive);
+    for (NodeInfo node : image.nodes().values()) {
+      if (node.live()) {
+        statusSource.requestStatus(
+            node.id(),
+            SHARDS_ONLY,
+            status -> {
+              if (status != null) {
+                load.recordStatus(node.id(), status, loop.getNanoTime());
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.genlock.registry.placement;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+
+/** Creates the shards of a new keyspace. They are empty, so every replica starts as a reader. */
+public final class ShardAllocator {
+  private static final int SHARDS_PER_NODE = 2;
+  private static final int MIN_SHARD_COUNT = 6;
+  private static final int MAX_SHARD_COUNT = 2048;
+
+  private ShardAllocator() {}
+
+  /** Adds the rosters to {@code editor} and returns their shard ids. */
+  public static List<Integer> createShards(
+      ImageEditor editor, int keyspaceId, int replicationFactor) {
+    Collection<NodeInfo> nodes = editor.nodes.getAll().values();
+    long nodeCount = nodes.stream().filter(VoterLayout::isAssignable).count();
+    if (nodeCount < replicationFactor) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "a new keyspace needs %d live store nodes that are not draining, but the cluster has %d"
+              .formatted(replicationFactor, nodeCount));
+    }
+    SortedMap<Integer, Roster> rosters = editor.rosters.getAll();
+    VoterLayout layout = new VoterLayout(nodes, rosters.values());
+    int firstShardId = rosters.isEmpty() ? 1 : rosters.lastKey() + 1;
+    int shardCount = Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
+    List<Integer> shardIds = new ArrayList<>();
+    for (int shardId = firstShardId; shardId < firstShardId + shardCount; shardId++) {
+      List<String> nodeIds =
+          List.copyOf(
+              Objects.requireNonNull(layout.completeSet(keyspaceId, List.of(), replicationFactor)));
+      List<NodeInfo> members = nodeIds.stream().map(layout::getNode).toList();
+      Roster.Target target =
+          new Roster.Target(layout.choosePrimary(keyspaceId, nodeIds), nodeIds, List.of());
+      layout.addTarget(keyspaceId, target);
+      editor.rosters.put(
+          new Roster(
+              shardId,
+              keyspaceId,
+              1,
+              1,
+              target.primary(),
+              false,
+              members.stream().map(node -> new Roster.Voter(node.id(), node.diskId())).toList(),
+              nodeIds,
+              members.stream()
+                  .map(node -> new Roster.Reader(node.id(), node.incarnation()))
+                  .toList(),
+              List.of(),
+              target));
+      shardIds.add(shardId);
+    }
+    return List.copyOf(shardIds);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.genlock.registry.roster;
+
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the members of a roster against the nodes of an image. */
+public record MemberHealth(Map<String, NodeInfo> nodes) {
+  public boolean isLive(String nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    return node != null && node.live();
+  }
+
+  /** Returns true if {@code reader} is the current process of a live node. */
+  public boolean isCurrent(Roster.Reader reader) {
+    NodeInfo node = nodes.get(reader.nodeId());
+    return node != null && node.live() && node.incarnation() == reader.incarnation();
+  }
+
+  /** Returns true if {@code voter} names the current disk of a live node. */
+  public boolean isCurrent(Roster.@Nullable Voter voter) {
+    NodeInfo node = voter == null ? null : nodes.get(voter.nodeId());
+    return voter != null && node != null && node.live() && node.diskId().equals(voter.diskId());
+  }
+
+  /** Returns the members of {@code durable} that are live and carry their recorded disk. */
+  public List<String> findIntactDurable(Roster roster) {
+    return roster.durable().stream().filter(id -> isCurrent(roster.findVoter(id))).toList();
+  }
+
+  /** Returns the nodes that hold every committed entry on disk and in their current process. */
+  public List<String> findPrimaryCandidates(Roster roster) {
+    return roster.readers().stream()
+        .filter(this::isCurrent)
+        .map(Roster.Reader::nodeId)
+        .filter(id -> roster.durable().contains(id) && isCurrent(roster.findVoter(id)))
+        .toList();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.genlock.registry.roster;
+
+import dev.genlock.core.image.Roster;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** A roster under change. {@link #build} sorts the members and raises the version. */
+public final class RosterDraft {
+  private final Roster original;
+  final List<Roster.Voter> voters;
+  final List<String> durable;
+  final List<Roster.Departing> departing;
+  private final List<Roster.Reader> readers;
+  private long term;
+  private String primary;
+  private boolean recovering;
+  private Roster.Target target;
+
+  RosterDraft(Roster roster) {
+    original = roster;
+    voters = new ArrayList<>(roster.voters());
+    durable = new ArrayList<>(roster.durable());
+    departing = new ArrayList<>(roster.departing());
+    readers = new ArrayList<>(roster.readers());
+    term = roster.term();
+    primary = roster.primary();
+    recovering = roster.recovering();
+    target = roster.target();
+  }
+
+  /** Returns the next version of {@code roster}, with another target. */
+  public static Roster replaceTarget(Roster roster, Roster.Target target) {
+    RosterDraft draft = new RosterDraft(roster);
+    draft.target = target;
+    return draft.build();
+  }
+
+  /** Replaces the readers. Those that are removed become departing as of {@code epoch}. */
+  void setReaders(List<Roster.Reader> newReaders, long epoch) {
+    for (Roster.Reader reader : readers) {
+      if (!newReaders.contains(reader)) {
+        departing.add(new Roster.Departing(reader.nodeId(), reader.incarnation(), epoch));
+      }
+    }
+    departing.removeIf(
+        member -> newReaders.contains(new Roster.Reader(member.nodeId(), member.incarnation())));
+    readers.clear();
+    readers.addAll(newReaders);
+  }
+
+  void startTerm(String newPrimary, boolean newRecovering) {
+    term = original.term() + 1;
+    primary = newPrimary;
+    recovering = newRecovering;
+  }
+
+  Roster build() {
+    return buildVersion(original.version() + 1);
+  }
+
+  /** Returns the original roster if nothing has changed. */
+  Roster buildIfChanged() {
+    return buildVersion(original.version()).equals(original) ? original : build();
+  }
+
+  private Roster buildVersion(long version) {
+    return new Roster(
+        original.shardId(),
+        original.keyspaceId(),
+        version,
+        term,
+        primary,
+        recovering,
+        voters.stream().sorted(Comparator.comparing(Roster.Voter::nodeId)).toList(),
+        durable.stream().sorted().toList(),
+        readers.stream().sorted(Comparator.comparing(Roster.Reader::nodeId)).toList(),
+        departing.stream()
+            .sorted(
+                Comparator.comparing(Roster.Departing::nodeId)
+                    .thenComparingLong(Roster.Departing::incarnation))
+            .toList(),
+        target);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.genlock.registry.roster;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Brings rosters in line with the liveness of the nodes, within one command.
+ *
+ * <p>A failed reader always becomes departing. A failed primary is replaced by a durable reader, or
+ * else cold recovery starts once a majority-sized subset of {@code durable} is live. Until then the
+ * roster names a primary that is no reader, and the shard waits. {@code durable} shrinks only when
+ * that lets commits resume, because a larger set gives cold recovery more disks to choose from.
+ */
+public final class RosterRepair {
+  private final ImageEditor editor;
+  private final MemberHealth health;
+  private final Map<String, Integer> primaryCounts = new HashMap<>();
+
+  /** The nodes in {@code editor} must not change while this object is in use. */
+  public RosterRepair(ImageEditor editor) {
+    this.editor = editor;
+    this.health = new MemberHealth(editor.nodes.getAll());
+  }
+
+  /** Repairs every roster. {@code returnedNodeIds} became live in this command. */
+  public void repairAll(Set<String> returnedNodeIds) {
+    Collection<Roster> rosters = editor.rosters.getAll().values();
+    rosters.forEach(roster -> primaryCounts.merge(roster.primary(), 1, Integer::sum));
+    for (Roster roster : rosters) {
+      editor.rosters.put(repair(roster, returnedNodeIds.contains(roster.primary())));
+    }
+  }
+
+  Roster repair(Roster roster, boolean primaryReturned) {
+    RosterDraft draft = new RosterDraft(roster);
+    draft.setReaders(
+        roster.readers().stream().filter(health::isCurrent).toList(), editor.getNextEpoch());
+    List<String> candidates = health.findPrimaryCandidates(roster);
+    List<String> intact = health.findIntactDurable(roster);
+    if (!candidates.isEmpty()) {
+      if (!candidates.contains(roster.primary())) {
+        draft.startTerm(choosePrimary(roster, candidates), false);
+      }
+      if (intact.size() >= roster.getMajority()) {
+        draft.durable.retainAll(intact);
+      }
+    } else if (roster.recovering() && health.isLive(roster.primary())) {
+      if (primaryReturned) {
+        draft.startTerm(roster.primary(), true);
+      }
+    } else if (!intact.isEmpty()
+        && roster.durable().stream().filter(health::isLive).count() >= roster.getMajority()) {
+      draft.setReaders(List.of(), editor.getNextEpoch());
+      draft.startTerm(choosePrimary(roster, intact), true);
+    }
+    return draft.buildIfChanged();
+  }
+
+  private String choosePrimary(Roster roster, List<String> candidates) {
+    Roster.Target target = roster.target();
+    String chosen =
+        Collections.min(
+            candidates,
+            Comparator.comparing((String id) -> !id.equals(target.primary()))
+                .thenComparing(id -> !target.voters().contains(id))
+                .thenComparing(id -> primaryCounts.getOrDefault(id, 0)));
+    primaryCounts.merge(chosen, 1, Integer::sum);
+    return chosen;
+  }
+
+  /** Removes the departing readers of all epochs up to {@code fencedEpoch}. */
+  public void clearDeparting(long fencedEpoch) {
+    for (Roster roster : editor.rosters.getAll().values()) {
+      if (!roster.departing().isEmpty()) {
+        RosterDraft draft = new RosterDraft(roster);
+        draft.departing.removeIf(member -> member.epoch() <= fencedEpoch);
+        editor.rosters.put(draft.buildIfChanged());
+      }
+    }
+  }
+
+  /**
+   * Starts cold recovery with one voter: an intact durable replica, else a replica that had fallen
+   * behind, else any live node of the target. The primary then adds the other voters again.
+   */
+  public void forceRecovery(int shardId) {
+    Roster roster = editor.rosters.find(shardId);
+    if (roster == null) {
+      throw new GenlockException(ErrorCode.NOT_FOUND, "shard " + shardId + " does not exist");
+    }
+    if (!health.findPrimaryCandidates(roster).isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "shard " + shardId + " needs no recovery: its primary " + roster.primary() + " is live");
+    }
+    List<String> survivors = new ArrayList<>(health.findIntactDurable(roster));
+    roster.voters().stream().filter(health::isCurrent).forEach(v -> survivors.add(v.nodeId()));
+    roster.target().voters().stream().filter(health::isLive).forEach(survivors::add);
+    NodeInfo survivor = survivors.isEmpty() ? null : editor.nodes.find(survivors.getFirst());
+    if (survivor == null) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "shard " + shardId + " needs one live node of " + roster.target().voters());
+    }
+    RosterDraft draft = new RosterDraft(roster);
+    draft.voters.clear();
+    draft.voters.add(new Roster.Voter(survivor.id(), survivor.diskId()));
+    draft.durable.clear();
+    draft.durable.add(survivor.id());
+    draft.setReaders(List.of(), editor.getNextEpoch());
+    draft.startTerm(survivor.id(), true);
+    editor.rosters.put(draft.build());
+  }
+}

@@ -1,0 +1,36 @@
+package dev.genlock.registry.state;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.membership.ProcessRef;
+import dev.genlock.registry.placement.TargetChange;
+import java.util.List;
+
+/** A change to the registry state. Every command may be committed late or twice. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command {
+  /** Changes nothing. Applying it proves that everything committed earlier has been applied. */
+  record Barrier() implements Command {}
+
+  /** The first command of every leader. Only the first in the log has an effect. */
+  record Initialize(String clusterId, int replicationFactor) implements Command {}
+
+  /** Gives new processes their incarnation. */
+  record RegisterNodes(List<NodeMessage.Register> requests) implements Command {}
+
+  /** Marks processes as failed or live again, and repairs the rosters. */
+  record SetLiveness(List<ProcessRef> failed, List<ProcessRef> returned) implements Command {}
+
+  /** Applies the proposals of primaries. */
+  record ChangeRosters(List<NodeMessage.ProposeRoster> proposals) implements Command {}
+
+  /** States that a fence time has passed since {@code fencedEpoch} committed. */
+  record ClearDeparting(long fencedEpoch) implements Command {}
+
+  /** Applies the decisions of the placement planner. */
+  record SetTargets(List<TargetChange> changes) implements Command {}
+
+  /** A command that only the catalog can decode. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record CatalogCommand(byte[] command) implements Command {}
+}

@@ -1,0 +1,18 @@
+package dev.genlock.registry.state;
+
+/**
+ * One entry of the consensus log.
+ *
+ * @param proposerId random for each registry process; with {@code sequence} it identifies the entry
+ */
+public record LogEntry(long proposerId, long sequence, long clusterTimeMicros, Command command) {
+  private static final byte FORMAT_VERSION = 1;
+
+  public byte[] encode() {
+    return VersionedCodec.encode(FORMAT_VERSION, this);
+  }
+
+  public static LogEntry decode(byte[] bytes) {
+    return VersionedCodec.decode(FORMAT_VERSION, bytes, LogEntry.class);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.genlock.registry.state;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.registry.host.Catalog;
+import dev.genlock.registry.membership.NodeDirectory;
+import dev.genlock.registry.roster.RosterProposals;
+import dev.genlock.registry.roster.RosterRepair;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state that the log determines: the cluster image, and what only the registry needs. */
+public final class RegistryState {
+  private static final Logger LOG = LoggerFactory.getLogger(RegistryState.class);
+  private static final byte SNAPSHOT_VERSION = 1;
+  private static final byte[] NO_RESULT = {};
+
+  /**
+   * The effect of one entry.
+   *
+   * @param delta null if the epoch did not rise
+   * @param failure the catalog's refusal, if any
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Outcome(
+      @Nullable ImageDelta delta, byte[] result, @Nullable GenlockException failure) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Snapshot(
+      String clusterId,
+      int replicationFactor,
+      long clusterTimeMicros,
+      long fencedEpoch,
+      Map<String, List<Long>> processIds,
+      ImageDelta image,
+      byte[] catalog) {}
+
+  private String clusterId = "";
+  private int replicationFactor;
+  private long clusterTimeMicros;
+  private long fencedEpoch;
+  private NodeDirectory nodeDirectory = new NodeDirectory(Map.of());
+  private ClusterImage image = ClusterImage.EMPTY;
+
+  public ClusterImage getImage() {
+    return image;
+  }
+
+  /** Returns the empty string before the first command. */
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  public int getReplicationFactor() {
+    return replicationFactor;
+  }
+
+  /** Returns the highest time in any applied entry. */
+  public long getClusterTimeMicros() {
+    return clusterTimeMicros;
+  }
+
+  /** Returns the highest epoch whose departing readers were cleared. */
+  public long getFencedEpoch() {
+    return fencedEpoch;
+  }
+
+  public NodeDirectory getNodeDirectory() {
+    return nodeDirectory;
+  }
+
+  public Outcome apply(LogEntry entry, Catalog catalog) {
+    clusterTimeMicros = Math.max(clusterTimeMicros, entry.clusterTimeMicros());
+    ImageEditor editor = new ImageEditor(image);
+    byte[] result = NO_RESULT;
+    switch (entry.command()) {
+      case Command.Barrier _ -> {}
+      case Command.Initialize command -> {
+        if (clusterId.isEmpty()) {
+          clusterId = command.clusterId();
+          replicationFactor = command.replicationFactor();
+        }
+      }
+      case Command.RegisterNodes command -> nodeDirectory.register(editor, command.requests());
+      case Command.SetLiveness command ->
+          NodeDirectory.setLiveness(editor, command.failed(), command.returned());
+      case Command.ChangeRosters command ->
+          command.proposals().forEach(new RosterProposals(editor, replicationFactor)::apply);
+      case Command.ClearDeparting command -> {
+        fencedEpoch = Math.max(fencedEpoch, command.fencedEpoch());
+        new RosterRepair(editor).clearDeparting(fencedEpoch);
+      }
+      case Command.SetTargets command -> command.changes().forEach(change -> change.apply(editor));
+      case Command.CatalogCommand command -> {
+        try {
+          result = catalog.apply(command.command(), editor, clusterTimeMicros);
+        } catch (GenlockException e) {
+          return new Outcome(null, NO_RESULT, e);
+        } catch (RuntimeException e) {
+          // Every node fails alike, so stopping would turn one bad command into a lasting outage.
+          LOG.error("A catalog command failed at epoch {}", image.epoch(), e);
+          return new Outcome(
+              null, NO_RESULT, new GenlockException(ErrorCode.INTERNAL, "command failed: " + e, e));
+        }
+      }
+    }
+    if (!editor.hasChanges()) {
+      return new Outcome(null, result, null);
+    }
+    ImageDelta delta = editor.toDelta();
+    image = image.apply(delta);
+    return new Outcome(delta, result, null);
+  }
+
+  public byte[] takeSnapshot(Catalog catalog) {
+    return VersionedCodec.encode(
+        SNAPSHOT_VERSION,
+        new Snapshot(
+            clusterId,
+            replicationFactor,
+            clusterTimeMicros,
+            fencedEpoch,
+            nodeDirectory.getProcessIds(),
+            image.computeDeltaFrom(ClusterImage.EMPTY),
+            catalog.takeSnapshot()));
+  }
+
+  public void restoreSnapshot(byte[] bytes, Catalog catalog) {
+    Snapshot snapshot = VersionedCodec.decode(SNAPSHOT_VERSION, bytes, Snapshot.class);
+    clusterId = snapshot.clusterId();
+    replicationFactor = snapshot.replicationFactor();
+    clusterTimeMicros = snapshot.clusterTimeMicros();
+    fencedEpoch = snapshot.fencedEpoch();
+    nodeDirectory = new NodeDirectory(snapshot.processIds());
+    image = ClusterImage.EMPTY.apply(snapshot.image());
+    catalog.restoreSnapshot(snapshot.catalog());
+  }
+}

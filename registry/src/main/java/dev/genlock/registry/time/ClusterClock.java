@@ -1,0 +1,134 @@
+package dev.genlock.registry.time;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Derives cluster time from the wall clocks of the registry nodes, and advances it on the local
+ * monotonic clock.
+ *
+ * <p>With three or more readings it follows their median, which one wrong clock cannot move out of
+ * the range of the right ones. With two it follows the one near its present value, and otherwise
+ * stays between them. With one of several it runs free. It steps forwards, and corrects backwards
+ * by running at half speed, so it never decreases.
+ */
+public final class ClusterClock {
+  /** The value of a time that is not known yet. */
+  public static final long UNKNOWN = Long.MIN_VALUE;
+
+  /** Two clocks agree if they differ by at most this. */
+  private static final long AGREEMENT_MICROS = 200_000;
+
+  private static final long MAX_ROUND_TRIP_MICROS = 400_000;
+  private static final long READING_LIFETIME_MICROS = 5_000_000;
+
+  /** The clocks of a peer, as offsets from the local monotonic clock. */
+  private record Reading(
+      long wallOffset, long clusterOffset, long roundTripMicros, long takenMicros) {}
+
+  private final EventLoop loop;
+  private final int nodeCount;
+  private final long startNanos;
+  private final Map<Address, Reading> readings = new LinkedHashMap<>();
+  private long offsetMicros = UNKNOWN;
+  private long minimumTimeMicros = UNKNOWN;
+  private long adjustedMicros;
+
+  public ClusterClock(EventLoop loop, int nodeCount) {
+    this.loop = loop;
+    this.nodeCount = nodeCount;
+    this.startNanos = loop.getNanoTime();
+  }
+
+  public boolean isKnown() {
+    return offsetMicros != UNKNOWN;
+  }
+
+  /** Returns the cluster time, or {@link #UNKNOWN} until enough clocks have agreed. */
+  public long getTimeMicros() {
+    if (!isKnown()) {
+      return UNKNOWN;
+    }
+    minimumTimeMicros = Math.max(minimumTimeMicros, getMonotonicMicros() + offsetMicros);
+    return minimumTimeMicros;
+  }
+
+  /** Keeps the clock at or after the time of a committed log entry. */
+  public void observeCommittedTime(long timeMicros) {
+    minimumTimeMicros = Math.max(minimumTimeMicros, timeMicros);
+    if (isKnown()) {
+      offsetMicros = Math.max(offsetMicros, timeMicros - getMonotonicMicros());
+    }
+  }
+
+  /** Records the answer to a request that was sent at {@code sentNanos}. */
+  void recordReading(Address peer, long sentNanos, long wallTimeMicros, long clusterTimeMicros) {
+    long nowMicros = getMonotonicMicros();
+    long roundTripMicros = (loop.getNanoTime() - sentNanos) / 1000;
+    Reading previous = readings.get(peer);
+    // The error of a reading is half its round trip, and grows by the relative drift of 2%.
+    boolean lessPrecise =
+        previous != null
+            && roundTripMicros > previous.roundTripMicros + (nowMicros - previous.takenMicros) / 25;
+    if (roundTripMicros > MAX_ROUND_TRIP_MICROS || lessPrecise) {
+      return;
+    }
+    long midpointMicros = nowMicros - roundTripMicros / 2;
+    long clusterOffset =
+        clusterTimeMicros == UNKNOWN ? UNKNOWN : clusterTimeMicros - midpointMicros;
+    readings.put(
+        peer,
+        new Reading(wallTimeMicros - midpointMicros, clusterOffset, roundTripMicros, nowMicros));
+  }
+
+  /** Moves the clock towards the recent readings. */
+  void adjust() {
+    long nowMicros = getMonotonicMicros();
+    readings.values().removeIf(r -> nowMicros - r.takenMicros > READING_LIFETIME_MICROS);
+    List<Long> offsets = new ArrayList<>();
+    offsets.add(loop.getWallTimeMicros() - nowMicros);
+    readings.values().forEach(reading -> offsets.add(reading.wallOffset));
+    Collections.sort(offsets);
+    if (isKnown()) {
+      long slowestOffset = offsetMicros - (nowMicros - adjustedMicros) / 2;
+      offsetMicros = Math.max(chooseOffset(offsets), slowestOffset);
+    } else {
+      offsetMicros = chooseInitialOffset(offsets);
+    }
+    adjustedMicros = nowMicros;
+  }
+
+  private long chooseInitialOffset(List<Long> offsets) {
+    long lower = offsets.get((offsets.size() - 1) / 2);
+    long upper = offsets.get(offsets.size() / 2);
+    if (offsets.size() >= 3
+        || nodeCount == 1
+        || (offsets.size() == 2 && upper - lower <= AGREEMENT_MICROS)) {
+      return lower + (upper - lower) / 2;
+    }
+    return readings.values().stream().mapToLong(Reading::clusterOffset).max().orElse(UNKNOWN);
+  }
+
+  private long chooseOffset(List<Long> offsets) {
+    if (offsets.size() == 1 && nodeCount > 1) {
+      return offsetMicros;
+    }
+    long lower = offsets.get((offsets.size() - 1) / 2);
+    long upper = offsets.get(offsets.size() / 2);
+    boolean lowerAgrees = Math.abs(lower - offsetMicros) <= AGREEMENT_MICROS;
+    boolean upperAgrees = Math.abs(upper - offsetMicros) <= AGREEMENT_MICROS;
+    if (lowerAgrees != upperAgrees) {
+      return lowerAgrees ? lower : upper;
+    }
+    return Math.clamp(offsetMicros, lower, upper);
+  }
+
+  private long getMonotonicMicros() {
+    return (loop.getNanoTime() - startNanos) / 1000;
+  }
+}
