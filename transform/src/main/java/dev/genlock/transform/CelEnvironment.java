@@ -1,0 +1,106 @@
+package dev.genlock.transform;
+
+import dev.cel.checker.CelCheckerBuilder;
+import dev.cel.common.CelFunctionDecl;
+import dev.cel.common.CelOptions;
+import dev.cel.common.CelOverloadDecl;
+import dev.cel.common.types.CelType;
+import dev.cel.common.types.ListType;
+import dev.cel.common.types.SimpleType;
+import dev.cel.compiler.CelCompilerFactory;
+import dev.cel.extensions.CelExtensions;
+import dev.cel.extensions.CelMathExtensions;
+import dev.cel.extensions.CelStringExtensions;
+import dev.cel.parser.CelParser;
+import dev.cel.parser.CelParserFactory;
+import dev.cel.parser.CelStandardMacro;
+import dev.cel.runtime.CelFunctionBinding;
+import dev.cel.runtime.CelRuntime;
+import dev.cel.runtime.CelRuntimeFactory;
+import dev.genlock.core.definition.ValueType;
+import java.util.List;
+
+/**
+ * The CEL dialect of feature expressions. Options and extension versions are explicit, and the
+ * added functions use {@link StrictMath}, because a generation's values must be the same on every
+ * node and after every upgrade. No function reads a clock or a random source.
+ */
+final class CelEnvironment {
+  static final int MAX_LOOP_ITERATIONS = 10_000;
+  private static final int MAX_NESTING_DEPTH = 100;
+  private static final int MAX_REGEX_PROGRAM_SIZE = 1000;
+  private static final int MATH_EXTENSION_VERSION = 2;
+
+  private static final CelOptions OPTIONS =
+      CelOptions.current()
+          .enableHeterogeneousNumericComparisons(true)
+          .enableTimestampEpoch(true)
+          .evaluateCanonicalTypesToNativeValues(true)
+          .errorOnIntWrap(true)
+          .maxParseRecursionDepth(MAX_NESTING_DEPTH)
+          .comprehensionMaxIterations(MAX_LOOP_ITERATIONS)
+          .maxRegexProgramSize(MAX_REGEX_PROGRAM_SIZE)
+          .build();
+  private static final CelMathExtensions MATH = CelExtensions.math(MATH_EXTENSION_VERSION);
+  // replace, join and format are left out: their output can be far larger than their input.
+  private static final CelStringExtensions STRINGS =
+      CelExtensions.strings(
+          CelStringExtensions.Function.CHAR_AT,
+          CelStringExtensions.Function.INDEX_OF,
+          CelStringExtensions.Function.LAST_INDEX_OF,
+          CelStringExtensions.Function.LOWER_ASCII,
+          CelStringExtensions.Function.SPLIT,
+          CelStringExtensions.Function.SUBSTRING,
+          CelStringExtensions.Function.TRIM,
+          CelStringExtensions.Function.UPPER_ASCII);
+  private static final List<CelFunctionDecl> ADDED_FUNCTIONS =
+      List.of(
+          declareFunction("math.log", SimpleType.DOUBLE),
+          declareFunction("math.log1p", SimpleType.DOUBLE),
+          declareFunction("math.exp", SimpleType.DOUBLE),
+          declareFunction("math.pow", SimpleType.DOUBLE, SimpleType.DOUBLE));
+
+  static final CelParser PARSER =
+      CelParserFactory.standardCelParserBuilder()
+          .setOptions(OPTIONS)
+          .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
+          .addLibraries(MATH)
+          .build();
+  static final CelRuntime RUNTIME =
+      CelRuntimeFactory.plannerRuntimeBuilder()
+          .setOptions(OPTIONS)
+          .addLibraries(MATH, STRINGS)
+          .addFunctionBindings(
+              CelFunctionBinding.from("math.log", Double.class, StrictMath::log),
+              CelFunctionBinding.from("math.log1p", Double.class, StrictMath::log1p),
+              CelFunctionBinding.from("math.exp", Double.class, StrictMath::exp),
+              CelFunctionBinding.from("math.pow", Double.class, Double.class, StrictMath::pow))
+          .build();
+
+  private CelEnvironment() {}
+
+  /** Returns a type checker's builder that has the functions and no variables. */
+  static CelCheckerBuilder createCheckerBuilder() {
+    return CelCompilerFactory.standardCelCheckerBuilder()
+        .setOptions(OPTIONS)
+        .addLibraries(MATH, STRINGS)
+        .addFunctionDeclarations(ADDED_FUNCTIONS);
+  }
+
+  static CelType toCelType(ValueType type) {
+    return switch (type) {
+      case BOOL -> SimpleType.BOOL;
+      case INT32, INT64 -> SimpleType.INT;
+      case FLOAT32, FLOAT64 -> SimpleType.DOUBLE;
+      case STRING -> SimpleType.STRING;
+      case BYTES -> SimpleType.BYTES;
+      case TIMESTAMP -> SimpleType.TIMESTAMP;
+      default -> ListType.create(toCelType(type.getElementType()));
+    };
+  }
+
+  private static CelFunctionDecl declareFunction(String name, CelType... parameters) {
+    return CelFunctionDecl.newFunctionDeclaration(
+        name, CelOverloadDecl.newGlobalOverload(name, SimpleType.DOUBLE, parameters));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.genlock.transform;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.cel.checker.CelCheckerBuilder;
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.CelIssue;
+import dev.cel.common.CelMutableAst;
+import dev.cel.common.CelSourceLocation;
+import dev.cel.common.CelValidationException;
+import dev.cel.common.CelVarDecl;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.types.CelKind;
+import dev.cel.common.types.CelType;
+import dev.cel.common.types.CelTypes;
+import dev.cel.common.types.ListType;
+import dev.cel.common.types.SimpleType;
+import dev.cel.runtime.CelEvaluationException;
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import java.util.Map;
+
+/** Type-checks one feature against its source and plans its evaluation. */
+final class FeatureCompiler {
+  private FeatureCompiler() {}
+
+  static FeatureProgram compile(SourceDefinition source, FeatureDefinition feature) {
+    String text = feature.toCanonicalExpression();
+    int column = source.findColumnIndex(text);
+    if (column >= 0 && source.columns().get(column).type() == feature.type()) {
+      return new FeatureProgram.Copy(column);
+    }
+    String original = feature.expression();
+    if (original == null && column < 0 && !text.equals(source.timestampField())) {
+      throw invalidArgument(
+          "it has no expression and no column of that name; " + describeColumns(source));
+    }
+    try {
+      return compileExpression(source, original == null ? text : original, feature.type());
+    } catch (GenlockException e) {
+      throw original == null ? e : e.withContext("expression " + formatValue(original));
+    }
+  }
+
+  private static FeatureProgram compileExpression(
+      SourceDefinition source, String text, ValueType type) {
+    try {
+      CelMutableAst parsed = CelMutableAst.fromCelAst(CelEnvironment.PARSER.parse(text).getAst());
+      NullRewriter rewriter = new NullRewriter(source, parsed.expr());
+      CelAbstractSyntaxTree ast = checkTypes(parsed.toParsedAst(true), rewriter.getVariables());
+      checkResultType(ast, ast.getExpr(), type);
+      LoopRules.check(ast);
+      return new FeatureProgram.Interpreted(
+          CelEnvironment.RUNTIME.createProgram(ast),
+          rewriter.getVariables(),
+          rewriter.getRequiredColumns());
+    } catch (CelValidationException e) {
+      throw invalidArgument(describeIssue(source, e.getErrors().getFirst()));
+    } catch (CelEvaluationException e) {
+      throw invalidArgument(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static CelAbstractSyntaxTree checkTypes(
+      CelAbstractSyntaxTree parsed, Map<String, Variable> variables) throws CelValidationException {
+    CelCheckerBuilder checker = CelEnvironment.createCheckerBuilder();
+    checker.addVarDeclarations(
+        CelVarDecl.newVarDeclaration(NullRewriter.NULL_RESULT, SimpleType.DYN));
+    variables.forEach(
+        (name, variable) ->
+            checker.addVarDeclarations(
+                CelVarDecl.newVarDeclaration(name, CelEnvironment.toCelType(variable.type()))));
+    return checker.build().check(parsed).getAst();
+  }
+
+  /** Checks each branch separately, because a null branch makes the whole expression dyn. */
+  private static void checkResultType(CelAbstractSyntaxTree ast, CelExpr expr, ValueType type) {
+    if (expr.getKind() == Kind.CALL && expr.call().function().equals(NullRewriter.CONDITIONAL)) {
+      checkResultType(ast, expr.call().args().get(1), type);
+      checkResultType(ast, expr.call().args().get(2), type);
+      return;
+    }
+    CelType actual = ast.getTypeOrThrow(expr.id());
+    CelType expected = CelEnvironment.toCelType(type);
+    if (!isCompatible(expected, actual)) {
+      String hint =
+          expected instanceof ListType
+              ? ""
+              : "; change the type, or convert with "
+                  + CelTypes.format(expected).replace("google.protobuf.Timestamp", "timestamp")
+                  + "(...)";
+      throw invalidArgument(
+          "the result has type "
+              + CelTypes.format(actual)
+              + ", but the feature has type "
+              + type
+              + hint);
+    }
+  }
+
+  private static boolean isCompatible(CelType expected, CelType actual) {
+    if (expected instanceof ListType expectedList && actual instanceof ListType actualList) {
+      return isCompatible(expectedList.elemType(), actualList.elemType());
+    }
+    return actual.kind() == CelKind.DYN || actual.kind() == expected.kind();
+  }
+
+  private static String describeIssue(SourceDefinition source, CelIssue issue) {
+    String message = issue.getMessage().replaceAll(" \\((candidates:|in container).*", "");
+    CelSourceLocation location = issue.getSourceLocation();
+    if (location.getColumn() >= 0) {
+      message += " at " + location.getLine() + ":" + (location.getColumn() + 1);
+    }
+    if (message.contains("(int, double)") || message.contains("(double, int)")) {
+      return message + "; CEL does not mix int and double, so write double(cents) / 100.0";
+    }
+    return message.startsWith("undeclared reference")
+        ? message + "; " + describeColumns(source)
+        : message;
+  }
+
+  private static String describeColumns(SourceDefinition source) {
+    return "the columns of source %s are %s"
+        .formatted(
+            source.name(),
+            formatValue(source.columns().stream().map(ColumnDefinition::name).toList()));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.genlock.transform;
+
+import dev.cel.common.values.CelByteString;
+import dev.cel.common.values.NullValue;
+import dev.cel.runtime.CelEvaluationException;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowWriter;
+import java.util.List;
+
+/**
+ * Computes generation rows from source rows into a reused buffer. Not thread-safe.
+ *
+ * <p>The output depends on the source row alone. A feature whose expression fails, or whose result
+ * does not fit its type or the row size limit, gets the error marker; the others are unaffected.
+ */
+public final class TransformEvaluator {
+  private final RowLayout sourceLayout;
+  private final RowLayout outputLayout;
+  private final FeatureProgram[] programs;
+  private final RowWriter writer;
+  private final RowResolver resolver;
+  private long errorCount;
+
+  TransformEvaluator(
+      RowLayout sourceLayout, RowLayout outputLayout, List<FeatureProgram> programs) {
+    this.sourceLayout = sourceLayout;
+    this.outputLayout = outputLayout;
+    this.programs = programs.toArray(new FeatureProgram[0]);
+    writer = new RowWriter(outputLayout);
+    resolver = new RowResolver(sourceLayout);
+  }
+
+  /**
+   * Transforms a row that passes the source's {@link RowLayout#validate}, and returns the size of
+   * the result in {@link #getOutput}. A tombstone gives a tombstone.
+   */
+  public int apply(byte[] sourceRow, int offset, int length) {
+    if (length < sourceLayout.getHeaderSize()
+        || RowHeader.getTag(sourceRow, offset) != sourceLayout.getTag()) {
+      throw new IllegalArgumentException("sourceRow is not a row of the view's source generation");
+    }
+    long eventTimeMicros = RowHeader.getEventTimeMicros(sourceRow, offset);
+    if (RowHeader.isTombstone(sourceRow, offset)) {
+      return writer.writeTombstone(eventTimeMicros, 0);
+    }
+    writer.begin(eventTimeMicros, 0);
+    for (int feature = 0; feature < programs.length; feature++) {
+      try {
+        if (programs[feature] instanceof FeatureProgram.Copy copy) {
+          writer.copyColumn(feature, sourceLayout, sourceRow, offset, copy.column());
+        } else if (programs[feature] instanceof FeatureProgram.Interpreted interpreted) {
+          interpret(feature, interpreted, sourceRow, offset);
+        }
+      } catch (GenlockException e) {
+        markError(feature);
+      }
+    }
+    return writer.finish();
+  }
+
+  /** Returns the array that holds the last result at offset 0. {@link #apply} may replace it. */
+  public byte[] getOutput() {
+    return writer.getBuffer();
+  }
+
+  /** Returns the number of error markers that this evaluator has written. */
+  public long getErrorCount() {
+    return errorCount;
+  }
+
+  private void interpret(int feature, FeatureProgram.Interpreted program, byte[] row, int offset) {
+    if (hasNull(program.requiredColumns(), row, offset)) {
+      return;
+    }
+    resolver.reset(program.variables(), row, offset);
+    Object result;
+    try {
+      result = program.program().eval(resolver);
+    } catch (CelEvaluationException e) {
+      if (!resolver.hasReadNull()) {
+        markError(feature);
+      }
+      return;
+    }
+    if (result instanceof Double number && outputLayout.getType(feature) == ValueType.FLOAT64) {
+      writer.setDouble(feature, number);
+    } else if (!(result instanceof NullValue)) {
+      writer.setValue(feature, fromCelValue(result));
+    }
+  }
+
+  private boolean hasNull(int[] columns, byte[] row, int offset) {
+    for (int column : columns) {
+      if (sourceLayout.isNull(row, offset, column)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void markError(int feature) {
+    writer.setError(feature);
+    errorCount++;
+  }
+
+  private static Object fromCelValue(Object value) {
+    if (value instanceof CelByteString bytes) {
+      return bytes.toByteArray();
+    }
+    return value instanceof List<?> elements
+        ? elements.stream().map(TransformEvaluator::fromCelValue).toList()
+        : value;
+  }
+}

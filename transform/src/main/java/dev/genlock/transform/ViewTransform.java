@@ -1,0 +1,51 @@
+package dev.genlock.transform;
+
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowLayout;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The compiled features of one view generation. Immutable and thread-safe. */
+public final class ViewTransform {
+  private final RowLayout sourceLayout;
+  private final RowLayout outputLayout;
+  private final List<FeatureProgram> programs;
+
+  private ViewTransform(ViewDefinition view, List<FeatureProgram> programs) {
+    this.sourceLayout = RowLayout.of(view.source());
+    this.outputLayout = RowLayout.of(view);
+    this.programs = programs;
+  }
+
+  /**
+   * Type-checks and compiles every feature of {@code view}.
+   *
+   * @throws GenlockException with INVALID_ARGUMENT, naming the first invalid feature
+   */
+  public static ViewTransform compile(ViewDefinition view) {
+    List<FeatureProgram> programs = new ArrayList<>();
+    for (FeatureDefinition feature : view.features()) {
+      try {
+        programs.add(FeatureCompiler.compile(view.source(), feature));
+      } catch (GenlockException e) {
+        throw e.withContext("view " + view.name() + ", feature " + feature.name());
+      }
+    }
+    return new ViewTransform(view, programs);
+  }
+
+  /** Creates an evaluator for one thread. It shares the compiled programs, so this is cheap. */
+  public TransformEvaluator createEvaluator() {
+    return new TransformEvaluator(sourceLayout, outputLayout, programs);
+  }
+
+  public RowLayout getSourceLayout() {
+    return sourceLayout;
+  }
+
+  public RowLayout getOutputLayout() {
+    return outputLayout;
+  }
+}
