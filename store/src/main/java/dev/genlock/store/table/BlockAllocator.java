@@ -1,0 +1,75 @@
+package dev.genlock.store.table;
+
+import static dev.genlock.store.table.AddressSpace.PAGE_ORDER;
+import static dev.genlock.store.table.AddressSpace.PAGE_SIZE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * A buddy allocator that divides the {@link AddressSpace} into blocks of 2^order bytes.
+ *
+ * <p>It is shared by the process, so small tables share huge pages. It prefers low offsets, which
+ * lets high pages drain, and returns an entirely free page to the operating system. Readers never
+ * call it, and a writer calls it once per block, not per row, so the lock is not contended.
+ */
+final class BlockAllocator {
+  static final int MIN_ORDER = 7;
+  static final BlockAllocator INSTANCE = new BlockAllocator();
+
+  /** Free pages kept resident, so that a table that comes and goes causes no page faults. */
+  private static final int MAX_CACHED_PAGE_COUNT = 4;
+
+  private final List<TreeSet<Long>> freeBlocksByOrder = new ArrayList<>();
+  private final TreeSet<Long> releasedPages = new TreeSet<>();
+
+  // Page 0 is never used, so that offset 0 can mean "none".
+  private long nextPageOffset = PAGE_SIZE;
+
+  private BlockAllocator() {
+    for (int order = 0; order <= PAGE_ORDER; order++) {
+      freeBlocksByOrder.add(new TreeSet<>());
+    }
+  }
+
+  /** Returns the offset of a block whose content is undefined. */
+  synchronized long allocateBlock(int order) {
+    Long freeBlock = freeBlocksByOrder.get(order).pollFirst();
+    if (freeBlock != null) {
+      return freeBlock;
+    }
+    if (order == PAGE_ORDER) {
+      return allocatePage();
+    }
+    long offset = allocateBlock(order + 1);
+    freeBlocksByOrder.get(order).add(offset + (1L << order));
+    return offset;
+  }
+
+  synchronized void freeBlock(long offset, int order) {
+    TreeSet<Long> freeBlocks = freeBlocksByOrder.get(order);
+    if (order < PAGE_ORDER && freeBlocks.remove(offset ^ (1L << order))) {
+      freeBlock(offset & ~(1L << order), order + 1);
+    } else if (order == PAGE_ORDER && freeBlocks.size() >= MAX_CACHED_PAGE_COUNT) {
+      AddressSpace.releasePage(offset);
+      releasedPages.add(offset);
+    } else {
+      freeBlocks.add(offset);
+    }
+  }
+
+  private long allocatePage() {
+    Long releasedPage = releasedPages.pollFirst();
+    if (releasedPage != null) {
+      return releasedPage;
+    }
+    if (nextPageOffset == AddressSpace.SIZE) {
+      throw new OutOfMemoryError("tables exceed the limit of " + AddressSpace.SIZE + " bytes");
+    }
+    long offset = nextPageOffset;
+    AddressSpace.enablePage(offset);
+    nextPageOffset += PAGE_SIZE;
+    return offset;
+  }
+}

@@ -1,0 +1,116 @@
+package dev.genlock.store.table;
+
+import static dev.genlock.store.table.AddressSpace.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.util.Arrays;
+
+/**
+ * Allocates the records of one table, so that dropping the table frees whole blocks.
+ *
+ * <p>Records are cut from blocks that grow with the heap. Sizes are rounded up to 8 bytes, and
+ * above 256 bytes to one of 16 steps per doubling. A freed record joins the list of its size class,
+ * linked through its first 8 bytes. Free records never merge: {@link RowTable} replaces a heap that
+ * holds too many of them.
+ */
+final class RecordHeap {
+  private static final int MIN_BLOCK_ORDER = 9;
+  private static final int MAX_BLOCK_ORDER = 18;
+  private static final int MAX_EXACT_SIZE = 256;
+  private static final long[] EMPTY = {};
+
+  private final TableMemory memory;
+  private long[] freeListsByClass = EMPTY;
+
+  /** Each element is a block's offset, with its order in the low bits. */
+  private long[] blocks = EMPTY;
+
+  private int blockCount;
+  private long blockBytes;
+  private long freeBytes;
+  private long nextOffset;
+  private long endOffset;
+
+  RecordHeap(TableMemory memory) {
+    this.memory = memory;
+  }
+
+  long allocateRecord(int size) {
+    int roundedSize = roundSize(size);
+    int sizeClass = getSizeClass(roundedSize);
+    if (sizeClass < freeListsByClass.length && freeListsByClass[sizeClass] != 0) {
+      long record = freeListsByClass[sizeClass];
+      freeListsByClass[sizeClass] = MEMORY.get(JAVA_LONG_UNALIGNED, record);
+      freeBytes -= roundedSize;
+      return record;
+    }
+    if (endOffset - nextOffset < roundedSize) {
+      addBlock(roundedSize);
+    }
+    long record = nextOffset;
+    nextOffset += roundedSize;
+    return record;
+  }
+
+  /** Makes a record reusable. No reader may still be able to reach it. */
+  void freeRecord(long record, int size) {
+    int roundedSize = roundSize(size);
+    int sizeClass = getSizeClass(roundedSize);
+    if (sizeClass >= freeListsByClass.length) {
+      freeListsByClass = Arrays.copyOf(freeListsByClass, sizeClass + 1);
+    }
+    MEMORY.set(JAVA_LONG_UNALIGNED, record, freeListsByClass[sizeClass]);
+    freeListsByClass[sizeClass] = record;
+    freeBytes += roundedSize;
+  }
+
+  /** Hands every block to deferred reclamation. The heap is not used afterwards. */
+  void retireBlocks() {
+    long orderMask = (1 << BlockAllocator.MIN_ORDER) - 1;
+    for (int index = 0; index < blockCount; index++) {
+      memory.retireBlock(blocks[index] & ~orderMask, (int) (blocks[index] & orderMask));
+    }
+  }
+
+  long getBlockBytes() {
+    return blockBytes;
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
+  private void addBlock(int recordSize) {
+    // An eighth of the heap bounds the unused space; 16 records bound the unusable remainder.
+    int growthOrder = Math.clamp(floorLog2(blockBytes / 8), MIN_BLOCK_ORDER, MAX_BLOCK_ORDER);
+    int packingOrder = floorLog2(Math.min(blockBytes, 16L * recordSize));
+    int order =
+        Math.min(
+            Math.max(Math.max(growthOrder, packingOrder), floorLog2(recordSize - 1) + 1),
+            AddressSpace.PAGE_ORDER);
+    nextOffset = memory.allocateBlock(order);
+    endOffset = nextOffset + (1L << order);
+    if (blockCount == blocks.length) {
+      blocks = Arrays.copyOf(blocks, Math.max(4, 2 * blockCount));
+    }
+    blocks[blockCount++] = nextOffset | order;
+    blockBytes += 1L << order;
+  }
+
+  private static int roundSize(int size) {
+    int step = size <= MAX_EXACT_SIZE ? 8 : Integer.highestOneBit(size) >> 4;
+    return (size + step - 1) & -step;
+  }
+
+  private static int getSizeClass(int roundedSize) {
+    if (roundedSize <= MAX_EXACT_SIZE) {
+      return roundedSize >> 3;
+    }
+    int exponent = floorLog2(roundedSize);
+    return (exponent - 7) * 16 + (roundedSize >> (exponent - 4));
+  }
+
+  private static int floorLog2(long value) {
+    return 63 - Long.numberOfLeadingZeros(value);
+  }
+}

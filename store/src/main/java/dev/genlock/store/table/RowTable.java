@@ -1,0 +1,299 @@
+package dev.genlock.store.table;
+
+import static dev.genlock.store.table.AddressSpace.MEMORY;
+
+import dev.genlock.core.row.RowBlockWriter;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An off-heap map from keys to rows, with one writer and any number of readers.
+ *
+ * <p>A write copies the key and row into a new record and publishes it with one 8-byte store in the
+ * {@link SlotIndex}. Readers therefore take no lock, never retry and allocate nothing, and each row
+ * is linearizable. The price is two dependent cache misses per lookup, which a caller overlaps by
+ * running {@link #touchSlot} over a whole batch, then {@link #touchRow}, then the lookups.
+ *
+ * <p>{@link #copyRow}, {@link #contains}, the touch methods and {@link #isDropped} may be called
+ * from any thread between {@link TableMemory.Reader#enter} and {@link TableMemory.Reader#exit}. The
+ * rest is for the owner thread. {@code hash} must be the same in every call for one key.
+ */
+public final class RowTable {
+  public static final long SCAN_END = -1;
+  public static final int MAX_KEY_LENGTH = 1024;
+
+  /** Above the limit for users' rows, which leaves room for the store's own prefixes. */
+  public static final int MAX_ROW_LENGTH = (1 << 20) + (1 << 16);
+
+  private static final long MIN_FREE_BYTES_TO_COMPACT = 64 << 10;
+  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+  private final long seed;
+  private final SlotIndex index;
+  private final TableMemory memory;
+  private RecordHeap heap;
+
+  /** During a compaction, holds the records at and after {@code compactionPosition}. */
+  private @Nullable RecordHeap drainingHeap;
+
+  private int compactionPosition;
+  private boolean compactionScheduled;
+  private long rowCount;
+  private long byteCount;
+  private volatile boolean dropped;
+
+  RowTable(TableMemory memory, long seed) {
+    this.memory = memory;
+    this.seed = seed;
+    index = new SlotIndex(memory);
+    heap = new RecordHeap(memory);
+  }
+
+  /** Inserts or replaces the key's row. */
+  public void put(
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength) {
+    Objects.checkFromIndexSize(keyOffset, keyLength, key.length);
+    Objects.checkFromIndexSize(rowOffset, rowLength, row.length);
+    if (keyLength > MAX_KEY_LENGTH || rowLength > MAX_ROW_LENGTH) {
+      throw new IllegalArgumentException(
+          "keyLength %d or rowLength %d exceeds its limit (%d and %d)"
+              .formatted(keyLength, rowLength, MAX_KEY_LENGTH, MAX_ROW_LENGTH));
+    }
+    if (dropped) {
+      throw new IllegalStateException("the table is dropped");
+    }
+    int position = computePosition(hash);
+    RecordHeap target =
+        drainingHeap != null && position >= compactionPosition ? drainingHeap : heap;
+    long record = target.allocateRecord(Records.HEADER_SIZE + keyLength + rowLength);
+    Records.writeRecord(record, key, keyOffset, keyLength, row, rowOffset, rowLength);
+    long replaced = index.putRecord(position, key, keyOffset, keyLength, record);
+    if (replaced == 0) {
+      rowCount++;
+      byteCount += keyLength + rowLength;
+      return;
+    }
+    int header = Records.readHeader(replaced);
+    byteCount += rowLength - Records.getRowLength(header);
+    memory.retireRecord(target, replaced, Records.getSize(header));
+    if (rowLength != Records.getRowLength(header) && !compactionScheduled) {
+      // Free records pile up only when rows move to other size classes.
+      compactionScheduled =
+          heap.getFreeBytes() > Math.max(MIN_FREE_BYTES_TO_COMPACT, heap.getBlockBytes() / 3);
+      if (compactionScheduled) {
+        memory.scheduleCompaction(this);
+      }
+    }
+  }
+
+  /**
+   * Copies the key's row to {@code output} if it fits there.
+   *
+   * @return the row's length, whether or not it was copied, or -1 if the key is absent
+   */
+  public int copyRow(
+      long hash, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
+    long record = index.findRecord(computePosition(hash), key, keyOffset, keyLength);
+    if (record == 0) {
+      return -1;
+    }
+    int rowLength = Records.getRowLength(Records.readHeader(record));
+    if (rowLength <= output.length - outputOffset) {
+      Records.copyBytes(record + Records.HEADER_SIZE + keyLength, output, outputOffset, rowLength);
+    }
+    return rowLength;
+  }
+
+  public boolean contains(long hash, byte[] key, int keyOffset, int keyLength) {
+    return index.findRecord(computePosition(hash), key, keyOffset, keyLength) != 0;
+  }
+
+  /** Loads the key's slot into the CPU cache. The caller must use the meaningless result. */
+  public long touchSlot(long hash) {
+    return index.touchSlots(computePosition(hash));
+  }
+
+  /** Loads the start of the key's row into the CPU cache, like {@link #touchSlot}. */
+  public long touchRow(long hash) {
+    long record = index.findCandidate(computePosition(hash));
+    return record == 0 ? 0 : touchRecord(record);
+  }
+
+  /**
+   * Adds the next rows to {@code output}: at least one, if any is left, and then until their keys
+   * and rows reach {@code maxBytes}. A scan visits every key that was present at its start exactly
+   * once, with its current row, whatever is written between calls.
+   *
+   * @param cursor 0, or the result of the previous call
+   * @return the next cursor, or {@link #SCAN_END}
+   */
+  public long scan(long cursor, int maxBytes, int tableId, RowBlockWriter output) {
+    if (cursor < 0 || cursor >= SlotIndex.POSITION_LIMIT) {
+      throw new IllegalArgumentException("cursor " + cursor + " did not come from a scan");
+    }
+    Scratch scratch = SCRATCH.get();
+    int position =
+        visitSlots(
+            (int) cursor, maxBytes, scratch, slot -> scratch.copyRecord(slot, tableId, output));
+    return position == SlotIndex.POSITION_LIMIT ? SCAN_END : position;
+  }
+
+  /** Adds {@code count} distinct, uniformly chosen rows to {@code output}, or all if fewer. */
+  public void sample(RandomGenerator random, int count, int tableId, RowBlockWriter output) {
+    Scratch scratch = SCRATCH.get();
+    if (rowCount <= count) {
+      visitSlots(0, Long.MAX_VALUE, scratch, slot -> scratch.copyRecord(slot, tableId, output));
+      return;
+    }
+    Set<Long> chosenSlots = new HashSet<>();
+    while (chosenSlots.size() < count) {
+      long slot = index.pickSlot(random);
+      if (chosenSlots.add(slot)) {
+        scratch.copyRecord(slot, tableId, output);
+      }
+    }
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the total length of the current keys and rows, without overhead. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /** Empties the table for good. Its memory returns in later {@link TableMemory#reclaim} calls. */
+  public void drop() {
+    if (dropped) {
+      return;
+    }
+    dropped = true;
+    index.retireSegments();
+    heap.retireBlocks();
+    retireDrainingHeap();
+    rowCount = 0;
+    byteCount = 0;
+    memory.removeTable(this);
+  }
+
+  /**
+   * Returns whether {@link #drop} was called. Every key of a dropped table is absent, so a reader
+   * that can race with a drop checks this after a lookup that found nothing.
+   */
+  public boolean isDropped() {
+    return dropped;
+  }
+
+  /** Moves about {@code maxBytes} of records to a new heap, and returns whether all have moved. */
+  boolean advanceCompaction(int maxBytes) {
+    if (dropped) {
+      return true;
+    }
+    if (drainingHeap == null) {
+      drainingHeap = heap;
+      heap = new RecordHeap(memory);
+      compactionPosition = 0;
+    }
+    compactionPosition = visitSlots(compactionPosition, maxBytes, SCRATCH.get(), this::moveRecord);
+    if (compactionPosition < SlotIndex.POSITION_LIMIT) {
+      return false;
+    }
+    retireDrainingHeap();
+    compactionScheduled = false;
+    return true;
+  }
+
+  private void moveRecord(long slot) {
+    long source = SlotIndex.getRecord(slot);
+    int size = Records.getSize(Records.readHeader(source));
+    long target = heap.allocateRecord(size);
+    MemorySegment.copy(MEMORY, source, MEMORY, target, size);
+    index.moveRecord(slot, target);
+  }
+
+  private void retireDrainingHeap() {
+    if (drainingHeap != null) {
+      drainingHeap.retireBlocks();
+      drainingHeap = null;
+    }
+  }
+
+  /** Visits slots by ascending position, and returns the first position that it did not cover. */
+  private int visitSlots(int firstPosition, long maxBytes, Scratch scratch, SlotVisitor visitor) {
+    long[] slots = scratch.slots;
+    long visitedBytes = 0;
+    int lastPosition = -1;
+    for (int start = firstPosition;
+        start < SlotIndex.POSITION_LIMIT;
+        start = index.getWindowEnd(start)) {
+      int slotCount = index.collectSlots(start, slots);
+      for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+        scratch.touchSum += touchRecord(SlotIndex.getRecord(slots[slotIndex]));
+      }
+      for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+        long slot = slots[slotIndex];
+        int position = SlotIndex.getPosition(slot);
+        // A cursor cannot separate keys that share a position.
+        if (visitedBytes >= maxBytes && lastPosition >= 0 && position != lastPosition) {
+          return position;
+        }
+        lastPosition = position;
+        visitedBytes += Records.getSize(Records.readHeader(SlotIndex.getRecord(slot)));
+        visitor.visitSlot(slot);
+      }
+    }
+    return SlotIndex.POSITION_LIMIT;
+  }
+
+  /** Loads the lines that hold a record's first 96 bytes, without waiting for its length. */
+  private static long touchRecord(long record) {
+    // The next page may be inaccessible.
+    long pageEnd = record | (AddressSpace.PAGE_SIZE - 1);
+    return MEMORY.get(ValueLayout.JAVA_BYTE, record)
+        + MEMORY.get(ValueLayout.JAVA_BYTE, Math.min(record + 48, pageEnd))
+        + MEMORY.get(ValueLayout.JAVA_BYTE, Math.min(record + 95, pageEnd));
+  }
+
+  private int computePosition(long hash) {
+    long mixed = (hash ^ seed) * 0x9E3779B97F4A7C15L;
+    mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
+    return (int) (mixed >>> -SlotIndex.POSITION_BITS);
+  }
+
+  private interface SlotVisitor {
+    void visitSlot(long slot);
+  }
+
+  /** Buffers that all tables of an owner thread share. */
+  private static final class Scratch {
+    final long[] slots = new long[SlotIndex.MAX_SEGMENT_SLOT_COUNT];
+    private byte[] bytes = new byte[256];
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    long touchSum;
+
+    void copyRecord(long slot, int tableId, RowBlockWriter output) {
+      long record = SlotIndex.getRecord(slot);
+      int header = Records.readHeader(record);
+      int keyLength = Records.getKeyLength(header);
+      int rowLength = Records.getRowLength(header);
+      if (bytes.length < keyLength + rowLength) {
+        bytes = new byte[2 * (keyLength + rowLength)];
+      }
+      Records.copyBytes(record + Records.HEADER_SIZE, bytes, 0, keyLength + rowLength);
+      output.append(tableId, bytes, 0, keyLength, bytes, keyLength, rowLength);
+    }
+  }
+}

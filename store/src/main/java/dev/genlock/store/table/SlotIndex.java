@@ -1,0 +1,303 @@
+package dev.genlock.store.table;
+
+import static dev.genlock.store.table.AddressSpace.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * Maps keys to records by extendible hashing over linear-probing segments.
+ *
+ * <p>A key has a 28-bit <em>position</em>, derived from its hash. The position's top bits select a
+ * segment through the directory, and the following bits the home slot, so slots are nearly sorted
+ * by position. A slot is 0 or holds the position (28 bits) and the record's offset divided by 8 (36
+ * bits); growth therefore reads no record. A segment doubles up to 64 KiB, and then splits in two.
+ * Either step builds new segments and publishes them before the next write, so a reader that is
+ * still in the old segment sees a state that was current during its call.
+ *
+ * <p>A segment is described by one long: its offset, the number of position bits that select it
+ * (depth), and the logarithm of its slot count.
+ */
+final class SlotIndex {
+  static final int POSITION_BITS = 28;
+  static final int POSITION_LIMIT = 1 << POSITION_BITS;
+
+  /** The most slots that {@link #collectSlots} reports. */
+  static final int MAX_SEGMENT_SLOT_COUNT = 1 << 13;
+
+  private static final int RECORD_BITS = Long.SIZE - POSITION_BITS;
+  private static final int MIN_CAPACITY_BITS = BlockAllocator.MIN_ORDER - 3;
+  private static final int WINDOW_BITS = 7;
+  private static final long[] EMPTY_DIRECTORY = {0};
+  private static final VarHandle SLOTS = JAVA_LONG.varHandle();
+  private static final VarHandle SEGMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+
+  private final TableMemory memory;
+  private volatile long[] directory = EMPTY_DIRECTORY;
+
+  /** The used slots of each segment, at the segment's first directory index. */
+  private int[] slotCounts = {0};
+
+  SlotIndex(TableMemory memory) {
+    this.memory = memory;
+  }
+
+  static int getPosition(long slot) {
+    return (int) (slot >>> RECORD_BITS);
+  }
+
+  static long getRecord(long slot) {
+    return (slot & ((1L << RECORD_BITS) - 1)) << 3;
+  }
+
+  /** Returns the key's record, or 0. Any thread. */
+  long findRecord(int position, byte[] key, int keyOffset, int keyLength) {
+    long segment = findSegment(position);
+    if (segment == 0) {
+      return 0;
+    }
+    for (int index = getHomeIndex(segment, position); ; index++) {
+      long slot = readSlot(segment, index);
+      if (slot == 0
+          || (getPosition(slot) == position
+              && Records.hasKey(getRecord(slot), key, keyOffset, keyLength))) {
+        return getRecord(slot);
+      }
+    }
+  }
+
+  /** Returns the first record at {@code position} without comparing keys, or 0. Any thread. */
+  long findCandidate(int position) {
+    long segment = findSegment(position);
+    if (segment == 0) {
+      return 0;
+    }
+    for (int index = getHomeIndex(segment, position); ; index++) {
+      long slot = readSlot(segment, index);
+      if (slot == 0 || getPosition(slot) == position) {
+        return getRecord(slot);
+      }
+    }
+  }
+
+  /** Loads the cache lines in which a probe for {@code position} usually ends. Any thread. */
+  long touchSlots(int position) {
+    long segment = findSegment(position);
+    if (segment == 0) {
+      return 0;
+    }
+    int index = getHomeIndex(segment, position);
+    return readSlot(segment, index) + readSlot(segment, index + 3);
+  }
+
+  /** Publishes {@code record} under its key, and returns the record that it replaces, or 0. */
+  long putRecord(int position, byte[] key, int keyOffset, int keyLength, long record) {
+    long segment = findSegment(position);
+    while (segment == 0
+        || slotCounts[getFirstIndex(segment, position)] >= getCapacity(segment) * 13 / 16) {
+      growSegment(segment, position);
+      segment = findSegment(position);
+    }
+    for (int index = getHomeIndex(segment, position); ; index++) {
+      long slot = readSlot(segment, index);
+      if (slot == 0) {
+        slotCounts[getFirstIndex(segment, position)]++;
+      } else if (getPosition(slot) != position
+          || !Records.hasKey(getRecord(slot), key, keyOffset, keyLength)) {
+        continue;
+      }
+      writeSlot(segment, index, (long) position << RECORD_BITS | record >>> 3);
+      return getRecord(slot);
+    }
+  }
+
+  /** Points {@code slot}, which must be present, to a copy of its record. */
+  void moveRecord(long slot, long record) {
+    int position = getPosition(slot);
+    long segment = findSegment(position);
+    int index = getHomeIndex(segment, position);
+    while (readSlot(segment, index) != slot) {
+      index++;
+    }
+    writeSlot(segment, index, (long) position << RECORD_BITS | record >>> 3);
+  }
+
+  /** Returns the end of the range of positions that one {@link #collectSlots} call covers. */
+  int getWindowEnd(int firstPosition) {
+    long segment = findSegment(firstPosition);
+    int prefixBits = getDepth(segment) + Math.max(0, getCapacityBits(segment) - WINDOW_BITS);
+    return (firstPosition | (POSITION_LIMIT - 1) >>> Math.min(prefixBits, POSITION_BITS)) + 1;
+  }
+
+  /** Writes the window's slots to {@code slots} by ascending position, and returns their count. */
+  int collectSlots(int firstPosition, long[] slots) {
+    long segment = findSegment(firstPosition);
+    if (segment == 0) {
+      return 0;
+    }
+    int endPosition = getWindowEnd(firstPosition);
+    int firstIndex = getHomeIndex(segment, firstPosition);
+    int lastHomeIndex = getHomeIndex(segment, endPosition - 1);
+    int slotCount = 0;
+    for (int index = firstIndex; index < firstIndex + getCapacity(segment); index++) {
+      long slot = readSlot(segment, index);
+      if (slot == 0) {
+        if (index >= lastHomeIndex) {
+          break;
+        }
+      } else if (getPosition(slot) >= firstPosition && getPosition(slot) < endPosition) {
+        // An insertion sort, because the slots are nearly in order already.
+        int target = slotCount++;
+        for (; target > 0 && getPosition(slots[target - 1]) > getPosition(slot); target--) {
+          slots[target] = slots[target - 1];
+        }
+        slots[target] = slot;
+      }
+    }
+    return slotCount;
+  }
+
+  /** Returns a uniformly chosen used slot. The index must not be empty. */
+  long pickSlot(RandomGenerator random) {
+    // Once there are several segments, all have the same capacity.
+    while (true) {
+      int position = random.nextInt(POSITION_LIMIT);
+      long segment = findSegment(position);
+      if (getDirectoryIndex(directory, position) == getFirstIndex(segment, position)) {
+        long slot = readSlot(segment, random.nextInt(getCapacity(segment)));
+        if (slot != 0) {
+          return slot;
+        }
+      }
+    }
+  }
+
+  /** Empties the index and hands its segments to deferred reclamation. */
+  void retireSegments() {
+    long[] segments = directory;
+    directory = EMPTY_DIRECTORY;
+    long previous = 0;
+    for (long segment : segments) {
+      if (segment != previous) {
+        retireSegment(segment);
+      }
+      previous = segment;
+    }
+  }
+
+  private void growSegment(long segment, int position) {
+    if (segment == 0) {
+      directory = new long[] {allocateSegment(0, MIN_CAPACITY_BITS)};
+      return;
+    }
+    int depth = getDepth(segment);
+    if (getCapacity(segment) < MAX_SEGMENT_SLOT_COUNT) {
+      long larger = allocateSegment(0, getCapacityBits(segment) + 1);
+      copySlots(segment, larger, larger);
+      directory = new long[] {larger};
+    } else {
+      if (depth == POSITION_BITS - WINDOW_BITS) {
+        throw new IllegalStateException("too many keys have hashes near position " + position);
+      }
+      if (directory.length == 1 << depth) {
+        doubleDirectory();
+      }
+      long lower = allocateSegment(depth + 1, getCapacityBits(segment));
+      long upper = allocateSegment(depth + 1, getCapacityBits(segment));
+      int upperCount = copySlots(segment, lower, upper);
+      int firstIndex = getFirstIndex(segment, position);
+      int halfSpan = directory.length >> (depth + 1);
+      slotCounts[firstIndex] -= upperCount;
+      slotCounts[firstIndex + halfSpan] = upperCount;
+      for (int index = 0; index < 2 * halfSpan; index++) {
+        SEGMENTS.setRelease(directory, firstIndex + index, index < halfSpan ? lower : upper);
+      }
+    }
+    retireSegment(segment);
+  }
+
+  private void doubleDirectory() {
+    long[] segments = directory;
+    long[] doubledSegments = new long[2 * segments.length];
+    Arrays.setAll(doubledSegments, index -> segments[index / 2]);
+    int[] counts = slotCounts;
+    slotCounts = new int[doubledSegments.length];
+    Arrays.setAll(slotCounts, index -> counts[index / 2]);
+    directory = doubledSegments;
+  }
+
+  /** Distributes the slots by their next position bit, and returns how many went to upper. */
+  private static int copySlots(long source, long lower, long upper) {
+    int upperCount = 0;
+    for (int sourceIndex = 0; sourceIndex < getCapacity(source); sourceIndex++) {
+      long slot = readSlot(source, sourceIndex);
+      if (slot != 0) {
+        boolean isUpper = slot << getDepth(source) < 0;
+        long target = isUpper ? upper : lower;
+        int index = getHomeIndex(target, getPosition(slot));
+        while (readSlot(target, index) != 0) {
+          index++;
+        }
+        writeSlot(target, index, slot);
+        upperCount += isUpper ? 1 : 0;
+      }
+    }
+    return upperCount;
+  }
+
+  private long allocateSegment(int depth, int capacityBits) {
+    long offset = memory.allocateBlock(capacityBits + 3);
+    MEMORY.asSlice(offset, 8L << capacityBits).fill((byte) 0);
+    return offset << 16 | depth << 8 | capacityBits;
+  }
+
+  private void retireSegment(long segment) {
+    memory.retireBlock(segment >>> 16, getCapacityBits(segment) + 3);
+  }
+
+  private long findSegment(int position) {
+    long[] segments = directory;
+    return (long) SEGMENTS.getAcquire(segments, getDirectoryIndex(segments, position));
+  }
+
+  private static int getDirectoryIndex(long[] segments, int position) {
+    return (int) ((long) position * segments.length >>> POSITION_BITS);
+  }
+
+  private int getFirstIndex(long segment, int position) {
+    long[] segments = directory;
+    return getDirectoryIndex(segments, position) & -(segments.length >> getDepth(segment));
+  }
+
+  private static int getDepth(long segment) {
+    return (int) segment >>> 8 & 0xff;
+  }
+
+  private static int getCapacityBits(long segment) {
+    return (int) segment & 0xff;
+  }
+
+  private static int getCapacity(long segment) {
+    return 1 << getCapacityBits(segment);
+  }
+
+  private static int getHomeIndex(long segment, int position) {
+    return (int)
+        ((long) position << (RECORD_BITS + getDepth(segment)) >>> -getCapacityBits(segment));
+  }
+
+  private static long getSlotOffset(long segment, int index) {
+    return (segment >>> 16) + 8L * (index & (getCapacity(segment) - 1));
+  }
+
+  private static long readSlot(long segment, int index) {
+    return (long) SLOTS.getAcquire(MEMORY, getSlotOffset(segment, index));
+  }
+
+  private static void writeSlot(long segment, int index, long slot) {
+    SLOTS.setRelease(MEMORY, getSlotOffset(segment, index), slot);
+  }
+}

@@ -1,0 +1,218 @@
+package dev.genlock.store.table;
+
+import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the tables of one node and decides when their memory may be reused.
+ *
+ * <p>The owner thread retires what it has unlinked in batches, each stamped with an epoch. A reader
+ * announces the epoch in which it entered, and a batch is freed once every reader that entered in
+ * or before its epoch has left. A stalled reader therefore delays reuse, never the writer.
+ *
+ * <p>Only {@link #registerReader} and {@link #getUsedBytes} may be called from other threads.
+ */
+public final class TableMemory implements AutoCloseable {
+  private static final int MAX_BATCH_SIZE = 4096;
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+  private static final int MAX_BATCHES_PER_RECLAIM = 4;
+  private static final int COMPACTION_BYTES_PER_RECLAIM = 256 << 10;
+  private static final long CLOSE_TIMEOUT_NANOS = 1_000_000_000;
+  private static final long NOT_READING = Long.MAX_VALUE;
+
+  private final List<Reader> readers = new CopyOnWriteArrayList<>();
+  private final LinkedHashSet<RowTable> tables = new LinkedHashSet<>();
+  private final ArrayDeque<RowTable> compactionQueue = new ArrayDeque<>(0);
+  private final ArrayDeque<RetiredBatch> sealedBatches = new ArrayDeque<>(0);
+  private RetiredBatch openBatch = new RetiredBatch(0);
+  private volatile long epoch;
+  private volatile long usedBytes;
+  private boolean closed;
+
+  /**
+   * Creates an empty table, which holds no off-heap memory until its first row.
+   *
+   * @param seed determines the scan order. Use a random one: rows inserted in a table's own scan
+   *     order cluster, and take many times longer.
+   */
+  public RowTable createTable(long seed) {
+    if (closed) {
+      throw new IllegalStateException("the table memory is closed");
+    }
+    RowTable table = new RowTable(this, seed);
+    tables.add(table);
+    return table;
+  }
+
+  /** Returns a handle for one read thread. The owner thread reads without one. */
+  public Reader registerReader() {
+    Reader reader = new Reader();
+    readers.add(reader);
+    return reader;
+  }
+
+  /** Frees and compacts a bounded amount of memory. Call it about every 10 ms. */
+  public void reclaim() {
+    RowTable table = compactionQueue.peek();
+    if (table != null && table.advanceCompaction(COMPACTION_BYTES_PER_RECLAIM)) {
+      compactionQueue.remove();
+    }
+    sealBatch();
+    freeBatches(MAX_BATCHES_PER_RECLAIM);
+  }
+
+  /** Returns the off-heap bytes held, including those that await reclamation. */
+  public long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Drops and frees every table. Memory that a reader pins for over a second is leaked instead. */
+  @Override
+  public void close() {
+    closed = true;
+    while (!tables.isEmpty()) {
+      tables.getFirst().drop();
+    }
+    sealBatch();
+    freeBatches(Integer.MAX_VALUE);
+    long startNanos = System.nanoTime();
+    while (!sealedBatches.isEmpty() && System.nanoTime() - startNanos < CLOSE_TIMEOUT_NANOS) {
+      LockSupport.parkNanos(100_000);
+      freeBatches(Integer.MAX_VALUE);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner thread writes.
+  long allocateBlock(int order) {
+    long offset = BlockAllocator.INSTANCE.allocateBlock(order);
+    usedBytes += 1L << order;
+    return offset;
+  }
+
+  void retireBlock(long offset, int order) {
+    if (openBatch.addItem(null, offset, 1 << order)) {
+      sealBatch();
+    }
+  }
+
+  void retireRecord(RecordHeap heap, long record, int size) {
+    if (openBatch.addItem(heap, record, size)) {
+      // Freeing here too keeps up with a writer that outruns the periodic calls, as in recovery.
+      sealBatch();
+      freeBatches(2);
+    }
+  }
+
+  void scheduleCompaction(RowTable table) {
+    compactionQueue.add(table);
+  }
+
+  void removeTable(RowTable table) {
+    tables.remove(table);
+  }
+
+  private void sealBatch() {
+    if (openBatch.itemCount > 0) {
+      openBatch.epoch = epoch;
+      epoch = openBatch.epoch + 1;
+      sealedBatches.add(openBatch);
+      openBatch = new RetiredBatch(openBatch.itemCount);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner thread writes.
+  private void freeBatches(int maxBatchCount) {
+    if (sealedBatches.isEmpty()) {
+      return;
+    }
+    VarHandle.fullFence();
+    long oldestEpoch = NOT_READING;
+    for (Reader reader : readers) {
+      oldestEpoch = Math.min(oldestEpoch, reader.state.get(Reader.EPOCH_INDEX));
+    }
+    for (int batchIndex = 0; batchIndex < maxBatchCount; batchIndex++) {
+      RetiredBatch batch = sealedBatches.peek();
+      if (batch == null || batch.epoch >= oldestEpoch) {
+        return;
+      }
+      sealedBatches.remove();
+      usedBytes -= batch.freeItems();
+    }
+  }
+
+  /** Protects one thread's reads. Calls do not nest. */
+  public final class Reader {
+    // The unused elements keep the epoch on a cache line of its own.
+    private static final int EPOCH_INDEX = 8;
+
+    private final AtomicLongArray state = new AtomicLongArray(2 * EPOCH_INDEX);
+
+    private Reader() {
+      state.set(EPOCH_INDEX, NOT_READING);
+    }
+
+    /** Starts a batch of reads. Keep it short, because no memory is reused until it ends. */
+    public void enter() {
+      state.setRelease(EPOCH_INDEX, epoch);
+      VarHandle.fullFence();
+    }
+
+    public void exit() {
+      state.setRelease(EPOCH_INDEX, NOT_READING);
+    }
+  }
+
+  /** Records and blocks in retirement order, so a record is freed before the block around it. */
+  private static final class RetiredBatch {
+    private static final int SIZE_BITS = Long.SIZE - AddressSpace.OFFSET_BITS;
+
+    /** A record's heap, or null for a block. */
+    private @Nullable RecordHeap[] heaps;
+
+    private long[] items;
+    private int itemCount;
+    private long byteCount;
+    private long epoch;
+
+    RetiredBatch(int capacity) {
+      heaps = new RecordHeap[capacity];
+      items = new long[capacity];
+    }
+
+    /** Returns whether the batch is now full. */
+    boolean addItem(@Nullable RecordHeap heap, long offset, int size) {
+      if (itemCount == items.length) {
+        heaps = Arrays.copyOf(heaps, Math.max(8, 2 * itemCount));
+        items = Arrays.copyOf(items, heaps.length);
+      }
+      heaps[itemCount] = heap;
+      items[itemCount++] = offset << SIZE_BITS | size;
+      byteCount += size;
+      return itemCount >= MAX_BATCH_SIZE || byteCount >= MAX_BATCH_BYTES;
+    }
+
+    /** Returns the size of the blocks that were freed. */
+    long freeItems() {
+      long blockBytes = 0;
+      for (int index = 0; index < itemCount; index++) {
+        long offset = items[index] >>> SIZE_BITS;
+        int size = (int) (items[index] & ((1 << SIZE_BITS) - 1));
+        RecordHeap heap = heaps[index];
+        if (heap != null) {
+          heap.freeRecord(offset, size);
+        } else {
+          BlockAllocator.INSTANCE.freeBlock(offset, Integer.numberOfTrailingZeros(size));
+          blockBytes += size;
+        }
+      }
+      return blockBytes;
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package dev.genlock.store.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RowTableTest {
+  private final TableMemory memory = new TableMemory();
+  private final RowTable table = memory.createTable(42);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @AfterEach
+  void closeReturnsAllMemory() {
+    memory.close();
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void emptyTableHoldsNoMemoryAndNoRows() {
+    assertThat(getRow(encodeKey(1))).isNull();
+    assertThat(table.touchSlot(1) + table.touchRow(1)).isZero();
+    assertThat(table.scan(0, 100, 1, new RowBlockWriter())).isEqualTo(RowTable.SCAN_END);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void matchesAMapUnderRandomWritesOfAllSizes() {
+    Map<ByteBuffer, byte[]> expected = new HashMap<>();
+    for (int step = 0; step < 150_000; step++) {
+      int id = random.nextInt(30_000);
+      byte[] key = Arrays.copyOf(encodeKey(id), id % 100 == 0 ? id % 1025 : 8 + id % 13);
+      byte[] row = new byte[random.nextInt(step % 5000 == 0 ? 1 << 20 : 50 + step / 300)];
+      random.nextBytes(row);
+      putRow(key, row);
+      expected.put(ByteBuffer.wrap(key), row);
+      if (step % 500 == 0) {
+        memory.reclaim();
+      }
+    }
+    expected.forEach((key, row) -> assertThat(getRow(key.array())).isEqualTo(row));
+    assertThat(getRow(encodeKey(-1))).isNull();
+    assertThat(table.getRowCount()).isEqualTo(expected.size());
+    assertThat(table.getByteCount())
+        .isEqualTo(
+            expected.entrySet().stream()
+                .mapToLong(entry -> entry.getKey().capacity() + entry.getValue().length)
+                .sum());
+  }
+
+  @Test
+  void keysWithEqualHashesStayDistinct() {
+    byte[] output = new byte[1];
+    for (int id = 0; id < 100; id++) {
+      table.put(7, encodeKey(id), 0, 8, new byte[] {(byte) id}, 0, 1);
+    }
+    for (int id = 0; id < 100; id++) {
+      assertThat(table.copyRow(7, encodeKey(id), 0, 8, output, 0)).isEqualTo(1);
+      assertThat(output[0]).isEqualTo((byte) id);
+    }
+    assertThat(table.contains(7, encodeKey(100), 0, 8)).isFalse();
+    RowBlockWriter block = new RowBlockWriter();
+    assertThat(table.scan(0, 1, 1, block)).isEqualTo(RowTable.SCAN_END);
+    assertThat(block.getRowCount()).isEqualTo(100);
+  }
+
+  @Test
+  void reportsTheNeededLengthWithoutCopying() {
+    byte[] key = encodeKey(1);
+    putRow(key, encodeRow(5, 16));
+    byte[] output = new byte[20];
+    assertThat(table.copyRow(computeHash(key), key, 0, 8, output, 5)).isEqualTo(16);
+    assertThat(output).containsOnly(0);
+  }
+
+  @Test
+  void refusesOversizedKeysAndRows() {
+    assertThatIllegalArgumentException().isThrownBy(() -> putRow(new byte[1025], new byte[1]));
+    assertThatIllegalArgumentException().isThrownBy(() -> putRow(new byte[1], new byte[2 << 20]));
+    assertThat(table.getRowCount()).isZero();
+  }
+
+  @Test
+  void scanVisitsEachOriginalKeyOnceWithItsCurrentRowAcrossGrowth() {
+    int originalCount = 3000;
+    long[] versions = new long[originalCount];
+    fillTable(originalCount, 16);
+    List<Long> visitedIds = new ArrayList<>();
+    long nextId = originalCount;
+    for (long cursor = 0; cursor != RowTable.SCAN_END; ) {
+      RowBlockWriter block = new RowBlockWriter();
+      cursor = table.scan(cursor, 2000, 9, block);
+      assertThat(block.size()).isLessThan(3000);
+      decodeBlock(block)
+          .forEach(
+              (id, version) -> {
+                if (id < originalCount) {
+                  assertThat(version).isEqualTo(versions[id.intValue()]);
+                  visitedIds.add(id);
+                }
+              });
+      for (int step = 0; step < 1000 && nextId < 60_000; step++) {
+        putRow(encodeKey(nextId++), encodeRow(0, 16));
+        int id = random.nextInt(originalCount);
+        putRow(encodeKey(id), encodeRow(++versions[id], 16));
+      }
+      memory.reclaim();
+    }
+    assertThat(visitedIds).hasSize(originalCount).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void sampleIsUniformAndDistinct() {
+    // At this size some segments have split and others have not.
+    int rowCount = 26_600;
+    fillTable(rowCount, 8);
+    RowBlockWriter scanned = new RowBlockWriter();
+    table.scan(0, rowCount * 20 / 4, 9, scanned);
+    Set<Long> firstQuarter = new HashSet<>(decodeBlock(scanned).keySet());
+    RowBlockWriter sampled = new RowBlockWriter();
+    table.sample(random, 8000, 9, sampled);
+    Set<Long> sampledIds = decodeBlock(sampled).keySet();
+    assertThat(sampledIds).hasSize(8000);
+    assertThat(sampledIds.stream().filter(firstQuarter::contains).count()).isBetween(1850L, 2150L);
+
+    sampled.clear();
+    table.sample(random, rowCount, 9, sampled);
+    assertThat(decodeBlock(sampled)).hasSize(rowCount);
+  }
+
+  @Test
+  void overwritesReuseMemoryEvenWhenRowsChangeSize() {
+    for (int rowLength = 64; rowLength <= 256; rowLength += 8) {
+      fillTable(20_000, rowLength);
+      reclaimAll();
+    }
+    assertThat(memory.getUsedBytes()).isLessThan(2 * table.getByteCount());
+    assertThat(getRow(encodeKey(77))).hasSize(256);
+  }
+
+  @Test
+  void overheadIsAboutTwentyBytesPerRow() {
+    fillTable(300_000, 76);
+    reclaimAll();
+    assertThat((memory.getUsedBytes() - table.getByteCount()) / 300_000).isLessThanOrEqualTo(20);
+  }
+
+  @Test
+  void droppedMemoryReturnsOnlyAfterReadersLeave() {
+    fillTable(10_000, 64);
+    reclaimAll();
+    long usedBytes = memory.getUsedBytes();
+    TableMemory.Reader reader = memory.registerReader();
+    reader.enter();
+    table.drop();
+    reclaimAll();
+    assertThat(memory.getUsedBytes()).isEqualTo(usedBytes);
+    assertThat(getRow(encodeKey(1))).isNull();
+    assertThat(table.isDropped()).isTrue();
+    reader.exit();
+    reclaimAll();
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void readersSeeNoTornAbsentOrOlderRowDuringGrowthAndCompaction() throws Exception {
+    int keyCount = 4000;
+    fillTable(keyCount, 8);
+    AtomicLongArray seenVersions = new AtomicLongArray(keyCount);
+    AtomicBoolean writing = new AtomicBoolean(true);
+    try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
+      List<Future<?>> results = new ArrayList<>();
+      for (int thread = 0; thread < 3; thread++) {
+        SplittableRandom readerRandom = random.split();
+        results.add(executor.submit(() -> checkReads(readerRandom, seenVersions, writing)));
+      }
+      try {
+        for (int version = 1; version <= 1_500_000; version++) {
+          int id = random.nextInt(version % 2 == 0 ? 4 : keyCount);
+          putRow(encodeKey(id), encodeRow(version, getRowLength(version)));
+          seenVersions.accumulateAndGet(id, version, Math::max);
+          if (version % 30 == 0) {
+            putRow(encodeKey(keyCount + version), encodeRow(0, 8));
+            memory.reclaim();
+          }
+        }
+      } finally {
+        writing.set(false);
+      }
+      for (Future<?> result : results) {
+        result.get();
+      }
+    }
+  }
+
+  private void checkReads(
+      SplittableRandom readerRandom, AtomicLongArray seenVersions, AtomicBoolean writing) {
+    TableMemory.Reader reader = memory.registerReader();
+    byte[] output = new byte[1024];
+    do {
+      int id = readerRandom.nextInt(readerRandom.nextBoolean() ? 4 : seenVersions.length());
+      byte[] key = encodeKey(id);
+      long minVersion = seenVersions.get(id);
+      reader.enter();
+      int length = table.copyRow(computeHash(key), key, 0, 8, output, 0);
+      reader.exit();
+      long version = ByteBuffer.wrap(output).getLong();
+      byte[] expected = encodeRow(version, getRowLength(version));
+      if (length < 0
+          || version < minVersion
+          || !Arrays.equals(output, 0, length, expected, 0, expected.length)) {
+        throw new AssertionError("key " + id + ": length " + length + ", version " + version);
+      }
+      seenVersions.accumulateAndGet(id, version, Math::max);
+    } while (writing.get());
+  }
+
+  private static int getRowLength(long version) {
+    return 8 + 8 * (int) (version / 50_000);
+  }
+
+  private void reclaimAll() {
+    for (int call = 0; call < 100; call++) {
+      memory.reclaim();
+    }
+  }
+
+  private void fillTable(int rowCount, int rowLength) {
+    for (int id = 0; id < rowCount; id++) {
+      putRow(encodeKey(id), encodeRow(0, rowLength));
+    }
+  }
+
+  private void putRow(byte[] key, byte[] row) {
+    table.put(computeHash(key), key, 0, key.length, row, 0, row.length);
+  }
+
+  private byte[] getRow(byte[] key) {
+    int length = table.copyRow(computeHash(key), key, 0, key.length, new byte[0], 0);
+    if (length < 0) {
+      return null;
+    }
+    byte[] row = new byte[length];
+    table.copyRow(computeHash(key), key, 0, key.length, row, 0);
+    return row;
+  }
+
+  private static Map<Long, Long> decodeBlock(RowBlockWriter block) {
+    Map<Long, Long> versionsById = new HashMap<>();
+    RowBlockReader reader = new RowBlockReader(block.toByteArray());
+    ByteBuffer buffer = ByteBuffer.wrap(reader.getBuffer());
+    while (reader.next()) {
+      assertThat(reader.getTableId()).isEqualTo(9);
+      long id = buffer.getLong(reader.getKeyOffset());
+      assertThat(versionsById.put(id, buffer.getLong(reader.getRowOffset()))).isNull();
+    }
+    return versionsById;
+  }
+
+  private static long computeHash(byte[] key) {
+    return KeyHash.compute(key, 0, key.length);
+  }
+
+  private static byte[] encodeKey(long id) {
+    return ByteBuffer.allocate(8).putLong(id).array();
+  }
+
+  private static byte[] encodeRow(long version, int length) {
+    ByteBuffer row = ByteBuffer.allocate(length);
+    while (row.remaining() >= 8) {
+      row.putLong(version);
+    }
+    return row.array();
+  }
+}
