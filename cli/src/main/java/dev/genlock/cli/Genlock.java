@@ -1,8 +1,25 @@
 package dev.genlock.cli;
 
 import dev.genlock.cli.cluster.ClusterCommand;
+import dev.genlock.cli.cluster.NodeCommand;
+import dev.genlock.cli.cluster.ShardCommand;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.definition.ApplyCommand;
+import dev.genlock.cli.definition.DiffCommand;
+import dev.genlock.cli.definition.GarbageCollectionCommand;
+import dev.genlock.cli.definition.GenerationCommand;
+import dev.genlock.cli.definition.InitCommand;
+import dev.genlock.cli.definition.PlanCommand;
+import dev.genlock.cli.rollout.AdmitCommand;
+import dev.genlock.cli.rollout.DeploymentCommand;
+import dev.genlock.cli.rollout.ManifestCommand;
+import dev.genlock.cli.rollout.PromoteCommand;
+import dev.genlock.cli.rollout.RollbackCommand;
+import dev.genlock.cli.row.GetCommand;
+import dev.genlock.cli.row.PushCommand;
+import dev.genlock.cli.status.HistoryCommand;
+import dev.genlock.cli.status.StatusCommand;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
@@ -34,6 +51,23 @@ import tools.jackson.databind.node.ObjectNode;
     },
     subcommands = {
       ClusterCommand.class,
+      InitCommand.class,
+      PlanCommand.class,
+      ApplyCommand.class,
+      PushCommand.class,
+      ManifestCommand.class,
+      AdmitCommand.class,
+      PromoteCommand.class,
+      RollbackCommand.class,
+      GetCommand.class,
+      StatusCommand.class,
+      HistoryCommand.class,
+      DiffCommand.class,
+      GenerationCommand.class,
+      DeploymentCommand.class,
+      GarbageCollectionCommand.class,
+      NodeCommand.class,
+      ShardCommand.class,
     })
 public final class Genlock {
   @Option(

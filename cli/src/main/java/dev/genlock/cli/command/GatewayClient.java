@@ -1,5 +1,6 @@
 package dev.genlock.cli.command;
 
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -40,16 +42,31 @@ public final class GatewayClient {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
+  /** Returns the path of a generation in {@code collection}, which is views or sources. */
+  public static String createGenerationPath(String collection, GenerationName generation) {
+    return "/v1/%s/%s/generations/%d".formatted(collection, generation.name(), generation.number());
+  }
+
   public JsonNode get(String path) {
     return send("GET", path, null, Map.of());
   }
 
   public JsonNode post(String path, Object body) {
-    return send("POST", path, Output.MAPPER.writeValueAsBytes(body), Map.of());
+    return post(path, body, UUID.randomUUID().toString());
+  }
+
+  JsonNode post(String path, Object body, String idempotencyKey) {
+    Map<String, String> headers =
+        Map.of(
+            "Idempotency-Key",
+            idempotencyKey,
+            "Genlock-Caller",
+            encode(System.getProperty("user.name")));
+    return send("POST", path, Output.MAPPER.writeValueAsBytes(body), headers);
   }
 
   /** Sends one request with an optional JSON body, and returns the body of a successful reply. */
-  public JsonNode send(
+  private JsonNode send(
       String method, String path, byte @Nullable [] body, Map<String, String> headers) {
     HttpURLConnection connection;
     try {

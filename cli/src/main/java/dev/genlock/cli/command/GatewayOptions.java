@@ -29,9 +29,9 @@ public final class GatewayOptions {
   public List<Address> fetchStoreAddresses() {
     return getClient()
         .get("/v1/cluster")
-        .path("nodes")
+        .path("store_nodes")
         .valueStream()
-        .map(node -> Address.parse(node.path("client_address").asString()))
+        .map(node -> Address.parse(node.path("address").asString()))
         .toList();
   }
 }

@@ -1,18 +1,23 @@
 package dev.genlock.cli.command;
 
+import dev.genlock.core.json.JsonCodec;
+import java.io.Console;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code --json} option, and a command's results on stdout in the format that it selects. */
 public final class Output {
-  /** Writes records with snake_case member names, as the HTTP API does. */
+  /** The HTTP API's JSON. Unknown fields are ignored, so that a newer gateway can add some. */
   public static final JsonMapper MAPPER =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+      JsonCodec.getMapper()
+          .rebuild()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -29,6 +34,20 @@ public final class Output {
     PrintWriter stdout = command.commandLine().getOut();
     stdout.println(json ? MAPPER.writeValueAsString(value) : text.get().stripTrailing());
     stdout.flush();
+  }
+
+  /** Returns whether a person is watching, so that a progress bar is useful. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
+  public boolean isInteractive() {
+    Console console = System.console();
+    return !json && console != null && console.isTerminal();
+  }
+
+  /** Prints part of the text result on stdout. With {@code --json} it prints nothing. */
+  public void printText(String text) {
+    if (!json) {
+      printResult(text, () -> text);
+    }
   }
 
   /** Prints a progress message or a warning on stderr. */

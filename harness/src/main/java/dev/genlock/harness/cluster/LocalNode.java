@@ -14,8 +14,6 @@ import java.util.Optional;
 public record LocalNode(NodeRole role, int number, int basePort, Path clusterDirectory) {
   private static final int ZONE_COUNT = 3;
   private static final int PORTS_PER_NODE = 3;
-  private static final int REGISTRY_PORT_OFFSET = 10;
-  private static final int STORE_PORT_OFFSET = 50;
 
   /** Returns an id such as {@code store-2}. */
   public String getId() {
@@ -36,13 +34,7 @@ public record LocalNode(NodeRole role, int number, int basePort, Path clusterDir
 
   /** Returns the client port of a store, the service port of a registry, or the gateway's port. */
   public Address getAddress() {
-    int offset =
-        switch (role) {
-          case GATEWAY -> 0;
-          case REGISTRY -> REGISTRY_PORT_OFFSET;
-          case STORE -> STORE_PORT_OFFSET;
-        };
-    return new Address(Ports.HOST, basePort + offset + (number - 1) * PORTS_PER_NODE);
+    return new Address(Ports.HOST, basePort + role.getPortOffset() + (number - 1) * PORTS_PER_NODE);
   }
 
   /** Returns the HTTP root under which the node serves {@code /metrics} and {@code /health}. */

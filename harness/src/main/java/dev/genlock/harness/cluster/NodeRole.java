@@ -4,9 +4,20 @@ import java.util.Locale;
 
 /** The kinds of server process, in start order. */
 public enum NodeRole {
-  REGISTRY,
-  STORE,
-  GATEWAY;
+  REGISTRY(10),
+  STORE(50),
+  GATEWAY(0);
+
+  private final int portOffset;
+
+  NodeRole(int portOffset) {
+    this.portOffset = portOffset;
+  }
+
+  /** Returns the distance from a cluster's base port to the first port of this role. */
+  public int getPortOffset() {
+    return portOffset;
+  }
 
   @Override
   public String toString() {

@@ -1,0 +1,52 @@
+package dev.genlock.cli.cluster;
+
+import dev.genlock.cli.command.ChangeCommand;
+import dev.genlock.cli.command.GatewayClient;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Groups the commands that take store nodes out of service. */
+@Command(
+    name = "node",
+    description = "Drain or remove a store node.",
+    subcommands = {NodeCommand.Drain.class, NodeCommand.Remove.class})
+public final class NodeCommand {
+  @Command(
+      name = "drain",
+      description =
+          "Start to move every replica off a store node. 'genlock status' shows what remains.")
+  static final class Drain extends ChangeCommand {
+    @Parameters(paramLabel = "ID", description = "The store node.")
+    String nodeId;
+
+    @Option(names = "--cancel", description = "Let the node hold replicas again.")
+    boolean cancel;
+
+    @Override
+    protected void execute() {
+      runChange(
+          "/v1/nodes/" + GatewayClient.encode(nodeId) + "/drain",
+          Map.of("cancel", cancel),
+          (cancel ? "unmark " : "mark ") + nodeId + " as draining");
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a drained store node from the cluster.")
+  static final class Remove extends ChangeCommand {
+    @Parameters(paramLabel = "ID", description = "The store node.")
+    String nodeId;
+
+    @Option(names = "--force", description = "Remove it although it holds replicas.")
+    boolean force;
+
+    @Override
+    protected void execute() {
+      runChange(
+          "/v1/nodes/" + GatewayClient.encode(nodeId) + "/remove",
+          Map.of("force", force),
+          "remove " + nodeId);
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.genlock.cli.cluster;
+
+import dev.genlock.cli.command.ByteSizes;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.harness.cluster.NodeResources;
+import dev.genlock.harness.cluster.NodeRole;
+import dev.genlock.registry.node.RegistryNodeSettings;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The options of {@code genlock server}, with the defaults that depend on other options. */
+final class ServerOptions {
+  @Option(
+      names = "--role",
+      required = true,
+      paramLabel = "ROLE",
+      description = "One of ${COMPLETION-CANDIDATES}.")
+  NodeRole role;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description =
+          "The address to listen on, and by which others reach this node. Default: ${DEFAULT-VALUE}.")
+  String host = "127.0.0.1";
+
+  @Option(
+      names = "--insecure",
+      description =
+          "Permit a HOST other than loopback, although traffic is neither authenticated nor encrypted.")
+  boolean insecure;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Default: gateway 7700, registry 7710, store 7750.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--peer-port",
+      paramLabel = "PORT",
+      description = "Registry, store: the port for consensus or replication. Default: --port + 1.")
+  @Nullable Integer peerPort;
+
+  @Option(
+      names = "--metrics-port",
+      paramLabel = "PORT",
+      description = "Registry, store: the port for /metrics and /health. Default: --port + 2.")
+  @Nullable Integer metricsPort;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The memory for the whole process, such as 4g. Default: 80%% of the machine's.")
+  @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Registry, store: this node's own directory.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--registry",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      converter = AddressConverter.class,
+      description = "Registry, store: all registry nodes.")
+  @Nullable List<Address> registryAddresses;
+
+  @Option(
+      names = "--stores",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      converter = AddressConverter.class,
+      description = "Gateway: some store nodes, from which it learns the others.")
+  @Nullable List<Address> storeAddresses;
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "Store: a name that is unique in the cluster. Default: HOST-PORT.")
+  @Nullable String nodeId;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description =
+          "Store: the failure domain. A shard's replicas are in different zones. Default: HOST.")
+  @Nullable String zone;
+
+  @Option(
+      names = "--table-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "Store: the limit for rows. Default: half of --memory, and more above 32g.")
+  @Nullable Long tableMemoryBytes;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Store: the event loops that serve reads. Default: by processor count.")
+  @Nullable Integer threadCount;
+
+  @Option(
+      names = "--format",
+      description =
+          "Registry: permit formatting an empty --data-dir, for a new cluster or to replace a lost disk.")
+  boolean format;
+
+  @Option(
+      names = "--vouch-for-disk",
+      description =
+          "Registry: state that the disk is not an old copy, so that the node votes without hearing from the others.")
+  boolean vouchForDisk;
+
+  @Option(
+      names = "--replication-factor",
+      paramLabel = "N",
+      description =
+          "Registry: the replicas of each shard, 1, 3 or 5; fixed at the cluster's creation. Default: ${DEFAULT-VALUE}.")
+  int replicationFactor = RegistryNodeSettings.DEFAULT_REPLICATION_FACTOR;
+
+  /** A process whose exit also ends this node. */
+  @Option(names = "--parent-pid", hidden = true)
+  @Nullable Long parentPid;
+
+  NodeResources getResources() {
+    long bytes = memoryBytes == null ? NodeResources.getUsableMemoryBytes() : memoryBytes;
+    return new NodeResources(role, bytes, Runtime.getRuntime().availableProcessors());
+  }
+
+  Address getAddress() {
+    return createAddress(
+        "--port", port == null ? ClusterOptions.DEFAULT_BASE_PORT + role.getPortOffset() : port);
+  }
+
+  Address getPeerAddress() {
+    return createAddress("--peer-port", peerPort == null ? getAddress().port() + 1 : peerPort);
+  }
+
+  Address getMetricsAddress() {
+    return createAddress(
+        "--metrics-port", metricsPort == null ? getAddress().port() + 2 : metricsPort);
+  }
+
+  void validate() {
+    if (getResources().memoryBytes() < NodeResources.MIN_MEMORY_BYTES) {
+      throw GenlockException.invalidArgument(
+          "--memory must be at least %s, but is %s"
+              .formatted(
+                  ByteSizes.format(NodeResources.MIN_MEMORY_BYTES),
+                  ByteSizes.format(getResources().memoryBytes())));
+    }
+    InetAddress[] hostAddresses;
+    try {
+      hostAddresses = InetAddress.getAllByName(host);
+    } catch (UnknownHostException error) {
+      throw GenlockException.invalidArgument("--host '" + host + "' cannot be resolved");
+    }
+    if (role != NodeRole.GATEWAY && hostAddresses[0].isAnyLocalAddress()) {
+      throw GenlockException.invalidArgument(
+          "--host must be an address by which other nodes reach this one, but is " + host);
+    }
+    if (!insecure && !Stream.of(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
+      throw GenlockException.invalidArgument(
+          "--host "
+              + host
+              + " is not loopback, and traffic is neither authenticated nor encrypted. On a trusted network, add --insecure.");
+    }
+  }
+
+  private Address createAddress(String optionName, int portNumber) {
+    if (portNumber < 1 || portNumber > 65535) {
+      throw GenlockException.invalidArgument(
+          optionName + " must be between 1 and 65535, but is " + portNumber);
+    }
+    return new Address(host, portNumber);
+  }
+
+  static final class AddressConverter implements ITypeConverter<Address> {
+    @Override
+    public Address convert(String text) {
+      try {
+        return Address.parse(text.strip());
+      } catch (GenlockException error) {
+        throw new TypeConversionException(error.getMessage());
+      }
+    }
+  }
+}

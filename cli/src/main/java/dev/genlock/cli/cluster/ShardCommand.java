@@ -1,0 +1,31 @@
+package dev.genlock.cli.cluster;
+
+import dev.genlock.cli.command.ChangeCommand;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Groups the commands that override a shard's safety rules. */
+@Command(
+    name = "shard",
+    description = "Recover a shard that has lost too many disks.",
+    subcommands = ShardCommand.Recover.class)
+public final class ShardCommand {
+  @Command(name = "recover", description = "Restart a shard from the disks that remain.")
+  static final class Recover extends ChangeCommand {
+    @Parameters(paramLabel = "SHARD", description = "The shard's id.")
+    int shardId;
+
+    @Option(
+        names = "--accept-data-loss",
+        required = true,
+        description = "Confirm that acknowledged writes may be lost.")
+    boolean acceptDataLoss;
+
+    @Override
+    protected void execute() {
+      runChange("/v1/shards/" + shardId + "/recover", Map.of(), "recover shard " + shardId);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.genlock.cli.command;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.EpochReply;
+import java.net.ConnectException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** A command that changes the registry's state, and the options that every such command takes. */
+public abstract class ChangeCommand extends GatewayCommand {
+  @Option(names = "--dry-run", description = "Run every check, but change nothing.")
+  protected boolean dryRun;
+
+  @Option(
+      names = "--expect-epoch",
+      paramLabel = "E",
+      description = "Refuse unless the cluster is at this epoch.")
+  private @Nullable Long expectedEpoch;
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "A repeated command with the same key takes effect once. Default: random.")
+  private String idempotencyKey = UUID.randomUUID().toString();
+
+  protected final JsonNode sendChange(String path, Object body) {
+    String query =
+        "?dry_run=" + dryRun + (expectedEpoch == null ? "" : "&expect_epoch=" + expectedEpoch);
+    try {
+      return getGateway().post(path + query, body, idempotencyKey);
+    } catch (GenlockException error) {
+      if (dryRun
+          || ExitCodes.fromErrorCode(error.getCode()) != ExitCodes.UNAVAILABLE
+          || error.getCause() instanceof ConnectException) {
+        throw error;
+      }
+      throw new GenlockException(
+          error.getCode(),
+          error.getMessage()
+              + "\nThe change may have been applied. To retry safely, add --idempotency-key "
+              + idempotencyKey);
+    }
+  }
+
+  /** Sends a change whose reply is only an epoch. {@code description} starts the text output. */
+  protected final void runChange(String path, Object body, String description) {
+    printReply(
+        sendChange(path, body),
+        EpochReply.class,
+        reply -> formatOutcome(description, reply.epoch()));
+  }
+
+  protected final String formatOutcome(String description, long epoch) {
+    return dryRun
+        ? "%s: would succeed at epoch %d. Nothing was changed.".formatted(description, epoch)
+        : "%s: done at epoch %d.".formatted(description, epoch);
+  }
+}

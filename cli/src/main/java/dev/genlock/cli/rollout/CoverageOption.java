@@ -1,0 +1,14 @@
+package dev.genlock.cli.rollout;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --min-coverage} option. */
+final class CoverageOption {
+  @Option(
+      names = "--min-coverage",
+      paramLabel = "RATIO",
+      description =
+          "The lowest accepted ratio of fresh rows, new generation to replaced one. Default: 0.9.")
+  @Nullable Double minCoverage;
+}

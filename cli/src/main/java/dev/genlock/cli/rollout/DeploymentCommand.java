@@ -1,0 +1,32 @@
+package dev.genlock.cli.rollout;
+
+import dev.genlock.cli.command.ChangeCommand;
+import dev.genlock.cli.command.GatewayClient;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Groups the commands that manage deployments. */
+@Command(
+    name = "deployment",
+    description = "Delete a deployment.",
+    subcommands = DeploymentCommand.Delete.class)
+public final class DeploymentCommand {
+  @Command(name = "delete", description = "Remove a deployment, which unpins its generations.")
+  static final class Delete extends ChangeCommand {
+    @Parameters(paramLabel = "DEPLOYMENT", description = "The deployment's name.")
+    String deployment;
+
+    @Option(names = "--force", description = "Delete it even while processes read it.")
+    boolean force;
+
+    @Override
+    protected void execute() {
+      runChange(
+          "/v1/deployments/" + GatewayClient.encode(deployment) + "/delete",
+          Map.of("force", force),
+          "delete " + deployment);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.genlock.cli.rollout;
+
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Restores earlier routes. */
+@Command(
+    name = "rollback",
+    description = "Restore deployments' previous routes, if their generations were maintained.")
+public final class RollbackCommand extends RolloutCommand {
+  @Parameters(
+      paramLabel = "DEPLOYMENT",
+      description = "The deployments, which change in one epoch.")
+  private @Nullable List<String> deployments;
+
+  @Option(
+      names = "--epoch",
+      paramLabel = "E",
+      description = "Undo the promotion that had this epoch.")
+  private @Nullable Long epoch;
+
+  @Option(
+      names = "--to",
+      paramLabel = "MANIFEST|EPOCH",
+      description = "The routes to restore. Default: one step back.")
+  private @Nullable String target;
+
+  @Option(
+      names = "--revoke",
+      description = "Also refuse the abandoned manifest's reads, within 5 s.")
+  private boolean revoke;
+
+  @Override
+  protected void execute() {
+    if (deployments == null && epoch == null) {
+      throw createUsageError("name a DEPLOYMENT, or a promotion with --epoch");
+    }
+    String manifestIdOrEpoch =
+        target == null || target.matches("\\d+") ? target : ManifestArgument.parse(target).id();
+    runRollout(
+        "/v1/rollbacks",
+        new AdminRequest.Rollback(deployments, epoch, manifestIdOrEpoch, revoke),
+        "rollback");
+  }
+}

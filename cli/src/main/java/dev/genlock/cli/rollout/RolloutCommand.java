@@ -1,0 +1,52 @@
+package dev.genlock.cli.rollout;
+
+import dev.genlock.cli.command.ChangeCommand;
+import dev.genlock.cli.command.TextTable;
+import dev.genlock.protocol.admin.RolloutReply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A command that changes routes, and reports the resulting manifests of each deployment. */
+abstract class RolloutCommand extends ChangeCommand {
+  final void runRollout(String path, Object body, String description) {
+    printReply(
+        sendChange(path, body), RolloutReply.class, reply -> formatRoutes(description, reply));
+  }
+
+  /** Parses {@code DEPLOYMENT=MANIFEST...} or {@code DEPLOYMENT MANIFEST} into manifest ids. */
+  final Map<String, String> resolveManifestIds(List<String> arguments) {
+    boolean separatePair = arguments.size() == 2 && !arguments.getFirst().contains("=");
+    Map<String, ManifestArgument> manifests = new LinkedHashMap<>();
+    for (String assignment : separatePair ? List.of(String.join("=", arguments)) : arguments) {
+      String[] parts = assignment.split("=", 2);
+      if (parts.length != 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
+        throw createUsageError("expected DEPLOYMENT=MANIFEST, but found '" + assignment + "'");
+      }
+      if (manifests.put(parts[0], ManifestArgument.parse(parts[1])) != null) {
+        throw createUsageError("deployment '" + parts[0] + "' is named twice");
+      }
+    }
+    Map<String, String> manifestIds = new LinkedHashMap<>();
+    manifests.forEach(
+        (deployment, manifest) -> {
+          if (!dryRun) {
+            manifest.registerIfUnknown(getGateway());
+          }
+          manifestIds.put(deployment, manifest.id());
+        });
+    return manifestIds;
+  }
+
+  private String formatRoutes(String description, RolloutReply reply) {
+    TextTable table = new TextTable("DEPLOYMENT", "MANIFEST", "STATE", "PROCESSES");
+    for (RolloutReply.Deployment deployment : reply.deployments()) {
+      for (RolloutReply.ManifestUse manifest : deployment.manifests()) {
+        String inactiveState = manifest.admitted() ? "admitted" : "revoked";
+        String state = manifest.id().equals(deployment.activeManifest()) ? "active" : inactiveState;
+        table.addRow(deployment.name(), manifest.id(), state, manifest.processCount());
+      }
+    }
+    return formatOutcome(description, reply.epoch()) + (table.isEmpty() ? "" : "\n" + table);
+  }
+}

@@ -1,0 +1,162 @@
+package dev.genlock.cli.status;
+
+import dev.genlock.cli.command.ByteSizes;
+import dev.genlock.cli.command.TextTable;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.admin.StatusReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Formats a status reply as tables, followed by the reasons behind each problem. */
+final class StatusReport {
+  private final StringBuilder text = new StringBuilder();
+  private final List<String> notes = new ArrayList<>();
+
+  private StatusReport() {}
+
+  static String format(StatusReply status) {
+    StatusReport report = new StatusReport();
+    NodesReply.ShardHealth shards = status.cluster().shards();
+    report.text.append(
+        "Epoch %d. %d shards: %d unavailable, %d under-replicated, %d moving.\n"
+            .formatted(
+                status.epoch(),
+                shards.shardCount(),
+                shards.unavailableCount(),
+                shards.underReplicatedCount(),
+                shards.movingCount()));
+    report.appendSources(status.sources());
+    report.appendViews(status.views());
+    report.appendDeployments(status.deployments());
+    report.appendNodes(status.cluster());
+    report.notes.addAll(status.warnings());
+    return report.text + "\n" + String.join("\n", report.notes);
+  }
+
+  private void appendSources(List<StatusReply.Source> sources) {
+    TextTable table =
+        new TextTable("SOURCE", "STATE", "ROWS", "SIZE", "LAG", "NEWEST EVENT", "WRITERS");
+    for (StatusReply.Source source : sources) {
+      String name = source.name() + "@" + source.generation();
+      table.addRow(
+          name,
+          getSourceState(source),
+          source.rowCount(),
+          ByteSizes.format(source.byteCount()),
+          Math.round(source.lagSeconds()) + " s",
+          source.newestEventTime(),
+          source.writers().stream()
+              .filter(StatusReply.Writer::open)
+              .map(StatusReply.Writer::name)
+              .collect(Collectors.joining(",")));
+      source.problems().forEach(problem -> notes.add(name + ": " + problem));
+      source
+          .gaps()
+          .forEach(
+              gap ->
+                  notes.add(
+                      "%s: gap from %s to %s: %s"
+                          .formatted(name, gap.start(), gap.end(), gap.reason())));
+      for (StatusReply.Writer writer : source.writers()) {
+        if (writer.rejectedRecordCount() > 0) {
+          notes.add(
+              "%s: writer %s rejected %d records, most recently: %s"
+                  .formatted(
+                      name, writer.name(), writer.rejectedRecordCount(), writer.lastRejection()));
+        }
+      }
+    }
+    appendTable(table);
+  }
+
+  private static String getSourceState(StatusReply.Source source) {
+    if (!source.complete()) {
+      return "needs load";
+    }
+    if (source.lagging()) {
+      return "lagging";
+    }
+    return source.gaps().isEmpty() ? "continuous" : "has gap";
+  }
+
+  private void appendViews(List<StatusReply.View> views) {
+    TextTable table =
+        new TextTable("VIEW", "STATE", "SOURCE", "ROWS", "SIZE", "PROMOTABLE", "PINNED BY");
+    for (StatusReply.View view : views) {
+      boolean backfilling = view.state() == GenerationState.BACKFILLING;
+      table.addRow(
+          view.name() + "@" + view.generation(),
+          view.state() + (backfilling ? " " + (int) (100 * view.backfillProgress()) + "%" : ""),
+          view.source(),
+          view.rowCount(),
+          ByteSizes.format(view.byteCount()),
+          view.refusals().isEmpty() ? "yes" : "no: " + view.refusals().getFirst().code(),
+          abbreviate(view.pinnedBy()));
+    }
+    appendTable(table);
+  }
+
+  private void appendDeployments(List<StatusReply.Deployment> deployments) {
+    TextTable table = new TextTable("DEPLOYMENT", "MANIFEST", "STATE", "PROCESSES", "GENERATIONS");
+    for (StatusReply.Deployment deployment : deployments) {
+      for (StatusReply.AdmittedManifest manifest : deployment.manifests()) {
+        table.addRow(
+            deployment.name(),
+            manifest.id(),
+            manifest.active() ? "active" : "admitted",
+            manifest.processCount(),
+            String.join(",", manifest.generations()));
+      }
+      if (deployment.canRollBack()) {
+        notes.add(deployment.name() + ": can roll back to " + deployment.rollbackManifest());
+      }
+      deployment
+          .rollbackRefusals()
+          .forEach(
+              refusal -> notes.add(deployment.name() + ": cannot roll back: " + refusal.message()));
+    }
+    appendTable(table);
+  }
+
+  private void appendNodes(NodesReply cluster) {
+    TextTable stores =
+        new TextTable("STORE", "STATE", "ZONE", "ADDRESS", "MEMORY", "PRIMARY", "VOTER", "CACHE");
+    for (NodesReply.StoreNode node : cluster.storeNodes()) {
+      stores.addRow(
+          node.id(),
+          (node.live() ? "live" : "failed") + (node.draining() ? ", draining" : ""),
+          node.zone(),
+          node.address(),
+          ByteSizes.format(node.memoryUsedBytes())
+              + " of "
+              + ByteSizes.format(node.memoryLimitBytes()),
+          node.primaryCount(),
+          node.voterCount(),
+          node.cacheCount());
+    }
+    appendTable(stores);
+    TextTable registries = new TextTable("REGISTRY", "STATE", "ADDRESS");
+    cluster
+        .registryNodes()
+        .forEach(
+            node ->
+                registries.addRow(node.id(), node.leader() ? "leader" : "voter", node.address()));
+    appendTable(registries);
+  }
+
+  private static String abbreviate(List<String> names) {
+    int shownCount = Math.min(3, names.size());
+    String shown = String.join(", ", names.subList(0, shownCount));
+    return shownCount == names.size()
+        ? shown
+        : shown + " and " + (names.size() - shownCount) + " more";
+  }
+
+  private void appendTable(TextTable table) {
+    if (!table.isEmpty()) {
+      text.append('\n').append(table);
+    }
+  }
+}
