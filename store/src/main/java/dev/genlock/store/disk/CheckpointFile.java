@@ -1,0 +1,59 @@
+package dev.genlock.store.disk;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A checkpoint file while the checkpoint thread writes it. It counts only once the log names it.
+ */
+final class CheckpointFile {
+  /** Small syncs keep the log's sync from queueing behind one large writeback. */
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
+  private final DataDirectory directory;
+  private final long fileId;
+  private final ByteBuffer sharedBuffer;
+  private @Nullable RecordFileWriter writer;
+
+  CheckpointFile(DataDirectory directory, long fileId, ByteBuffer sharedBuffer) {
+    this.directory = directory;
+    this.fileId = fileId;
+    this.sharedBuffer = sharedBuffer;
+  }
+
+  void writeRecord(DiskRecord record) {
+    RecordFileWriter output = getWriter();
+    output.writeRecord(record);
+    output.flush();
+    if (output.getUnsyncedSize() >= SYNC_INTERVAL_BYTES) {
+      output.sync();
+    }
+  }
+
+  /** Makes the file and its directory entry durable. */
+  Checkpoint finishFile(long index) {
+    try (RecordFileWriter output = getWriter()) {
+      output.sync();
+      DurableFiles.syncPath(directory.getPath());
+      return new Checkpoint(index, fileId, output.getSize());
+    }
+  }
+
+  void closeFile() {
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  void deleteFile() {
+    closeFile();
+    DurableFiles.deleteFile(directory.getCheckpoint(fileId).path());
+  }
+
+  private RecordFileWriter getWriter() {
+    if (writer == null) {
+      writer = new RecordFileWriter(directory.getCheckpoint(fileId), sharedBuffer);
+    }
+    return writer;
+  }
+}

@@ -1,0 +1,464 @@
+package dev.genlock.store.disk;
+
+import dev.genlock.protocol.transport.EventLoop;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ShardDisk} in a directory: one log for all shards, and a checkpoint file for each.
+ *
+ * <p>Every change, including a finished checkpoint and a deletion, is a record in the log, so the
+ * log alone orders them. The event loop assigns each record its position and updates the {@link
+ * LogIndex} at once; a file is deleted only after the record that made it unused is durable. Each
+ * segment starts by naming every current checkpoint, so earlier segments can be deleted.
+ *
+ * <p>Four threads do the I/O: for the log, for checkpoints, for reads and segment deletion, and for
+ * syncing the {@link LogBounds}. The first failure on any of them is final.
+ */
+public final class DiskStorage implements ShardDisk, AutoCloseable {
+  private static final long SEGMENT_WEIGHT = 64 << 20;
+  private static final long MIN_LOG_WEIGHT = 256 << 20;
+  private static final long BOUNDS_SYNC_INTERVAL_MILLIS = 100;
+  private static final int MAX_ENTRIES_PER_READ = 16_384;
+
+  private final DirectoryLock lock;
+  private final DataDirectory directory;
+  private final LogBounds bounds;
+  private final LogIndex index;
+  private final LogWriter log;
+  private final EventLoop loop;
+  private final Consumer<DiskException> onFailure;
+  private final long segmentWeight;
+  private final long minLogWeight;
+  private final ExecutorService checkpointThread =
+      Executors.newSingleThreadExecutor(createThreadFactory("checkpoint"));
+  private final ExecutorService readThread =
+      Executors.newSingleThreadExecutor(createThreadFactory("log-read"));
+  private final ScheduledExecutorService boundsThread =
+      Executors.newSingleThreadScheduledExecutor(createThreadFactory("log-bounds"));
+  private final ByteBuffer checkpointBuffer = RecordFileWriter.allocateBuffer();
+  private final Map<Integer, PendingCheckpoint> pendingCheckpoints = new HashMap<>();
+  private final AtomicBoolean failed = new AtomicBoolean();
+  private volatile boolean closed;
+  private boolean recovered;
+  private long segmentPreambleWeight;
+  private long nextCheckpointId;
+
+  private DiskStorage(
+      DirectoryLock lock,
+      DataDirectory directory,
+      LogBounds bounds,
+      EventLoop loop,
+      Consumer<DiskException> onFailure,
+      long segmentWeight,
+      long minLogWeight) {
+    this.lock = lock;
+    this.directory = directory;
+    this.bounds = bounds;
+    this.loop = loop;
+    this.onFailure = onFailure;
+    this.segmentWeight = segmentWeight;
+    this.minLogWeight = minLogWeight;
+    index = LogScanner.scanLog(directory, bounds);
+    nextCheckpointId = directory.listCheckpointIds().stream().reduce(0L, Math::max) + 1;
+    log = new LogWriter(directory, bounds, this::runCallbacks, this::reportFailure);
+  }
+
+  /**
+   * Locks {@code directory}, creates the storage in it if there is none, and verifies the log.
+   * Checkpoint contents are verified by {@link #recover}.
+   *
+   * @param onFailure runs once on {@code loop} if a background operation fails
+   * @throws DiskException if the directory is in use, damaged or of an unknown format version
+   */
+  public static DiskStorage open(
+      Path directory, EventLoop loop, Consumer<DiskException> onFailure) {
+    return open(directory, loop, onFailure, SEGMENT_WEIGHT, MIN_LOG_WEIGHT);
+  }
+
+  static DiskStorage open(
+      Path directory,
+      EventLoop loop,
+      Consumer<DiskException> onFailure,
+      long segmentWeight,
+      long minLogWeight) {
+    DurableFiles.createDirectories(directory);
+    DirectoryLock lock = DirectoryLock.acquire(directory);
+    LogBounds bounds = null;
+    try {
+      DataDirectory data = DataDirectory.open(directory);
+      bounds = new LogBounds(data);
+      return new DiskStorage(lock, data, bounds, loop, onFailure, segmentWeight, minLogWeight);
+    } catch (RuntimeException e) {
+      if (bounds != null) {
+        bounds.close();
+      }
+      lock.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Moves the data of a directory that is not open aside, so that the next {@link #open} starts
+   * empty with a new disk id. Returns the data's new path; it is never deleted automatically.
+   */
+  public static Path quarantine(Path directory) {
+    try (var _ = DirectoryLock.acquire(directory)) {
+      for (int number = 1; ; number++) {
+        Path target = directory.resolve("quarantine-" + number);
+        if (!Files.exists(target)) {
+          DurableFiles.renamePath(directory.resolve(DataDirectory.NAME), target);
+          return target;
+        }
+      }
+    }
+  }
+
+  @Override
+  public String getDiskId() {
+    return directory.getDiskId();
+  }
+
+  @Override
+  public @Nullable String getClusterId() {
+    return directory.getClusterId();
+  }
+
+  @Override
+  public void saveClusterId(String clusterId) {
+    directory.saveClusterId(clusterId);
+  }
+
+  /** Returns the size of the log and the current checkpoints. */
+  public long getUsedBytes() {
+    return index.getEndPosition() - index.getStartPosition() + index.getCheckpointBytes();
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * @throws DiskException if a file is damaged; discard what the visitor has received
+   */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
+  public void recover(RecoveryVisitor visitor) {
+    if (recovered) {
+      throw new IllegalStateException("recover was already called");
+    }
+    new StateReplayer(directory, index, visitor).replayState();
+    recovered = true;
+    log.start();
+    boundsThread.scheduleWithFixedDelay(
+        guardTask(bounds::sync), 0, BOUNDS_SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    startSegment();
+  }
+
+  @Override
+  public void append(int shardId, long entryIndex, byte[] entry, Runnable onDurable) {
+    PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
+    ShardLog shard = getShardOrEmpty(shardId);
+    if (checkpoint != null
+        && checkpoint.index >= shard.getNextIndex()
+        && entryIndex > checkpoint.index) {
+      // Without the checkpoint, a crash would leave a gap before this entry.
+      checkpoint.deferredAppends.add(() -> append(shardId, entryIndex, entry, onDurable));
+      return;
+    }
+    if (entryIndex < shard.getFirstIndex() || entryIndex > shard.getNextIndex()) {
+      throw new IllegalArgumentException(
+          "index %d of shard %d is not between %d and %d"
+              .formatted(entryIndex, shardId, shard.getFirstIndex(), shard.getNextIndex()));
+    }
+    submitRecord(new DiskRecord(RecordType.ENTRY, shardId, entryIndex, entry));
+    log.notifyWhenDurable(onDurable);
+  }
+
+  @Override
+  public void readEntries(
+      int shardId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<byte[]>> onRead) {
+    ShardLog shard = getShardOrEmpty(shardId);
+    long count = Math.min(lastIndex, shard.getNextIndex() - 1) - firstIndex + 1;
+    long[] positions =
+        new long[shard.hasEntry(firstIndex) ? Math.clamp(count, 0, MAX_ENTRIES_PER_READ) : 0];
+    Arrays.setAll(positions, offset -> shard.getPosition(firstIndex + offset));
+    List<Long> segmentPositions = index.listSegmentPositions();
+    Runnable read =
+        () -> {
+          var entries = EntryReader.readEntries(directory, segmentPositions, positions, maxBytes);
+          runCallback(() -> onRead.accept(entries));
+        };
+    // A later deletion of these segments takes the same path, and so runs after the read.
+    log.notifyWhenDurable(() -> runInBackground(readThread, read));
+  }
+
+  @Override
+  public CheckpointWriter beginCheckpoint(int shardId, long checkpointIndex, byte[] header) {
+    if (pendingCheckpoints.containsKey(shardId)) {
+      throw new IllegalStateException("shard " + shardId + " has a checkpoint in progress");
+    }
+    long previousIndex = getShardOrEmpty(shardId).getCheckpointIndex();
+    if (checkpointIndex < previousIndex) {
+      throw new IllegalArgumentException(
+          "index %d of shard %d is below that of its checkpoint, %d"
+              .formatted(checkpointIndex, shardId, previousIndex));
+    }
+    PendingCheckpoint checkpoint = new PendingCheckpoint(shardId, checkpointIndex);
+    pendingCheckpoints.put(shardId, checkpoint);
+    checkpoint.write(header, () -> {});
+    return checkpoint;
+  }
+
+  @Override
+  public List<Integer> listShardsToCheckpoint() {
+    return index.listDueShards(minLogWeight).stream()
+        .filter(shardId -> !pendingCheckpoints.containsKey(shardId))
+        .toList();
+  }
+
+  @Override
+  public void deleteShard(int shardId) {
+    PendingCheckpoint checkpoint = pendingCheckpoints.get(shardId);
+    if (checkpoint != null) {
+      checkpoint.discard();
+    }
+    if (index.findShard(shardId) != null) {
+      replaceCheckpoint(new DiskRecord(RecordType.DELETE, shardId, 0, new byte[0]));
+    }
+  }
+
+  /**
+   * Makes the submitted appends durable, without running their callbacks, and releases the
+   * directory. Call it on the loop, or once the loop no longer uses this object.
+   */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (lock;
+        bounds) {
+      log.close();
+      checkpointThread.close();
+      readThread.close();
+      boundsThread.close();
+      pendingCheckpoints.values().forEach(checkpoint -> checkpoint.file.closeFile());
+      if (!failed.get()) {
+        bounds.sync();
+      }
+    }
+  }
+
+  private ShardLog getShardOrEmpty(int shardId) {
+    if (!recovered) {
+      throw new IllegalStateException("recover must be called first");
+    }
+    ShardLog shard = index.findShard(shardId);
+    return shard == null ? new ShardLog() : shard;
+  }
+
+  private void submitRecord(DiskRecord record) {
+    if (index.getLastSegmentWeight() - segmentPreambleWeight >= segmentWeight) {
+      startSegment();
+    }
+    index.applyRecord(record);
+    log.appendRecord(record);
+  }
+
+  private void startSegment() {
+    index.addSegment(index.getEndPosition());
+    log.startSegment(index.getEndPosition());
+    for (Map.Entry<Integer, ShardLog> shard : index.getShards().entrySet()) {
+      Checkpoint checkpoint = shard.getValue().getCheckpoint();
+      if (checkpoint != null) {
+        DiskRecord record = checkpoint.toRecord(shard.getKey());
+        index.applyRecord(record);
+        log.appendRecord(record);
+      }
+    }
+    segmentPreambleWeight = index.getLastSegmentWeight();
+    deleteUnusedSegments();
+  }
+
+  /** Submits a record that supersedes the shard's checkpoint, and deletes what it makes unused. */
+  private void replaceCheckpoint(DiskRecord record) {
+    Checkpoint previous = getShardOrEmpty(record.shardId()).getCheckpoint();
+    submitRecord(record);
+    if (previous != null) {
+      Path file = directory.getCheckpoint(previous.fileId()).path();
+      log.notifyWhenDurable(
+          () -> runInBackground(checkpointThread, () -> DurableFiles.deleteFile(file)));
+    }
+    deleteUnusedSegments();
+  }
+
+  private void deleteUnusedSegments() {
+    List<Long> positions = index.removeUnusedSegments();
+    if (positions.isEmpty()) {
+      return;
+    }
+    long startPosition = index.getStartPosition();
+    Runnable deletion =
+        () -> {
+          bounds.setStartPosition(startPosition);
+          bounds.sync();
+          positions.forEach(start -> DurableFiles.deleteFile(directory.getSegment(start).path()));
+        };
+    log.notifyWhenDurable(() -> runInBackground(readThread, deletion));
+  }
+
+  private void runInBackground(ExecutorService thread, Runnable task) {
+    if (!closed) {
+      thread.execute(guardTask(task));
+    }
+  }
+
+  private Runnable guardTask(Runnable task) {
+    return () -> {
+      try {
+        if (!failed.get()) {
+          task.run();
+        }
+      } catch (Throwable e) {
+        reportFailure(e);
+      }
+    };
+  }
+
+  private void runCallback(Runnable callback) {
+    runCallbacks(List.of(callback));
+  }
+
+  private void runCallbacks(List<Runnable> callbacks) {
+    if (!closed) {
+      loop.execute(() -> runOnLoop(callbacks));
+    }
+  }
+
+  private void runOnLoop(List<Runnable> callbacks) {
+    for (Runnable callback : callbacks) {
+      if (closed || failed.get()) {
+        return;
+      }
+      try {
+        callback.run();
+      } catch (RuntimeException e) {
+        // One shard's defect must not cost the rest of the group their callbacks.
+        loop.execute(
+            () -> {
+              throw e;
+            });
+      }
+    }
+  }
+
+  private void reportFailure(Throwable cause) {
+    if (failed.compareAndSet(false, true) && !closed) {
+      loop.execute(() -> onFailure.accept(DiskException.fromThrowable(directory.getPath(), cause)));
+    }
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return Thread.ofPlatform().name("genlock-" + name).daemon().factory();
+  }
+
+  /** A checkpoint from its start until its record is submitted, or it is discarded. */
+  private final class PendingCheckpoint implements CheckpointWriter {
+    private final int shardId;
+    private final long index;
+    private final CheckpointFile file;
+    private final List<Runnable> deferredAppends = new ArrayList<>();
+    private boolean writable = true;
+    private volatile boolean discarded;
+
+    PendingCheckpoint(int shardId, long index) {
+      this.shardId = shardId;
+      this.index = index;
+      file = new CheckpointFile(directory, nextCheckpointId++, checkpointBuffer);
+    }
+
+    @Override
+    public void write(byte[] chunk, Runnable onWritten) {
+      checkWritable();
+      DiskRecord record = new DiskRecord(RecordType.CHUNK, shardId, index, chunk);
+      runInBackground(
+          checkpointThread,
+          () -> {
+            if (!discarded) {
+              file.writeRecord(record);
+              runUnlessDiscarded(onWritten);
+            }
+          });
+    }
+
+    @Override
+    public void finish(Runnable onDurable) {
+      checkWritable();
+      writable = false;
+      runInBackground(
+          checkpointThread,
+          () -> {
+            if (!discarded) {
+              Checkpoint checkpoint = file.finishFile(index);
+              runUnlessDiscarded(() -> commit(checkpoint, onDurable));
+            }
+          });
+    }
+
+    @Override
+    public void abort() {
+      checkWritable();
+      discard();
+    }
+
+    private void commit(Checkpoint checkpoint, Runnable onDurable) {
+      pendingCheckpoints.remove(shardId);
+      replaceCheckpoint(checkpoint.toRecord(shardId));
+      ShardLog shard = getShardOrEmpty(shardId);
+      log.notifyWhenDurable(
+          () -> {
+            // A shard that was deleted meanwhile has another ShardLog.
+            if (getShardOrEmpty(shardId).equals(shard)) {
+              onDurable.run();
+            }
+          });
+      deferredAppends.forEach(Runnable::run);
+    }
+
+    private void discard() {
+      writable = false;
+      discarded = true;
+      pendingCheckpoints.remove(shardId);
+      runInBackground(checkpointThread, file::deleteFile);
+    }
+
+    private void runUnlessDiscarded(Runnable callback) {
+      runCallback(
+          () -> {
+            if (!discarded) {
+              callback.run();
+            }
+          });
+    }
+
+    private void checkWritable() {
+      if (!writable) {
+        throw new IllegalStateException("the checkpoint of shard " + shardId + " has ended");
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.genlock.store.disk;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** File operations that survive a power loss once they return, unless stated otherwise. */
+final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Syncs a file or a directory. */
+  static void syncPath(Path path) {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    } catch (IOException e) {
+      throw DiskException.forIoError(path, e);
+    }
+  }
+
+  static void createDirectories(Path directory) {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    createDirectories(parent);
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw DiskException.forIoError(directory, e);
+    }
+    syncPath(parent);
+  }
+
+  /** Creates or replaces a file atomically. */
+  static void replaceFile(Path file, byte[] content) {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try {
+      Files.write(temporaryFile, content);
+    } catch (IOException e) {
+      throw DiskException.forIoError(temporaryFile, e);
+    }
+    syncPath(temporaryFile);
+    renamePath(temporaryFile, file);
+  }
+
+  /** Renames {@code source} within its directory. */
+  static void renamePath(Path source, Path target) {
+    try {
+      Files.move(source, target, ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw DiskException.forIoError(source, e);
+    }
+    syncPath(target.toAbsolutePath().resolveSibling("."));
+  }
+
+  /** Deletes a file that nothing refers to. If a power loss restores it, recovery deletes it. */
+  static void deleteFile(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw DiskException.forIoError(file, e);
+    }
+  }
+
+  static byte[] readFile(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw DiskException.forIoError(file, e);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package dev.genlock.store.disk;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log contains, as of the last submitted record: its segments and each shard's state.
+ * Recovery and live operation build it through the same calls. It also decides when to checkpoint.
+ *
+ * <p>The log may weigh as much as all checkpoints together. Shards that pin older segments are due,
+ * so each is rewritten once per pass through the log, and checkpoints at most double the bytes
+ * written. A record weighs its size plus a constant, which bounds this index and the recovery time
+ * when entries are tiny.
+ */
+final class LogIndex {
+  private static final int RECORD_WEIGHT = 256;
+
+  private final SortedMap<Integer, ShardLog> shards = new TreeMap<>();
+  private final List<Segment> segments = new ArrayList<>();
+  private long endPosition;
+  private long checkpointBytes;
+
+  SortedMap<Integer, ShardLog> getShards() {
+    return Collections.unmodifiableSortedMap(shards);
+  }
+
+  @Nullable ShardLog findShard(int shardId) {
+    return shards.get(shardId);
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  long getStartPosition() {
+    return segments.getFirst().startPosition;
+  }
+
+  long getCheckpointBytes() {
+    return checkpointBytes;
+  }
+
+  long getLastSegmentWeight() {
+    return segments.getLast().weight;
+  }
+
+  List<Long> listSegmentPositions() {
+    return segments.stream().map(segment -> segment.startPosition).toList();
+  }
+
+  void addSegment(long startPosition) {
+    if (segments.isEmpty() || segments.getLast().startPosition != startPosition) {
+      segments.add(new Segment(startPosition));
+    }
+    endPosition = startPosition;
+  }
+
+  /** Applies the record that follows the end position. */
+  void applyRecord(DiskRecord record) {
+    ShardLog shard = shards.computeIfAbsent(record.shardId(), _ -> new ShardLog());
+    switch (record.type()) {
+      case ENTRY -> shard.addEntry(record.index(), endPosition);
+      case CHECKPOINT -> {
+        checkpointBytes -= shard.getCheckpointSize();
+        shard.setCheckpoint(Checkpoint.fromRecord(record));
+        checkpointBytes += shard.getCheckpointSize();
+      }
+      case DELETE -> {
+        checkpointBytes -= shard.getCheckpointSize();
+        shards.remove(record.shardId());
+      }
+      case CHUNK -> throw new IllegalArgumentException("the log holds no chunk records");
+    }
+    endPosition += record.getSize();
+    segments.getLast().weight += record.getSize() + RECORD_WEIGHT;
+  }
+
+  /** Removes the leading segments that no shard needs, and returns their start positions. */
+  List<Long> removeUnusedSegments() {
+    List<Long> removedPositions = new ArrayList<>();
+    if (segments.size() > 1) {
+      long neededPosition =
+          shards.values().stream().mapToLong(ShardLog::getFirstPosition).min().orElse(endPosition);
+      while (segments.size() > 1 && segments.get(1).startPosition <= neededPosition) {
+        removedPositions.add(segments.removeFirst().startPosition);
+      }
+    }
+    return removedPositions;
+  }
+
+  /** Returns the shards with entries beyond the log's weight limit, the oldest first. */
+  List<Integer> listDueShards(long minLogWeight) {
+    long remainingWeight = Math.max(minLogWeight, checkpointBytes);
+    for (int index = segments.size() - 1; index > 0; index--) {
+      remainingWeight -= segments.get(index).weight;
+      if (remainingWeight <= 0) {
+        long limitPosition = segments.get(index).startPosition;
+        return shards.entrySet().stream()
+            .filter(entry -> entry.getValue().getFirstPosition() < limitPosition)
+            .sorted(Comparator.comparingLong(entry -> entry.getValue().getFirstPosition()))
+            .map(Map.Entry::getKey)
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
+  private static final class Segment {
+    final long startPosition;
+    long weight;
+
+    Segment(long startPosition) {
+      this.startPosition = startPosition;
+    }
+  }
+}
