@@ -1,9 +1,14 @@
 package dev.genlock.transform;
 
 import dev.cel.checker.CelCheckerBuilder;
+import dev.cel.checker.CelStandardDeclarations;
+import dev.cel.checker.CelStandardDeclarations.StandardFunction;
+import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelFunctionDecl;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelOverloadDecl;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.ListType;
 import dev.cel.common.types.SimpleType;
@@ -18,7 +23,10 @@ import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelRuntime;
 import dev.cel.runtime.CelRuntimeFactory;
 import dev.genlock.core.definition.ValueType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The CEL dialect of feature expressions. Options and extension versions are explicit, and the
@@ -79,12 +87,31 @@ final class CelEnvironment {
 
   private CelEnvironment() {}
 
-  /** Returns a type checker's builder that has the functions and no variables. */
-  static CelCheckerBuilder createCheckerBuilder() {
-    return CelCompilerFactory.standardCelCheckerBuilder()
-        .setOptions(OPTIONS)
-        .addLibraries(MATH, STRINGS)
-        .addFunctionDeclarations(ADDED_FUNCTIONS);
+  /**
+   * Returns a type checker's builder for {@code parsed}, without variables. The checker rebuilds
+   * its function table for every expression, so one that calls only standard functions gets just
+   * those.
+   */
+  static CelCheckerBuilder createCheckerBuilder(CelAbstractSyntaxTree parsed) {
+    Set<String> called =
+        CelNavigableAst.fromAst(parsed)
+            .getRoot()
+            .allNodes()
+            .filter(node -> node.getKind() == Kind.CALL)
+            .map(node -> node.expr().call().function())
+            .collect(Collectors.toSet());
+    List<StandardFunction> standard =
+        Arrays.stream(StandardFunction.values())
+            .filter(function -> called.contains(function.functionName()))
+            .toList();
+    CelCheckerBuilder checker = CelCompilerFactory.standardCelCheckerBuilder().setOptions(OPTIONS);
+    if (standard.size() != called.size() || standard.isEmpty()) {
+      return checker.addLibraries(MATH, STRINGS).addFunctionDeclarations(ADDED_FUNCTIONS);
+    }
+    return checker
+        .setStandardEnvironmentEnabled(false)
+        .setStandardDeclarations(
+            CelStandardDeclarations.newBuilder().includeFunctions(standard).build());
   }
 
   static CelType toCelType(ValueType type) {

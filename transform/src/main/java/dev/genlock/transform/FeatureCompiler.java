@@ -23,13 +23,15 @@ import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowLayout;
 import java.util.Map;
 
 /** Type-checks one feature against its source and plans its evaluation. */
 final class FeatureCompiler {
   private FeatureCompiler() {}
 
-  static FeatureProgram compile(SourceDefinition source, FeatureDefinition feature) {
+  static FeatureProgram compile(
+      SourceDefinition source, RowLayout layout, FeatureDefinition feature) {
     String text = feature.toCanonicalExpression();
     int column = source.findColumnIndex(text);
     if (column >= 0 && source.columns().get(column).type() == feature.type()) {
@@ -41,24 +43,25 @@ final class FeatureCompiler {
           "it has no expression and no column of that name; " + describeColumns(source));
     }
     try {
-      return compileExpression(source, original == null ? text : original, feature.type());
+      return compileExpression(source, layout, original == null ? text : original, feature.type());
     } catch (GenlockException e) {
       throw original == null ? e : e.withContext("expression " + formatValue(original));
     }
   }
 
   private static FeatureProgram compileExpression(
-      SourceDefinition source, String text, ValueType type) {
+      SourceDefinition source, RowLayout layout, String text, ValueType type) {
     try {
       CelMutableAst parsed = CelMutableAst.fromCelAst(CelEnvironment.PARSER.parse(text).getAst());
       NullRewriter rewriter = new NullRewriter(source, parsed.expr());
       CelAbstractSyntaxTree ast = checkTypes(parsed.toParsedAst(true), rewriter.getVariables());
       checkResultType(ast, ast.getExpr(), type);
       LoopRules.check(ast);
-      return new FeatureProgram.Interpreted(
+      return new FeatureProgram.Expression(
           CelEnvironment.RUNTIME.createProgram(ast),
           rewriter.getVariables(),
-          rewriter.getRequiredColumns());
+          rewriter.getRequiredColumns(),
+          PrimitiveCompiler.compile(ast, rewriter.getVariables(), layout, type));
     } catch (CelValidationException e) {
       throw invalidArgument(describeIssue(source, e.getErrors().getFirst()));
     } catch (CelEvaluationException e) {
@@ -68,7 +71,7 @@ final class FeatureCompiler {
 
   private static CelAbstractSyntaxTree checkTypes(
       CelAbstractSyntaxTree parsed, Map<String, Variable> variables) throws CelValidationException {
-    CelCheckerBuilder checker = CelEnvironment.createCheckerBuilder();
+    CelCheckerBuilder checker = CelEnvironment.createCheckerBuilder(parsed);
     checker.addVarDeclarations(
         CelVarDecl.newVarDeclaration(NullRewriter.NULL_RESULT, SimpleType.DYN));
     variables.forEach(

@@ -3,7 +3,6 @@ package dev.genlock.transform;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelEvaluationException;
-import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
@@ -18,7 +17,7 @@ import java.util.List;
  */
 public final class TransformEvaluator {
   private final RowLayout sourceLayout;
-  private final RowLayout outputLayout;
+
   private final FeatureProgram[] programs;
   private final RowWriter writer;
   private final RowResolver resolver;
@@ -27,7 +26,7 @@ public final class TransformEvaluator {
   TransformEvaluator(
       RowLayout sourceLayout, RowLayout outputLayout, List<FeatureProgram> programs) {
     this.sourceLayout = sourceLayout;
-    this.outputLayout = outputLayout;
+
     this.programs = programs.toArray(new FeatureProgram[0]);
     writer = new RowWriter(outputLayout);
     resolver = new RowResolver(sourceLayout);
@@ -51,8 +50,8 @@ public final class TransformEvaluator {
       try {
         if (programs[feature] instanceof FeatureProgram.Copy copy) {
           writer.copyColumn(feature, sourceLayout, sourceRow, offset, copy.column());
-        } else if (programs[feature] instanceof FeatureProgram.Interpreted interpreted) {
-          interpret(feature, interpreted, sourceRow, offset);
+        } else if (programs[feature] instanceof FeatureProgram.Expression expression) {
+          evaluate(feature, expression, sourceRow, offset);
         }
       } catch (GenlockException e) {
         markError(feature);
@@ -71,23 +70,35 @@ public final class TransformEvaluator {
     return errorCount;
   }
 
-  private void interpret(int feature, FeatureProgram.Interpreted program, byte[] row, int offset) {
-    if (hasNull(program.requiredColumns(), row, offset)) {
+  private void evaluate(int feature, FeatureProgram.Expression expression, byte[] row, int offset) {
+    if (hasNull(expression.requiredColumns(), row, offset)) {
       return;
     }
-    resolver.reset(program.variables(), row, offset);
+    PrimitiveCompiler.FeatureWriter primitiveForm = expression.primitiveForm();
+    if (primitiveForm == null) {
+      interpret(feature, expression, row, offset);
+      return;
+    }
+    try {
+      primitiveForm.write(row, offset, writer, feature);
+    } catch (ArithmeticException e) {
+      interpret(feature, expression, row, offset);
+    }
+  }
+
+  private void interpret(
+      int feature, FeatureProgram.Expression expression, byte[] row, int offset) {
+    resolver.reset(expression.variables(), row, offset);
     Object result;
     try {
-      result = program.program().eval(resolver);
+      result = expression.program().eval(resolver);
     } catch (CelEvaluationException e) {
       if (!resolver.hasReadNull()) {
         markError(feature);
       }
       return;
     }
-    if (result instanceof Double number && outputLayout.getType(feature) == ValueType.FLOAT64) {
-      writer.setDouble(feature, number);
-    } else if (!(result instanceof NullValue)) {
+    if (!(result instanceof NullValue)) {
       writer.setValue(feature, fromCelValue(result));
     }
   }

@@ -13,9 +13,10 @@ public final class ViewTransform {
   private final RowLayout outputLayout;
   private final List<FeatureProgram> programs;
 
-  private ViewTransform(ViewDefinition view, List<FeatureProgram> programs) {
-    this.sourceLayout = RowLayout.of(view.source());
-    this.outputLayout = RowLayout.of(view);
+  private ViewTransform(
+      RowLayout sourceLayout, RowLayout outputLayout, List<FeatureProgram> programs) {
+    this.sourceLayout = sourceLayout;
+    this.outputLayout = outputLayout;
     this.programs = programs;
   }
 
@@ -25,15 +26,16 @@ public final class ViewTransform {
    * @throws GenlockException with INVALID_ARGUMENT, naming the first invalid feature
    */
   public static ViewTransform compile(ViewDefinition view) {
+    RowLayout sourceLayout = RowLayout.of(view.source());
     List<FeatureProgram> programs = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
       try {
-        programs.add(FeatureCompiler.compile(view.source(), feature));
+        programs.add(FeatureCompiler.compile(view.source(), sourceLayout, feature));
       } catch (GenlockException e) {
         throw e.withContext("view " + view.name() + ", feature " + feature.name());
       }
     }
-    return new ViewTransform(view, programs);
+    return new ViewTransform(sourceLayout, RowLayout.of(view), programs);
   }
 
   /** Creates an evaluator for one thread. It shares the compiled programs, so this is cheap. */
