@@ -2,6 +2,9 @@ package dev.genlock.registry.consensus;
 
 /** One member's access to a replicated log. Committed entries reach its {@link LogListener}. */
 public interface ConsensusLog {
+  /** The limit on the length of one entry. */
+  int MAX_ENTRY_BYTES = 16 << 20;
+
   /**
    * Tries to append {@code entry}, and returns at once. The listener learns of success by applying
    * the entry. An entry may be lost, delayed, reordered or committed twice.

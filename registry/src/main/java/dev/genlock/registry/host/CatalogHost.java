@@ -1,13 +1,14 @@
 package dev.genlock.registry.host;
 
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,11 @@ public interface CatalogHost {
   /** Returns the cluster time, which never decreases. Valid on the leader, outside apply. */
   long getClusterTimeMicros();
 
-  /** Returns the service addresses of all registry nodes. */
-  List<Address> getRegistryAddresses();
+  /** Returns an executor for slow work, which hands its results back through the loop. */
+  Executor getBackgroundExecutor();
 
-  /** Returns the service address of this registry node. */
-  Address getAddress();
+  /** Describes the nodes and shards. Valid on the leader, outside apply. */
+  NodesReply describeNodes();
 
   /**
    * Appends {@code command} to the log. Exactly one callback runs later, never inline.

@@ -7,6 +7,7 @@ import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.membership.ProcessRef;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +29,7 @@ final class ConnectedNodes {
   private final EventLoop loop;
   private final Map<String, NodeConnection> connections = new TreeMap<>();
   private final Map<Long, StatusCall> statusCalls = new TreeMap<>();
+  private final Map<String, Long> memoryUsedBytes = new HashMap<>();
   private long nextRequestId = 1;
   private long newestEpoch;
   private boolean noticeScheduled;
@@ -45,6 +47,15 @@ final class ConnectedNodes {
     if (current == null || current.getSerialNumber() < connection.getSerialNumber()) {
       connections.put(node.id(), connection);
     }
+  }
+
+  void recordMemoryUse(String nodeId, long byteCount) {
+    memoryUsedBytes.put(nodeId, byteCount);
+  }
+
+  /** Returns the value in the node's last heartbeat, or 0. */
+  long getMemoryUsedBytes(String nodeId) {
+    return memoryUsedBytes.getOrDefault(nodeId, 0L);
   }
 
   /** Returns true if the closed {@code connection} was the current one of its node. */

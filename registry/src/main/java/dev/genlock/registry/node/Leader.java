@@ -64,7 +64,9 @@ final class Leader {
     this.proposer = proposer;
     this.connectedNodes = connectedNodes;
     this.replacementDelayNanos = replacementDelay.toNanos();
-    this.planner = new PlacementPlanner(loop, connectedNodes::requestStatus);
+    this.planner =
+        new PlacementPlanner(
+            loop, connectedNodes::requestStatus, connectedNodes::getMemoryUsedBytes);
     this.tickNanos = loop.getNanoTime();
   }
 
@@ -103,7 +105,7 @@ final class Leader {
     }
     connectedNodes.bind(node, connection);
     detector.onHeartbeat(node, request.suspects());
-    planner.recordMemoryUse(node.id(), request.memoryUsedBytes());
+    connectedNodes.recordMemoryUse(node.id(), request.memoryUsedBytes());
     return true;
   }
 

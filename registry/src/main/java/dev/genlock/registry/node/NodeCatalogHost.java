@@ -1,20 +1,22 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.placement.ShardAllocator;
+import dev.genlock.registry.roster.ClusterSummary;
 import dev.genlock.registry.roster.RosterRepair;
 import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 record NodeCatalogHost(
     RegistryNodeSettings settings,
     EventLoop loop,
+    Executor backgroundExecutor,
     RegistryState state,
     ClusterClock clock,
     Proposer proposer,
@@ -43,13 +46,26 @@ record NodeCatalogHost(
   }
 
   @Override
-  public List<Address> getRegistryAddresses() {
-    return settings.registryAddresses();
+  public Executor getBackgroundExecutor() {
+    return backgroundExecutor;
   }
 
   @Override
-  public Address getAddress() {
-    return settings.address();
+  public NodesReply describeNodes() {
+    ClusterImage image = getImage();
+    List<NodesReply.RegistryNode> registryNodes =
+        settings.registryAddresses().stream()
+            .map(
+                address ->
+                    new NodesReply.RegistryNode(
+                        address.toString(), address.toString(), address.equals(settings.address())))
+            .toList();
+    return new NodesReply(
+        state.getClusterId(),
+        image.epoch(),
+        registryNodes,
+        ClusterSummary.describeStoreNodes(image, connectedNodes::getMemoryUsedBytes),
+        ClusterSummary.countShards(image));
   }
 
   @Override

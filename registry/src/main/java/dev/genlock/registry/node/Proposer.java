@@ -66,14 +66,21 @@ final class Proposer {
   /** Runs exactly one of the callbacks, never inline. */
   void submit(Command command, Consumer<byte[]> onApplied, Consumer<GenlockException> onFailure) {
     long sequence = nextSequence++;
+    byte[] entry = new LogEntry(proposerId, sequence, clock.getTimeMicros(), command).encode();
+    if (entry.length > ConsensusLog.MAX_ENTRY_BYTES) {
+      String message =
+          "the change has %d bytes, but the limit is %d; split it"
+              .formatted(entry.length, ConsensusLog.MAX_ENTRY_BYTES);
+      loop.execute(() -> onFailure.accept(GenlockException.limitExceeded(message)));
+      return;
+    }
     long timeoutNanos =
         command instanceof Command.CatalogCommand || command instanceof Command.Barrier
             ? CATALOG_TIMEOUT_NANOS
             : INTERNAL_TIMEOUT_NANOS;
     EventLoop.Timer timeout = loop.schedule(timeoutNanos, () -> fail(sequence));
     submissions.put(sequence, new Submission(loop.getNanoTime(), timeout, onApplied, onFailure));
-    LogEntry entry = new LogEntry(proposerId, sequence, clock.getTimeMicros(), command);
-    log.append(entry.encode(), () -> fail(sequence));
+    log.append(entry, () -> fail(sequence));
   }
 
   void onApplied(LogEntry entry, RegistryState.Outcome outcome) {

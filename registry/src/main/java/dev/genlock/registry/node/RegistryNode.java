@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,9 +66,20 @@ public final class RegistryNode implements LogListener {
   private @Nullable Leader leader;
   private boolean takeoverPending;
 
+  /** Creates a node that also runs the catalog's slow work on {@code loop}. */
   public RegistryNode(
       RegistryNodeSettings settings,
       EventLoop loop,
+      Network network,
+      ConsensusLog log,
+      Function<CatalogHost, Catalog> createCatalog) {
+    this(settings, loop, loop::execute, network, log, createCatalog);
+  }
+
+  public RegistryNode(
+      RegistryNodeSettings settings,
+      EventLoop loop,
+      Executor backgroundExecutor,
       Network network,
       ConsensusLog log,
       Function<CatalogHost, Catalog> createCatalog) {
@@ -83,7 +95,8 @@ public final class RegistryNode implements LogListener {
     connectedNodes = new ConnectedNodes(loop);
     catalog =
         createCatalog.apply(
-            new NodeCatalogHost(settings, loop, state, clock, proposer, connectedNodes));
+            new NodeCatalogHost(
+                settings, loop, backgroundExecutor, state, clock, proposer, connectedNodes));
   }
 
   /** Starts the timers. Thread-safe. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The measured sizes and rates of the shards, and the memory use of the nodes. */
@@ -31,15 +32,15 @@ final class ClusterLoad {
       long takenNanos, Map<Integer, NodeStatus.Shard> counters, Map<Integer, Shard> replicas) {}
 
   private final Map<String, Sample> samples = new TreeMap<>();
-  private final Map<String, Long> memoryUsedBytes = new HashMap<>();
+  private final ToLongFunction<String> getMemoryUsedBytes;
   private @Nullable Map<Integer, Shard> shards;
 
-  void recordMemoryUse(String nodeId, long byteCount) {
-    memoryUsedBytes.put(nodeId, byteCount);
+  ClusterLoad(ToLongFunction<String> getMemoryUsedBytes) {
+    this.getMemoryUsedBytes = getMemoryUsedBytes;
   }
 
   long getMemoryUsedBytes(String nodeId) {
-    return memoryUsedBytes.getOrDefault(nodeId, 0L);
+    return getMemoryUsedBytes.applyAsLong(nodeId);
   }
 
   /** Derives rates from the difference to the node's previous status. */

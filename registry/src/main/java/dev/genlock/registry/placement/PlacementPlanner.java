@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,23 +47,21 @@ public final class PlacementPlanner {
 
   private final EventLoop loop;
   private final StatusSource statusSource;
-  private final ClusterLoad load = new ClusterLoad();
+  private final ClusterLoad load;
   private final CachePlanner cachePlanner = new CachePlanner();
   private List<String> assignableIds = List.of();
   private long membershipChangedNanos;
   private long plannedNanos;
   private long sampledNanos;
 
-  public PlacementPlanner(EventLoop loop, StatusSource statusSource) {
+  public PlacementPlanner(
+      EventLoop loop, StatusSource statusSource, ToLongFunction<String> getMemoryUsedBytes) {
+    this.load = new ClusterLoad(getMemoryUsedBytes);
     this.loop = loop;
     this.statusSource = statusSource;
     this.plannedNanos = loop.getNanoTime();
     this.membershipChangedNanos = plannedNanos;
     this.sampledNanos = plannedNanos - SAMPLING_INTERVAL_NANOS;
-  }
-
-  public void recordMemoryUse(String nodeId, long byteCount) {
-    load.recordMemoryUse(nodeId, byteCount);
   }
 
   /**

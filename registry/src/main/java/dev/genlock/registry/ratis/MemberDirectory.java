@@ -1,0 +1,114 @@
+package dev.genlock.registry.ratis;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.registry.state.VersionedCodec;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/**
+ * The data directory of a registry node: the file that holds its identity, and the Ratis storage.
+ * Ratis formats whatever it finds empty, so every decision to format is made here.
+ */
+final class MemberDirectory {
+  private static final byte VERSION = 1;
+  private static final String IDENTITY_FILE = "identity";
+  private static final String STORAGE_DIRECTORY = "raft";
+
+  /** {@code founders} is empty until the member has joined a group. */
+  record Identity(Member member, List<Member> founders) {}
+
+  private final Path directory;
+  private final boolean newlyFormatted;
+  private volatile Identity identity;
+
+  private MemberDirectory(Path directory, Identity identity, boolean newlyFormatted) {
+    this.directory = directory;
+    this.identity = identity;
+    this.newlyFormatted = newlyFormatted;
+  }
+
+  /** Opens {@code directory}. An empty one gets a new disk id if {@code mayFormat} is true. */
+  static MemberDirectory open(Path directory, Address address, int consensusPort, boolean mayFormat)
+      throws IOException {
+    Path identityFile = directory.resolve(IDENTITY_FILE);
+    if (!Files.exists(identityFile)) {
+      if (!mayFormat || Files.exists(directory.resolve(STORAGE_DIRECTORY))) {
+        throw GenlockException.invalidArgument(
+            "%s is missing; for a new cluster or a lost disk, start on an empty directory with --format"
+                .formatted(identityFile));
+      }
+      String diskId = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+      Identity identity = new Identity(new Member(address, consensusPort, diskId), List.of());
+      Files.createDirectories(directory);
+      DirectorySync.force(directory.resolve(".."));
+      DirectorySync.writeFile(identityFile, VersionedCodec.encode(VERSION, identity));
+      return new MemberDirectory(directory, identity, true);
+    }
+    Identity identity;
+    try {
+      identity = VersionedCodec.decode(VERSION, Files.readAllBytes(identityFile), Identity.class);
+    } catch (GenlockException e) {
+      throw e.withContext(identityFile.toString());
+    }
+    Member member = identity.member();
+    if (!member.address().equals(address) || member.consensusPort() != consensusPort) {
+      throw GenlockException.invalidArgument(
+          "%s belongs to the registry node at %s with consensus port %d, not to %s with port %d"
+              .formatted(
+                  directory, member.address(), member.consensusPort(), address, consensusPort));
+    }
+    MemberDirectory opened = new MemberDirectory(directory, identity, false);
+    if (!identity.founders().isEmpty() && !Files.isDirectory(opened.getGroupDirectory())) {
+      throw GenlockException.invalidArgument(
+          "the log %s is missing; empty %s and start with --format to rejoin under a new id"
+              .formatted(opened.getGroupDirectory(), directory));
+    }
+    return opened;
+  }
+
+  /** Returns true if this process created the identity, so that it has promised nothing before. */
+  boolean isNewlyFormatted() {
+    return newlyFormatted;
+  }
+
+  Member getMember() {
+    return identity.member();
+  }
+
+  List<Member> getFounders() {
+    return identity.founders();
+  }
+
+  /** Binds the directory permanently to the group that {@code founders} created. */
+  void joinGroup(List<Member> founders) throws IOException {
+    identity = new Identity(identity.member(), List.copyOf(founders));
+    Files.createDirectories(getGroupDirectory());
+    DirectorySync.force(getStorageDirectory());
+    DirectorySync.force(directory);
+    DirectorySync.writeFile(
+        directory.resolve(IDENTITY_FILE), VersionedCodec.encode(VERSION, identity));
+  }
+
+  /** Returns an id that differs between clusters, so that Ratis refuses another one's messages. */
+  RaftGroupId getGroupId() {
+    String founderIds = getFounders().stream().map(Member::diskId).collect(Collectors.joining(","));
+    return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(founderIds.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  Path getStorageDirectory() {
+    return directory.resolve(STORAGE_DIRECTORY);
+  }
+
+  Path getGroupDirectory() {
+    return getStorageDirectory().resolve(getGroupId().getUuid().toString());
+  }
+}

@@ -1,0 +1,147 @@
+package dev.genlock.registry.ratis;
+
+import dev.genlock.core.image.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+
+/** This process's running member of the Ratis group. Thread-safe. */
+final class RatisGroup implements AutoCloseable {
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+
+  private RatisGroup(RaftServer server, RaftServer.Division division) {
+    this.server = server;
+    this.division = division;
+  }
+
+  /** Loads the log and binds the consensus port. Blocks. */
+  static RatisGroup start(
+      MemberDirectory directory,
+      RpcGuard guard,
+      RatisStateMachine stateMachine,
+      int snapshotInterval)
+      throws IOException {
+    // Ratis would otherwise end the JVM when it cannot bind its port.
+    ExitUtils.disableSystemExit();
+    Member member = directory.getMember();
+    // The log overrides the initial voters. A node that is no founder waits to be added.
+    List<Member> initialVoters =
+        directory.getFounders().contains(member) ? directory.getFounders() : List.of();
+    RaftProperties properties =
+        RatisProperties.create(member, directory.getStorageDirectory(), snapshotInterval);
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(member.getPeerId())
+            .setGroup(RaftGroup.valueOf(directory.getGroupId(), toPeers(initialVoters)))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setParameters(GuardedGrpc.configure(properties, guard))
+            .setProperties(properties)
+            .setStateMachine(stateMachine)
+            .build();
+    try {
+      server.start();
+      return new RatisGroup(server, server.getDivision(directory.getGroupId()));
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  boolean isAlive() {
+    return division.getInfo().isAlive();
+  }
+
+  /** Returns true if this member leads and accepts entries. */
+  boolean isLeading() {
+    return division.getInfo().isLeaderReady();
+  }
+
+  /** Returns the service address of the presumed leader. */
+  @Nullable Address findLeader() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    return leaderId == null || (leaderId.equals(server.getId()) && !isLeading())
+        ? null
+        : Member.fromPeerId(leaderId).address();
+  }
+
+  /** Returns the voters of the newest configuration in the log. */
+  List<Member> getVoters() {
+    return division.getRaftConf().getCurrentPeers().stream()
+        .map(peer -> Member.fromPeerId(peer.getId()))
+        .toList();
+  }
+
+  LogPosition getPosition() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    if (last == null && snapshot != null) {
+      last = snapshot.getTermIndex();
+    }
+    long currentTerm = division.getInfo().getCurrentTerm();
+    return last == null
+        ? new LogPosition(currentTerm, 0, 0)
+        : new LogPosition(currentTerm, last.getTerm(), last.getIndex());
+  }
+
+  /** Submits one entry to the local server. No Ratis client is involved, so nothing retries it. */
+  CompletableFuture<RaftClientReply> append(byte[] entry) throws IOException {
+    return server.submitClientRequestAsync(
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(division.getMemberId().getGroupId())
+            .setCallId(nextCallId.getAndIncrement())
+            .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build());
+  }
+
+  /** Lets {@code member} catch up, then makes it the voter at its address by joint consensus. */
+  CompletableFuture<RaftClientReply> addVoter(Member member) throws IOException {
+    List<Member> current = getVoters();
+    List<Member> next = new ArrayList<>(current);
+    next.removeIf(voter -> voter.address().equals(member.address()));
+    next.add(member);
+    return server.setConfigurationAsync(
+        new SetConfigurationRequest(
+            clientId,
+            server.getId(),
+            division.getMemberId().getGroupId(),
+            nextCallId.getAndIncrement(),
+            SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(toPeers(current))
+                .setServersInNewConf(toPeers(next))
+                .build()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  private static List<RaftPeer> toPeers(List<Member> members) {
+    return members.stream().map(Member::toPeer).toList();
+  }
+}

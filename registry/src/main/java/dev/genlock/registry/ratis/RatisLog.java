@@ -1,0 +1,332 @@
+package dev.genlock.registry.ratis;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.registry.consensus.ConsensusLog;
+import dev.genlock.registry.consensus.LogListener;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link ConsensusLog} on Apache Ratis. It owns the steps by which a process becomes a voter.
+ *
+ * <ol>
+ *   <li>A new disk adopts the group of any other node. If all nodes report a new disk, each derives
+ *       the same new group from their ids.
+ *   <li>Ratis loads the log, behind a {@link RestartGate} unless the disk is new.
+ *   <li>The node sends its report to the others until a leader lists it as a voter. A leader adds a
+ *       reporting node that it does not list, in place of the previous voter at that address.
+ * </ol>
+ */
+public final class RatisLog implements ConsensusLog, AutoCloseable {
+  /** The entries between snapshots: about 15 minutes of barriers in an idle cluster. */
+  public static final int DEFAULT_SNAPSHOT_INTERVAL = 8192;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final long POLL_INTERVAL_NANOS = 25_000_000L;
+  private static final int POLLS_PER_PROBE = 4;
+  private static final int POLLS_PER_WARNING = 400;
+
+  /** The settings of the log. See {@code RegistrySettings} for their meaning. */
+  public record Settings(
+      Address address,
+      List<Address> registryAddresses,
+      int consensusPort,
+      Path dataDirectory,
+      boolean format,
+      boolean vouchForDisk,
+      int snapshotInterval) {}
+
+  private final Settings settings;
+  private final EventLoop loop;
+  private final MemberDirectory directory;
+  private final MemberProbe probe;
+  private final Consumer<Throwable> onFatalError;
+  private final RestartGate gate = new RestartGate();
+  private final long startNanos;
+  private volatile @Nullable RatisGroup group;
+  private volatile @Nullable Thread startThread;
+  private volatile boolean closed;
+  private boolean confirmedAsVoter;
+  private boolean addingVoter;
+  private long pollCount;
+
+  /**
+   * Opens the data directory.
+   *
+   * @param onFatalError called on any thread when the log has stopped for good
+   */
+  public RatisLog(
+      Settings settings, EventLoop loop, Network network, Consumer<Throwable> onFatalError)
+      throws IOException {
+    this.settings = settings;
+    this.loop = loop;
+    this.onFatalError = onFatalError;
+    this.directory =
+        MemberDirectory.open(
+            settings.dataDirectory(),
+            settings.address(),
+            settings.consensusPort(),
+            settings.format());
+    this.probe = new MemberProbe(loop, network);
+    this.startNanos = loop.getNanoTime();
+    if (directory.isNewlyFormatted() || settings.vouchForDisk()) {
+      gate.openUnconditionally();
+    }
+  }
+
+  /** Starts to join the group, and returns at once. */
+  public void start(LogListener listener) {
+    loop.execute(() -> poll(listener));
+  }
+
+  /** Returns true once a leader has listed this process as a voter. Call it on the loop. */
+  public boolean isVoter() {
+    return confirmedAsVoter;
+  }
+
+  @Override
+  public void append(byte[] entry, Runnable onFailure) {
+    submit(
+        running -> running.append(entry),
+        failure -> {
+          if (failure != null) {
+            onFailure.run();
+          }
+        });
+  }
+
+  /** Returns a handler that answers the other members' probes, and passes on all other frames. */
+  public FrameHandler wrapHandler(Connection connection, FrameHandler handler) {
+    return new FrameHandler() {
+      @Override
+      public void onFrame(byte[] buffer, int offset, int length) {
+        if (buffer[offset] == FrameType.REGISTRY_MEMBER) {
+          answerProbe(connection, buffer, offset, length);
+        } else {
+          handler.onFrame(buffer, offset, length);
+        }
+      }
+
+      @Override
+      public void onClosed() {
+        handler.onClosed();
+      }
+    };
+  }
+
+  private void answerProbe(Connection connection, byte[] buffer, int offset, int length) {
+    MemberReport request = MemberReport.decodeFrame(buffer, offset, length);
+    MemberReport report = createReport();
+    connection.send(report == null ? new byte[] {FrameType.REGISTRY_MEMBER} : report.encodeFrame());
+    Member member = request.member();
+    if (report != null
+        && report.leading()
+        && !addingVoter
+        && request.founders().equals(report.founders())
+        && !report.voters().contains(member)
+        && !member.address().equals(settings.address())) {
+      LOG.info("Adding the registry voter {}", member);
+      addingVoter = true;
+      submit(
+          running -> running.addVoter(member),
+          failure -> {
+            addingVoter = false;
+            if (failure != null) {
+              LOG.warn("Could not add the registry voter {}: {}", member, failure.toString());
+            }
+          });
+    }
+  }
+
+  /** Stops Ratis. The loop must still be running. */
+  @Override
+  public void close() throws IOException {
+    Thread starting;
+    synchronized (this) {
+      closed = true;
+      starting = startThread;
+    }
+    try {
+      if (starting != null) {
+        starting.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    RatisGroup running = group;
+    if (running != null) {
+      running.close();
+    }
+  }
+
+  /** Passes the failure of {@code request}, or null, to {@code onCompleted} on the loop. */
+  private void submit(
+      CheckedFunction<RatisGroup, CompletableFuture<RaftClientReply>, IOException> request,
+      Consumer<@Nullable Throwable> onCompleted) {
+    RatisGroup running = group;
+    CompletableFuture<RaftClientReply> future;
+    try {
+      future =
+          running == null
+              ? CompletableFuture.failedFuture(new IOException("the log has not started"))
+              : request.apply(running);
+    } catch (IOException e) {
+      future = CompletableFuture.failedFuture(e);
+    }
+    var _ =
+        future.whenCompleteAsync(
+            (reply, error) -> onCompleted.accept(error != null ? error : reply.getException()),
+            loop::execute);
+  }
+
+  /** Ratis announces neither the loss of a leader nor its own shutdown, so both are polled. */
+  private void poll(LogListener listener) {
+    if (closed) {
+      return;
+    }
+    RatisGroup running = group;
+    if (running != null && !running.isAlive()) {
+      onFatalError.accept(new IOException("the Ratis server has stopped; its log names the cause"));
+      return;
+    }
+    loop.schedule(POLL_INTERVAL_NANOS, () -> poll(listener));
+    if (!confirmedAsVoter) {
+      advanceMembership(listener);
+    }
+    if (running != null) {
+      listener.onLeaderChanged(running.findLeader());
+    }
+  }
+
+  private void advanceMembership(LogListener listener) {
+    List<MemberReport> reports = probe.getReports();
+    if (startThread == null) {
+      List<Member> founders = chooseFounders(reports);
+      if (!founders.isEmpty()) {
+        startGroup(founders, listener);
+      }
+    }
+    MemberReport ownReport = createReport();
+    if (ownReport == null) {
+      return;
+    }
+    List<MemberReport> related =
+        reports.stream()
+            .filter(r -> r.founders().isEmpty() || r.founders().equals(ownReport.founders()))
+            .toList();
+    Set<Address> others = new LinkedHashSet<>(settings.registryAddresses());
+    ownReport.voters().forEach(voter -> others.add(voter.address()));
+    related.forEach(report -> report.voters().forEach(voter -> others.add(voter.address())));
+    others.remove(settings.address());
+    if (group != null && !gate.isOpen()) {
+      gate.tryOpen(others, related, loop.getNanoTime() - startNanos);
+    }
+    boolean listed =
+        ownReport.leading()
+            || related.stream()
+                .anyMatch(r -> r.leading() && r.voters().contains(ownReport.member()));
+    if (listed && gate.isOpen()) {
+      confirmedAsVoter = true;
+      probe.closeConnections();
+      return;
+    }
+    if (pollCount++ % POLLS_PER_PROBE == 0) {
+      probe.sendRequests(others, ownReport);
+    }
+    if (pollCount % POLLS_PER_WARNING == 0) {
+      related.forEach(report -> others.remove(report.member().address()));
+      LOG.warn("{} No answer for this cluster from {}.", describeWait(), others);
+    }
+  }
+
+  private String describeWait() {
+    if (startThread == null) {
+      return "Creating a cluster needs every registry node, each with the same registry addresses.";
+    }
+    return gate.isOpen()
+        ? "Waiting for a registry leader, which needs a majority of the voters."
+        : "This node cannot vote until more voters confirm that its disk is not an old copy. If"
+            + " they are lost and the disk is current, restart it with --vouch-for-disk.";
+  }
+
+  /** Returns the founders of the group to run, or none if that is not decided yet. */
+  private List<Member> chooseFounders(List<MemberReport> reports) {
+    if (!directory.getFounders().isEmpty()) {
+      return directory.getFounders();
+    }
+    Set<Address> addresses = new HashSet<>(settings.registryAddresses());
+    List<Member> members = new ArrayList<>(List.of(directory.getMember()));
+    for (MemberReport report : reports) {
+      if (!report.founders().isEmpty()) {
+        return report.founders();
+      }
+      if (addresses.equals(new HashSet<>(report.registryAddresses()))) {
+        members.add(report.member());
+      }
+    }
+    members.sort(Comparator.comparing(Member::diskId));
+    return members.size() == addresses.size() ? members : List.of();
+  }
+
+  private synchronized void startGroup(List<Member> founders, LogListener listener) {
+    if (closed) {
+      return;
+    }
+    Runnable start =
+        () -> {
+          try {
+            if (directory.getFounders().isEmpty()) {
+              directory.joinGroup(founders);
+            }
+            DirectorySync sync =
+                new DirectorySync(directory.getGroupDirectory().resolve("current"));
+            group =
+                RatisGroup.start(
+                    directory,
+                    new RpcGuard(directory.getMember().getPeerId(), gate, sync),
+                    new RatisStateMachine(loop, listener, sync, onFatalError),
+                    settings.snapshotInterval());
+          } catch (IOException | RuntimeException e) {
+            onFatalError.accept(e);
+          }
+        };
+    startThread = Thread.ofPlatform().name("genlock-registry-start").start(start);
+  }
+
+  /** Returns null while the log is loading, because its position is not known yet. */
+  private @Nullable MemberReport createReport() {
+    RatisGroup running = group;
+    List<Address> addresses = settings.registryAddresses();
+    if (running != null) {
+      return new MemberReport(
+          directory.getMember(),
+          addresses,
+          directory.getFounders(),
+          running.getVoters(),
+          running.getPosition().merge(gate.getFloor()),
+          running.isLeading());
+    }
+    return startThread == null && directory.getFounders().isEmpty()
+        ? new MemberReport(
+            directory.getMember(), addresses, List.of(), List.of(), LogPosition.EMPTY, false)
+        : null;
+  }
+}

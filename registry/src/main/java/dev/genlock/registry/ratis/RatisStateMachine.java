@@ -1,0 +1,166 @@
+package dev.genlock.registry.ratis;
+
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.consensus.LogListener;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/**
+ * Hands committed entries from the Ratis updater thread to a {@link LogListener} on its event loop,
+ * and keeps the snapshot files. The loop runs tasks in order, so a snapshot reflects exactly the
+ * entries that were handed over before it.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+  private static final long LOOP_TIMEOUT_SECONDS = 120;
+
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final EventLoop loop;
+  private final LogListener listener;
+  private final DirectorySync logSync;
+  private final Consumer<Throwable> onFatalError;
+
+  RatisStateMachine(
+      EventLoop loop,
+      LogListener listener,
+      DirectorySync logSync,
+      Consumer<Throwable> onFatalError) {
+    this.loop = loop;
+    this.listener = listener;
+    this.logSync = logSync;
+    this.onFatalError = onFatalError;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    DirectorySync.force(raftStorage.getStorageDir().getRoot().toPath());
+    reinitialize();
+  }
+
+  /** Ratis calls this before each chunk of a snapshot that it installs. */
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot != null) {
+      Path file = snapshot.getFile().getPath();
+      // Ratis flushes neither an installed snapshot nor the rename of its directory.
+      DirectorySync.force(file);
+      DirectorySync.force(file.resolveSibling("."));
+      DirectorySync.force(file.resolveSibling(".."));
+      byte[] state = decodeSnapshotFile(file);
+      runOnLoop(Executors.callable(() -> listener.restoreSnapshot(state)));
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    // The leader counts its own copy, which may be the first entry of a new segment file.
+    logSync.syncIfChanged();
+    loop.execute(
+        () -> {
+          try {
+            listener.apply(bytes);
+          } catch (RuntimeException e) {
+            onFatalError.accept(
+                new IllegalStateException("cannot apply entry " + entry.getIndex(), e));
+          }
+        });
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    byte[] state = runOnLoop(listener::takeSnapshot);
+    Path file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
+    DirectorySync.writeFile(
+        file,
+        ByteBuffer.allocate(Integer.BYTES + state.length)
+            .putInt(getChecksum(state))
+            .put(state)
+            .array());
+    // Ratis deletes only those old snapshots that have a digest file.
+    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), applied));
+    logSync.syncIfChanged();
+    return applied.getIndex();
+  }
+
+  private static byte[] decodeSnapshotFile(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    if (content.length >= Integer.BYTES) {
+      byte[] state = Arrays.copyOfRange(content, Integer.BYTES, content.length);
+      if (ByteBuffer.wrap(content).getInt() == getChecksum(state)) {
+        return state;
+      }
+    }
+    throw new IOException(
+        "snapshot " + file + " is corrupt; empty the data directory and start with --format");
+  }
+
+  private static int getChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+
+  private <T> T runOnLoop(Callable<T> task) throws IOException {
+    FutureTask<T> future = new FutureTask<>(task);
+    loop.execute(future);
+    try {
+      return future.get(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while waiting for the registry's event loop", e);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("cannot take or restore a snapshot", e);
+    }
+  }
+}

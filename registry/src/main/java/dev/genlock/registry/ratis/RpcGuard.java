@@ -1,0 +1,128 @@
+package dev.genlock.registry.ratis;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+
+/**
+ * The checks around each vote and append that this node takes part in: the request must name this
+ * node's disk, the {@link RestartGate} must permit it, and the Raft metadata must be durable before
+ * any message reveals it.
+ */
+record RpcGuard(RaftPeerId ownId, RestartGate gate, DirectorySync metadataSync) {
+  RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    checkRecipient(request.getServerRequest());
+    if (!permitsVote(request)) {
+      return createVoteRefusal(request);
+    }
+    RequestVoteReplyProto reply = server.requestVote(request);
+    metadataSync.syncIfChanged();
+    return reply;
+  }
+
+  /** A candidate votes for itself, so the gate also applies to its own requests. */
+  RequestVoteReplyProto sendVoteRequest(GrpcServicesImpl services, RequestVoteRequestProto request)
+      throws IOException {
+    if (!permitsVote(request)) {
+      return createVoteRefusal(request);
+    }
+    metadataSync.syncIfChanged();
+    try {
+      return services.requestVote(request);
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
+        throw e;
+      }
+      // A channel that failed in an earlier election backs off for up to two minutes.
+      services.getProxies().resetProxy(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+      return services.requestVote(request);
+    }
+  }
+
+  CompletableFuture<AppendEntriesReplyProto> receiveAppend(
+      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    RaftRpcRequestProto header = request.getServerRequest();
+    checkOpen(header);
+    long floorTerm = gate.getFloor().currentTerm();
+    if (request.getLeaderTerm() < floorTerm) {
+      return CompletableFuture.completedFuture(
+          AppendEntriesReplyProto.newBuilder()
+              .setServerReply(createRefusalHeader(header))
+              .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+              .setTerm(floorTerm)
+              .setIsHearbeat(request.getEntriesCount() == 0)
+              .build());
+    }
+    CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
+    // The reply to a heartbeat acknowledges no entry.
+    return request.getEntriesCount() == 0
+        ? reply
+        : reply.whenComplete((_, _) -> metadataSync.syncIfChanged());
+  }
+
+  InstallSnapshotReplyProto receiveSnapshot(RaftServer server, InstallSnapshotRequestProto request)
+      throws IOException {
+    checkOpen(request.getServerRequest());
+    if (request.getLeaderTerm() < gate.getFloor().currentTerm()) {
+      throw new IOException("snapshot from term " + request.getLeaderTerm() + ", which has ended");
+    }
+    InstallSnapshotReplyProto reply = server.installSnapshot(request);
+    metadataSync.syncIfChanged();
+    return reply;
+  }
+
+  private boolean permitsVote(RequestVoteRequestProto request) {
+    TermIndexProto lastEntry = request.getCandidateLastEntry();
+    return gate.permitsVote(
+        new LogPosition(request.getCandidateTerm(), lastEntry.getTerm(), lastEntry.getIndex()),
+        request.getPreVote());
+  }
+
+  /** The refusal carries the floor's term, which a candidate from an older term then adopts. */
+  private RequestVoteReplyProto createVoteRefusal(RequestVoteRequestProto request) {
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(createRefusalHeader(request.getServerRequest()))
+        .setTerm(gate.getFloor().currentTerm())
+        .build();
+  }
+
+  private static RaftRpcReplyProto createRefusalHeader(RaftRpcRequestProto request) {
+    return RaftRpcReplyProto.newBuilder()
+        .setRequestorId(request.getRequestorId())
+        .setReplyId(request.getReplyId())
+        .setRaftGroupId(request.getRaftGroupId())
+        .setCallId(request.getCallId())
+        .setSuccess(false)
+        .build();
+  }
+
+  private void checkOpen(RaftRpcRequestProto header) throws IOException {
+    checkRecipient(header);
+    if (!gate.isOpen()) {
+      throw new ServerNotReadyException(ownId + " has not heard from the other voters yet");
+    }
+  }
+
+  /** Ratis does not check this, and would count a replacement's reply for the voter it replaces. */
+  private void checkRecipient(RaftRpcRequestProto header) throws IOException {
+    RaftPeerId recipient = RaftPeerId.valueOf(header.getReplyId());
+    if (!recipient.equals(ownId)) {
+      throw new ServerNotReadyException(ownId + " has replaced the recipient " + recipient);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.genlock.registry.roster;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.admin.NodesReply;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** Counts what operators see of the nodes and rosters of an image. */
+public final class ClusterSummary {
+  private ClusterSummary() {}
+
+  public static List<NodesReply.StoreNode> describeStoreNodes(
+      ClusterImage image, ToLongFunction<String> getMemoryUsedBytes) {
+    Map<String, Integer> primaryCounts = new HashMap<>();
+    Map<String, Integer> voterCounts = new HashMap<>();
+    Map<String, Integer> cacheCounts = new HashMap<>();
+    for (Roster roster : image.rosters().values()) {
+      primaryCounts.merge(roster.primary(), 1, Integer::sum);
+      roster.voters().forEach(voter -> voterCounts.merge(voter.nodeId(), 1, Integer::sum));
+      findCaches(roster).forEach(nodeId -> cacheCounts.merge(nodeId, 1, Integer::sum));
+    }
+    return image.nodes().values().stream()
+        .map(
+            node ->
+                new NodesReply.StoreNode(
+                    node.id(),
+                    node.zone(),
+                    node.clientAddress().toString(),
+                    node.live(),
+                    node.draining(),
+                    getMemoryUsedBytes.applyAsLong(node.id()),
+                    node.memoryLimitBytes(),
+                    primaryCounts.getOrDefault(node.id(), 0),
+                    voterCounts.getOrDefault(node.id(), 0),
+                    cacheCounts.getOrDefault(node.id(), 0)))
+        .toList();
+  }
+
+  public static NodesReply.ShardHealth countShards(ClusterImage image) {
+    MemberHealth health = new MemberHealth(image.nodes());
+    int underReplicatedCount = 0;
+    int unavailableCount = 0;
+    int movingCount = 0;
+    for (Roster roster : image.rosters().values()) {
+      List<String> complete = health.findPrimaryCandidates(roster);
+      Roster.Target target = roster.target();
+      boolean atTarget =
+          roster.primary().equals(target.primary())
+              && roster.voters().stream().map(Roster.Voter::nodeId).toList().equals(target.voters())
+              && findCaches(roster).equals(target.caches());
+      underReplicatedCount += complete.size() < target.voters().size() ? 1 : 0;
+      unavailableCount += complete.contains(roster.primary()) ? 0 : 1;
+      movingCount += atTarget ? 0 : 1;
+    }
+    return new NodesReply.ShardHealth(
+        image.rosters().size(), underReplicatedCount, unavailableCount, movingCount);
+  }
+
+  private static List<String> findCaches(Roster roster) {
+    return roster.readers().stream()
+        .map(Roster.Reader::nodeId)
+        .filter(nodeId -> roster.findVoter(nodeId) == null)
+        .toList();
+  }
+}
