@@ -1,0 +1,174 @@
+package dev.genlock.client;
+
+import dev.genlock.core.definition.Durations;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ManifestFeature;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.protocol.serving.RouteState;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Connects the parts of one client, and passes the events of its links to them. Loop only. */
+final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener {
+  private static final long MAINTENANCE_INTERVAL_NANOS = 500_000_000L;
+
+  final ClientContext context;
+  final Topology topology;
+  final HomeSubscription home;
+  final RouteTable routes;
+  final ReadDispatcher reads;
+  final WriteDispatcher writes;
+  final RequestRetrier retrier;
+
+  private final List<CompletableFuture<Void>> connectionWaiters = new ArrayList<>();
+
+  ClientEngine(List<Address> seeds, ClientContext context, Network network) {
+    this.context = context;
+    topology = new Topology(seeds, address -> new NodeLink(address, context, network, this));
+    home = new HomeSubscription(context, topology, this);
+    routes = new RouteTable(context, home, this::resumeReads);
+    reads = new ReadDispatcher(context, topology, routes);
+    writes = new WriteDispatcher(context, topology);
+    retrier = new RequestRetrier(context, home);
+  }
+
+  void start() {
+    home.start();
+    maintainLinks();
+  }
+
+  private void maintainLinks() {
+    if (!context.isClosed()) {
+      topology.maintainLinks(context.loop.getNanoTime());
+      context.loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainLinks);
+    }
+  }
+
+  private void resumeReads() {
+    reads.resumeWaitingCalls();
+  }
+
+  void awaitConnection(CompletableFuture<Void> future) {
+    if (home.isConnected()) {
+      future.complete(null);
+    } else {
+      connectionWaiters.removeIf(CompletableFuture::isDone);
+      connectionWaiters.add(future);
+      failAtTimeout(future, "cannot connect");
+    }
+  }
+
+  void openReader(RouteKey key, ReadPlan plan, CompletableFuture<FeatureReader> future) {
+    FeatureReader reader = createReader(routes.acquire(key), plan);
+    failAtTimeout(future, "cannot resolve the route of deployment " + key.deployment());
+    CompletableFuture<FeatureReader> unused =
+        future.whenComplete(
+            (opened, error) -> {
+              if (error != null) {
+                reader.close();
+              }
+            });
+    routes.resolve(
+        reader.route,
+        () -> {
+          try {
+            reader.bindRoute(reader.route.state, topology);
+            future.complete(reader);
+          } catch (RuntimeException e) {
+            future.completeExceptionally(e);
+          }
+        });
+  }
+
+  /** Returns a reader of every feature of one generation. Thread-safe. */
+  FeatureReader createViewReader(ViewGeneration view, long epoch) {
+    ViewDefinition definition = view.definition();
+    String name = new GenerationName(definition.name(), view.number()).toString();
+    ViewBinding binding =
+        new ViewBinding(
+            null,
+            definition.name(),
+            KeyCodec.of(definition.source().entities()).getFields(),
+            List.of(new AcceptedGeneration(view.number(), view.fingerprint(), definition)));
+    List<ManifestFeature> features =
+        definition.features().stream()
+            .map(feature -> new ManifestFeature(null, definition.name(), feature.name()))
+            .toList();
+    RouteState.View served =
+        new RouteState.View(view.number(), view.fingerprint(), view.keyspaceId());
+    RouteState state =
+        new RouteState(new RouteKey("", name), epoch, null, view.id(), List.of(served), null);
+    return createReader(
+        new RouteTable.Entry(state, /* fixed= */ true),
+        ReadPlan.create(new Manifest(name, features, List.of(binding))));
+  }
+
+  private FeatureReader createReader(RouteTable.Entry route, ReadPlan plan) {
+    return new FeatureReader(context, reads, routes, route, plan, null);
+  }
+
+  private void failAtTimeout(CompletableFuture<?> future, String summary) {
+    Duration timeout = context.options.requestTimeout();
+    Runnable fail =
+        () ->
+            future.completeExceptionally(
+                new GenlockException(
+                    ErrorCode.UNAVAILABLE,
+                    summary
+                        + " within "
+                        + Durations.format(timeout)
+                        + (home.isConnected() ? "" : "; " + home.getLastFailure())));
+    EventLoop.Timer timer = context.loop.schedule(timeout.toNanos(), fail);
+    CompletableFuture<?> unused = future.whenComplete((result, error) -> timer.cancel());
+  }
+
+  @Override
+  public void onReadReply(NodeLink link, byte[] buffer, int offset, int length) {
+    reads.handleReply(link, buffer, offset, length);
+  }
+
+  @Override
+  public void onUpdate(NodeLink link, ClientReply.Update update) {
+    home.handleUpdate(link, update);
+  }
+
+  @Override
+  public void onClosed(NodeLink link, String reason) {
+    home.handleClosed(link, reason);
+    reads.handleClosed(link, reason);
+  }
+
+  @Override
+  public void onUpdateApplied(ClientReply.Update update) {
+    routes.applyUpdate(update);
+    writes.handleTopologyChange();
+  }
+
+  @Override
+  public void onSubscribed() {
+    routes.resolveAll();
+    List<CompletableFuture<Void>> waiters = new ArrayList<>(connectionWaiters);
+    connectionWaiters.clear();
+    waiters.forEach(waiter -> waiter.complete(null));
+  }
+
+  void close() {
+    reads.close();
+    topology.closeLinks("the client is closed");
+    context.failUnfinishedFutures();
+  }
+}

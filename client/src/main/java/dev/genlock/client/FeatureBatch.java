@@ -1,0 +1,115 @@
+package dev.genlock.client;
+
+import dev.genlock.core.row.FeatureStatus;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The vectors of one read, in the order of its keys and all under one route. Rows stay encoded
+ * until an accessor reads them. Immutable and thread-safe.
+ */
+public final class FeatureBatch {
+  private static final FeatureStatus[] STATUSES = FeatureStatus.values();
+  private static final int PRESENT = FeatureStatus.PRESENT.ordinal();
+
+  final RoutePlan plan;
+  final long leaseEndNanos;
+  private final int vectorCount;
+  private final long epoch;
+  private final KeyLookup[] lookupsByVector;
+  private final int[] rowOffsets;
+  private final byte[] rowStatuses;
+
+  FeatureBatch(ReadCall call, byte[] rowStatuses) {
+    this.plan = call.getPlan();
+    this.leaseEndNanos = call.leaseEndNanos;
+    this.vectorCount = call.vectorCount;
+    this.epoch = call.epoch;
+    this.lookupsByVector = call.lookupsByVector;
+    this.rowOffsets = call.rowOffsets;
+    this.rowStatuses = rowStatuses;
+  }
+
+  public int getVectorCount() {
+    return vectorCount;
+  }
+
+  public int getFeatureCount() {
+    return plan.featureColumns.length;
+  }
+
+  public List<FeatureInfo> getFeatures() {
+    return plan.readPlan.features;
+  }
+
+  /** Returns the lowest epoch under which a node answered a part of the read. */
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the number, in this cluster, of the generation that the feature was read from. */
+  public int getGeneration(int featureIndex) {
+    return plan.featureDecoders[featureIndex].name.number();
+  }
+
+  public FeatureVector getVector(int vectorIndex) {
+    return new FeatureVector(this, Objects.checkIndex(vectorIndex, vectorCount));
+  }
+
+  /**
+   * Copies all vectors in row-major order. A bool becomes 0 or 1. A feature that is not PRESENT, or
+   * is neither a number nor a bool, becomes NaN in {@code values} and false in {@code valid}.
+   */
+  public void copyTo(double[] values, boolean[] valid) {
+    copyVectors(0, vectorCount, values, null, valid);
+  }
+
+  /** Like {@link #copyTo(double[], boolean[])}, rounding each value to a float. */
+  public void copyTo(float[] values, boolean[] valid) {
+    copyVectors(0, vectorCount, null, values, valid);
+  }
+
+  void copyVectors(
+      int firstIndex,
+      int count,
+      double @Nullable [] doubles,
+      float @Nullable [] floats,
+      boolean[] valid) {
+    int valueCount = count * getFeatureCount();
+    if (doubles != null) {
+      Arrays.fill(doubles, 0, valueCount, Double.NaN);
+    }
+    if (floats != null) {
+      Arrays.fill(floats, 0, valueCount, Float.NaN);
+    }
+    Arrays.fill(valid, 0, valueCount, false);
+    for (int group = 0; group < plan.decoders.length; group++) {
+      for (int i = 0; i < count; i++) {
+        KeyLookup lookup = lookupsByVector[group * vectorCount + firstIndex + i];
+        byte[] reply = Objects.requireNonNull(lookup.reply);
+        int rowIndex = lookup.firstRowIndex;
+        for (ViewDecoder decoder : plan.decoders[group]) {
+          if (rowStatuses[rowIndex] == PRESENT) {
+            decoder.copyNumbers(
+                reply, rowOffsets[rowIndex], doubles, floats, valid, i * getFeatureCount());
+          }
+          rowIndex++;
+        }
+      }
+    }
+  }
+
+  KeyLookup getLookup(int vectorIndex, ViewDecoder decoder) {
+    return lookupsByVector[decoder.groupIndex * vectorCount + vectorIndex];
+  }
+
+  int getRowOffset(KeyLookup lookup, ViewDecoder decoder) {
+    return rowOffsets[lookup.firstRowIndex + decoder.indexInGroup];
+  }
+
+  FeatureStatus getRowStatus(KeyLookup lookup, ViewDecoder decoder) {
+    return STATUSES[rowStatuses[lookup.firstRowIndex + decoder.indexInGroup]];
+  }
+}

@@ -1,0 +1,235 @@
+package dev.genlock.client;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.protocol.serving.RouteState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the features of one manifest in one deployment. Open it once per loaded model, and close it
+ * when the model is unloaded. Thread-safe.
+ *
+ * <p>A failed read throws, or fails its future with, a {@link GenlockException}. A row that cannot
+ * be reached is such a failure, never a missing value.
+ */
+public final class FeatureReader implements AutoCloseable {
+  final RouteTable.Entry route;
+
+  private final ClientContext context;
+  private final ReadDispatcher dispatcher;
+  private final RouteTable routes;
+  private final ReadPlan plan;
+
+  /** The reader that holds the route: this one, unless it came from {@link #select}. */
+  private final FeatureReader owner;
+
+  private volatile boolean closed;
+
+  // Loop only.
+  private final List<Consumer<String>> listeners = new ArrayList<>();
+  private @Nullable RouteState boundState;
+  private @Nullable RoutePlan boundPlan;
+
+  FeatureReader(
+      ClientContext context,
+      ReadDispatcher dispatcher,
+      RouteTable routes,
+      RouteTable.Entry route,
+      ReadPlan plan,
+      @Nullable FeatureReader owner) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.routes = routes;
+    this.route = route;
+    this.plan = plan;
+    this.owner = owner == null ? this : owner;
+  }
+
+  public Manifest getManifest() {
+    return plan.manifest;
+  }
+
+  /** Returns the elements of this reader's vectors, in order. */
+  public List<FeatureInfo> getFeatures() {
+    return plan.features;
+  }
+
+  /** Returns the keys that a read needs, in the column order of a {@link KeyBatch}. */
+  public List<KeyColumn> getKeyColumns() {
+    return plan.keyColumns;
+  }
+
+  public KeyBatch createKeyBatch(int vectorCount) {
+    return new KeyBatch(plan, vectorCount);
+  }
+
+  /**
+   * Returns a reader of some of this one's features, such as {@code view:name}, {@code view:*} or
+   * {@code alias=view@3:name}. It needs only the keys of those views, and is closed with this one.
+   *
+   * <p>Naming a generation outside the manifest throws GENERATION_NOT_IN_MANIFEST. Naming an
+   * accepted one makes reads fail with CONFLICT while the deployment serves another.
+   */
+  public FeatureReader select(List<String> features) {
+    return new FeatureReader(context, dispatcher, routes, route, plan.select(features), owner);
+  }
+
+  /** Reads one vector. Entries of {@code keys} that are no key columns are ignored. */
+  public FeatureVector getVector(Map<String, ?> keys) {
+    return getVectors(List.of(keys)).getVector(0);
+  }
+
+  public FeatureBatch getVectors(List<? extends Map<String, ?>> keys) {
+    return getVectors(convertKeys(keys));
+  }
+
+  public FeatureBatch getVectors(KeyBatch keys) {
+    long deadlineNanos = context.loop.getNanoTime() + context.options.readTimeout().toNanos();
+    while (true) {
+      FeatureBatch batch = context.await(() -> getVectorsAsync(keys));
+      // This thread may have been paused since the loop checked the lease.
+      long nowNanos = context.loop.getNanoTime();
+      if (nowNanos - batch.leaseEndNanos < 0) {
+        return batch;
+      }
+      if (nowNanos - deadlineNanos >= 0) {
+        throw new GenlockException(
+            ErrorCode.TIMEOUT, "the read's lease ended before the calling thread resumed");
+      }
+    }
+  }
+
+  public CompletableFuture<FeatureVector> getVectorAsync(Map<String, ?> keys) {
+    return startRead(() -> convertKeys(List.of(keys)), batch -> batch.getVector(0));
+  }
+
+  public CompletableFuture<FeatureBatch> getVectorsAsync(List<? extends Map<String, ?>> keys) {
+    return startRead(() -> convertKeys(keys), batch -> batch);
+  }
+
+  public CompletableFuture<FeatureBatch> getVectorsAsync(KeyBatch keys) {
+    return startRead(() -> keys, batch -> batch);
+  }
+
+  /** The cheapest form of a read. On the client's loop it sends without a thread hand-off. */
+  public void read(KeyBatch keys, ReadCallback callback) {
+    try {
+      submitCall(keys, callback);
+    } catch (GenlockException e) {
+      if (context.isClosed()) {
+        callback.onFailure(e);
+      } else {
+        context.loop.execute(() -> callback.onFailure(e));
+      }
+    }
+  }
+
+  private <T> CompletableFuture<T> startRead(
+      Supplier<KeyBatch> createKeys, Function<FeatureBatch, T> convertResult) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    try {
+      submitCall(
+          createKeys.get(),
+          new ReadCallback() {
+            @Override
+            public void onSuccess(FeatureBatch batch) {
+              future.complete(convertResult.apply(batch));
+            }
+
+            @Override
+            public void onFailure(GenlockException error) {
+              future.completeExceptionally(error);
+            }
+          });
+    } catch (GenlockException e) {
+      future.completeExceptionally(e);
+    }
+    return future;
+  }
+
+  private void submitCall(KeyBatch keys, ReadCallback callback) {
+    if (keys.plan != plan && !keys.plan.keyColumns.equals(plan.keyColumns)) {
+      throw GenlockException.invalidArgument(
+          "the KeyBatch has columns " + keys.plan.keyColumns + ", expected " + plan.keyColumns);
+    }
+    dispatcher.submit(new ReadCall(this, plan, keys, callback));
+  }
+
+  private KeyBatch convertKeys(List<? extends Map<String, ?>> keys) {
+    KeyBatch batch = createKeyBatch(keys.size());
+    int vectorIndex = 0;
+    for (Map<String, ?> values : keys) {
+      try {
+        for (int column = 0; column < plan.keyColumns.size(); column++) {
+          batch.set(vectorIndex, column, values.get(plan.keyColumns.get(column).name()));
+        }
+      } catch (GenlockException e) {
+        throw keys.size() == 1 ? e : e.withContext("entities[" + vectorIndex + "]");
+      }
+      vectorIndex++;
+    }
+    return batch;
+  }
+
+  /** Returns the deployment's active manifest as last heard, or null if it has none. */
+  public @Nullable String getActiveManifestId() {
+    return route.state.activeManifestId();
+  }
+
+  /**
+   * Calls {@code listener} on the client's loop with the id of the deployment's active manifest,
+   * once now and again whenever it changes, until the reader is closed.
+   */
+  public void addActiveManifestListener(Consumer<String> listener) {
+    context.loop.execute(
+        () -> {
+          if (isClosed()) {
+            return;
+          }
+          owner.listeners.add(listener);
+          route.activeManifestListeners.add(listener);
+          String activeId = getActiveManifestId();
+          if (activeId != null) {
+            RouteTable.notifyListener(listener, activeId);
+          }
+        });
+  }
+
+  /** Returns the plan for {@code state}, or throws why it cannot be read. Loop only. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost more than a read.
+  RoutePlan bindRoute(RouteState state, Topology topology) {
+    if (boundPlan != null && state == boundState) {
+      return boundPlan;
+    }
+    if (boundPlan == null || state.refusal() != null || state.routeId() != boundPlan.routeId) {
+      boundPlan = new RoutePlan(plan, state, topology);
+    }
+    boundState = state;
+    return boundPlan;
+  }
+
+  boolean isClosed() {
+    return owner.closed;
+  }
+
+  /** Stops counting this process as a user of the manifest. No effect on a selected reader. */
+  @Override
+  public synchronized void close() {
+    if (owner == this && !closed) {
+      closed = true;
+      context.loop.execute(
+          () -> {
+            listeners.forEach(route.activeManifestListeners::remove);
+            routes.release(route);
+          });
+    }
+  }
+}

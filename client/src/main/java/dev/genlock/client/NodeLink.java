@@ -1,0 +1,312 @@
+package dev.genlock.client;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.transport.Network;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns one lazily opened connection to a store node, the requests in flight on it, and the node's
+ * health as this client sees it. Loop only.
+ *
+ * <p>A link becomes <i>suspect</i> when the node is silent, has no lease or drops the connection.
+ * It is probed in the background until the node answers under a lease. It is then <i>held</i> for a
+ * time that doubles with each quick relapse, so that a consistently slow node gets little traffic.
+ */
+final class NodeLink {
+  /** How fit a link is for a read, best first. */
+  static final int HEALTHY = 0;
+
+  static final int HELD = 1;
+
+  /** Healthy or held, but one of the call's earlier attempts used it without success. */
+  static final int TRIED = 2;
+
+  static final int SUSPECT = 3;
+  static final int UNUSABLE = 4;
+
+  private static final int COST_PER_READ = 64;
+  private static final int RANK_COUNT = 16 * COST_PER_READ;
+  private static final int OTHER_ZONE_COST = 4 * RANK_COUNT;
+  private static final long MIN_HOLD_NANOS = 5_000_000L;
+  private static final long MAX_HOLD_NANOS = 2_000_000_000L;
+  private static final long RELAPSE_NANOS = 100_000_000L;
+  private static final long MIN_RECONNECT_NANOS = 20_000_000L;
+  private static final long MAX_RECONNECT_NANOS = 500_000_000L;
+  private static final long PROBE_TIMEOUT_NANOS = 3_000_000_000L;
+  private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
+
+  /** Receives what is not the reply to a {@link #sendRequest}. */
+  interface Listener {
+    void onReadReply(NodeLink link, byte[] buffer, int offset, int length);
+
+    void onUpdate(NodeLink link, ClientReply.Update update);
+
+    void onClosed(NodeLink link, String reason);
+  }
+
+  private record PendingRequest(Consumer<ClientReply.Body> callback, EventLoop.Timer timer) {}
+
+  final Address address;
+
+  /** Maintained by {@link ReadAttemptTable}. */
+  int inFlightReadCount;
+
+  /** Whether the budget has paid for hedging every read that the current silence delays. */
+  boolean hedgesPrepaid;
+
+  /** Scratch space of {@link ReaderSelector}. */
+  long coverRound;
+
+  int coverCount;
+
+  private final ClientContext context;
+  private final Network network;
+  private final Listener listener;
+  private final int rank;
+  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+
+  private @Nullable Connection connection;
+  private @Nullable Handler handler;
+  private String closeReason = "not connected";
+  private long nextRequestId = 1;
+  private int baseCost;
+  private boolean live = true;
+  private boolean suspect;
+  private boolean probing;
+  private int closeCount;
+  private long reconnectAtNanos;
+  private long holdNanos = MIN_HOLD_NANOS;
+  private long heldUntilNanos;
+  private long lastReceivedNanos;
+  private long lastSentNanos;
+
+  NodeLink(Address address, ClientContext context, Network network, Listener listener) {
+    this.address = address;
+    this.context = context;
+    this.network = network;
+    this.listener = listener;
+    rank = context.loop.getRandom().nextInt(RANK_COUNT);
+    baseCost = rank;
+    reconnectAtNanos = context.loop.getNanoTime() - MAX_HOLD_NANOS;
+    heldUntilNanos = reconnectAtNanos;
+    lastReceivedNanos = reconnectAtNanos;
+  }
+
+  void applyNodeInfo(NodeInfo node) {
+    String zone = context.options.zone();
+    baseCost = rank + (zone == null || zone.equals(node.zone()) ? 0 : OTHER_ZONE_COST);
+    live = node.live();
+  }
+
+  void markRemoved() {
+    live = false;
+  }
+
+  boolean isLive() {
+    return live;
+  }
+
+  /**
+   * Orders equally fit links. The random rank keeps a lightly loaded client on the same nodes and
+   * spreads different clients; reads in flight outweigh it once the client is busy.
+   */
+  int getCost() {
+    return baseCost + inFlightReadCount * COST_PER_READ;
+  }
+
+  int getFitness(long nowNanos) {
+    if (suspect) {
+      return connection == null && nowNanos - reconnectAtNanos < 0 ? UNUSABLE : SUSPECT;
+    }
+    return nowNanos - heldUntilNanos < 0 ? HELD : HEALTHY;
+  }
+
+  boolean isSuspect() {
+    return suspect;
+  }
+
+  long getLastReceivedNanos() {
+    return lastReceivedNanos;
+  }
+
+  void markSuspect(long nowNanos) {
+    if (suspect) {
+      return;
+    }
+    suspect = true;
+    boolean relapsed = nowNanos - heldUntilNanos < RELAPSE_NANOS;
+    holdNanos = relapsed ? Math.min(MAX_HOLD_NANOS, 2 * holdNanos) : MIN_HOLD_NANOS;
+    if (connection != null) {
+      sendProbe();
+    }
+  }
+
+  /** Records that the node answered under a lease. */
+  void markServing() {
+    if (suspect) {
+      suspect = false;
+      hedgesPrepaid = false;
+      closeCount = 0;
+      heldUntilNanos = lastReceivedNanos + holdNanos;
+    }
+  }
+
+  /** Probes a suspect node and closes an idle connection. Returns whether the link is in use. */
+  boolean maintain(long nowNanos) {
+    if (suspect && live) {
+      sendProbe();
+    } else if (connection != null
+        && pendingRequests.isEmpty()
+        && inFlightReadCount == 0
+        && nowNanos - lastSentNanos > IDLE_TIMEOUT_NANOS) {
+      close("closed while idle");
+    }
+    return connection != null;
+  }
+
+  private void sendProbe() {
+    if (probing) {
+      return;
+    }
+    probing = true;
+    sendRequest(
+        new ClientRequest.Ping(),
+        PROBE_TIMEOUT_NANOS,
+        reply -> {
+          probing = false;
+          if (reply instanceof ClientReply.Pong) {
+            markServing();
+          } else if (reply instanceof ClientReply.Failure failure
+              && failure.code() == ErrorCode.TIMEOUT
+              && context.loop.getNanoTime() - lastReceivedNanos >= PROBE_TIMEOUT_NANOS) {
+            close(failure.message());
+          }
+        });
+  }
+
+  void sendFrame(byte[] frame, int length, long nowNanos) {
+    if (connection == null) {
+      handler = new Handler();
+      connection = network.connect(address, context.loop, handler);
+    }
+    lastSentNanos = nowNanos;
+    connection.send(frame, 0, length);
+  }
+
+  /**
+   * Sends a request. {@code callback} runs once and never inline. A timeout reaches it as a TIMEOUT
+   * failure and a closed connection as an UNAVAILABLE one. After the client closes it never runs.
+   */
+  void sendRequest(
+      ClientRequest.Body body, long timeoutNanos, Consumer<ClientReply.Body> callback) {
+    if (context.isClosed()) {
+      return;
+    }
+    long nowNanos = context.loop.getNanoTime();
+    long requestId = nextRequestId++;
+    Runnable expire;
+    if (getFitness(nowNanos) == UNUSABLE) {
+      timeoutNanos = 0;
+      expire = () -> failRequest(requestId, ErrorCode.UNAVAILABLE, closeReason);
+    } else {
+      byte[] frame = MessageCodec.encodeFrame(new ClientRequest(requestId, body));
+      sendFrame(frame, frame.length, nowNanos);
+      long millis = timeoutNanos / 1_000_000;
+      expire = () -> failRequest(requestId, ErrorCode.TIMEOUT, "no reply within " + millis + " ms");
+    }
+    pendingRequests.put(
+        requestId, new PendingRequest(callback, context.loop.schedule(timeoutNanos, expire)));
+  }
+
+  private void failRequest(long requestId, ErrorCode code, String reason) {
+    completeRequest(requestId, new ClientReply.Failure(code, describeFailure(reason), 0));
+  }
+
+  private void completeRequest(long requestId, ClientReply.Body reply) {
+    PendingRequest request = pendingRequests.remove(requestId);
+    if (request != null) {
+      request.timer.cancel();
+      if (!context.isClosed()) {
+        request.callback.accept(reply);
+      }
+    }
+  }
+
+  String describeFailure(String reason) {
+    return "store node " + address + ": " + reason;
+  }
+
+  /** Closes the connection and fails everything in flight. The next send opens another. */
+  void close(String reason) {
+    if (connection == null) {
+      return;
+    }
+    connection.close();
+    connection = null;
+    handler = null;
+    closeReason = reason;
+    reconnectAtNanos =
+        context.loop.getNanoTime()
+            + context.computeBackoffNanos(closeCount++, MIN_RECONNECT_NANOS, MAX_RECONNECT_NANOS);
+    List<Long> requestIds = new ArrayList<>(pendingRequests.keySet());
+    listener.onClosed(this, reason);
+    requestIds.forEach(requestId -> failRequest(requestId, ErrorCode.UNAVAILABLE, reason));
+  }
+
+  /** The events of one connection, which are ignored once it has been replaced. */
+  private final class Handler implements FrameHandler {
+    private boolean inBatch;
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) {
+      if (handler != this) {
+        return;
+      }
+      if (!inBatch) {
+        inBatch = true;
+        lastReceivedNanos = context.loop.getNanoTime();
+      }
+      if (buffer[offset] == FrameType.READ_REPLY) {
+        listener.onReadReply(NodeLink.this, buffer, offset, length);
+        return;
+      }
+      ClientReply reply = MessageCodec.decodeFrame(buffer, offset, length, ClientReply.class);
+      if (reply.requestId() == 0 && reply.body() instanceof ClientReply.Update update) {
+        listener.onUpdate(NodeLink.this, update);
+        return;
+      }
+      if (!(reply.body() instanceof ClientReply.Failure)) {
+        markServing();
+      }
+      completeRequest(reply.requestId(), reply.body());
+    }
+
+    @Override
+    public void onBatchEnd() {
+      inBatch = false;
+    }
+
+    @Override
+    public void onClosed() {
+      if (handler == this && connection != null) {
+        suspect = true;
+        close(Objects.requireNonNullElse(connection.getCloseReason(), "the connection closed"));
+      }
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.genlock.client;
+
+/** One read frame in flight: some keys of one call, sent to one node. */
+final class ReadAttempt {
+  final ReadCall call;
+  final int round;
+  final NodeLink link;
+
+  /** In ascending order of key group. */
+  final KeyLookup[] lookups;
+
+  final long sentNanos;
+  int requestId;
+
+  /** When the dispatcher next considers hedging or expiring the attempt. */
+  long checkAtNanos;
+
+  ReadAttempt(ReadCall call, NodeLink link, KeyLookup[] lookups, long sentNanos) {
+    this.call = call;
+    this.round = call.round;
+    this.link = link;
+    this.lookups = lookups;
+    this.sentNanos = sentNanos;
+  }
+
+  /** Returns false once the call has finished or started again. */
+  boolean isCurrent() {
+    return round == call.round;
+  }
+}

@@ -1,0 +1,526 @@
+package dev.genlock.client;
+
+import dev.genlock.core.definition.Durations;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.protocol.serving.RouteState;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the read calls in flight: it sends their frames, hedges and retries them, and completes
+ * them. Loop only, except for {@link #submit}.
+ *
+ * <p>Every unfinished call has an attempt in flight or is in the waiting list, and one timer visits
+ * both. A failed attempt is repeated at once at a reader that the call has not tried. After that
+ * the call backs off, and each further message needs a token from {@link HedgePolicy}.
+ */
+final class ReadDispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadDispatcher.class);
+
+  /** The remainder is shortened by 2%: the node's clock and this one may each be off by 1%. */
+  private static final long LEASE_NANOS_PER_MICRO = 980;
+
+  /** Bounds a reply's size and the time for which one frame occupies a node's loop. */
+  private static final int MAX_ROWS_PER_FRAME = 2048;
+
+  private static final long TIMER_RESOLUTION_NANOS = 500_000L;
+  private static final long MIN_FORCED_HEDGE_NANOS = 50_000_000L;
+  private static final long MIN_BACKOFF_NANOS = 2_000_000L;
+  private static final long MAX_BACKOFF_NANOS = 200_000_000L;
+
+  private final ClientContext context;
+  private final EventLoop loop;
+  private final Topology topology;
+  private final RouteTable routes;
+  private final HedgePolicy hedgePolicy;
+  private final long timeoutNanos;
+  private final int maxCallCount;
+  private final GenlockException overloadError;
+  private final AtomicInteger callCount = new AtomicInteger();
+  private final ReadAttemptTable attempts = new ReadAttemptTable();
+  private final ReadFrameCodec codec = new ReadFrameCodec();
+  private final ReaderSelector selector = new ReaderSelector(this::sendLookups);
+  private List<ReadCall> waitingCalls = new ArrayList<>();
+  private EventLoop.@Nullable Timer timer;
+  private long timerNanos;
+
+  long readCount;
+  long vectorCount;
+  long messageCount;
+  long hedgeCount;
+  long retryCount;
+  final LongAdder failureCount = new LongAdder();
+
+  ReadDispatcher(ClientContext context, Topology topology, RouteTable routes) {
+    this.context = context;
+    this.loop = context.loop;
+    this.topology = topology;
+    this.routes = routes;
+    timeoutNanos = context.options.readTimeout().toNanos();
+    maxCallCount = context.options.maxReadsInFlight();
+    hedgePolicy = new HedgePolicy(timeoutNanos, loop.getNanoTime());
+    overloadError =
+        new GenlockException(
+            ErrorCode.OVERLOADED,
+            "the client has too many reads in flight; maxReadsInFlight is " + maxCallCount);
+  }
+
+  /** Starts {@code call}, or throws if the client is closed or overloaded. Thread-safe. */
+  void submit(ReadCall call) {
+    if (context.isClosed()) {
+      throw ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
+    }
+    if (callCount.incrementAndGet() > maxCallCount) {
+      callCount.decrementAndGet();
+      failureCount.increment();
+      throw overloadError;
+    }
+    long nowNanos = loop.getNanoTime();
+    call.deadlineNanos = nowNanos + timeoutNanos;
+    call.minimumEpoch = context.getRequiredEpoch();
+    if (loop.isCurrentThread()) {
+      startRound(call, nowNanos);
+      return;
+    }
+    loop.execute(() -> startRound(call, loop.getNanoTime()));
+    // The loop of a client that closed meanwhile may have stopped, and never run the task.
+    if (context.isClosed() && call.claimCallback()) {
+      throw ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private void startRound(ReadCall call, long nowNanos) {
+    GenlockException mismatch = context.getClusterMismatch();
+    if (context.isClosed() || call.reader.isClosed()) {
+      fail(call, new GenlockException(ErrorCode.UNAVAILABLE, "the reader or its client is closed"));
+      return;
+    } else if (mismatch != null) {
+      fail(call, mismatch);
+      return;
+    } else if (nowNanos - call.deadlineNanos >= 0) {
+      failAtDeadline(call);
+      return;
+    }
+    RouteTable.Entry route = call.reader.route;
+    RouteState state = route.state;
+    if (state.epoch() < call.minimumEpoch && !route.fixed) {
+      waitForRoute(call);
+      return;
+    }
+    RoutePlan plan;
+    try {
+      plan = call.reader.bindRoute(state, topology);
+    } catch (GenlockException refusal) {
+      // A promotion that was acknowledged before this read began may not have arrived yet.
+      if (call.routeTicket == 0 && !route.fixed) {
+        waitForRoute(call);
+      } else {
+        fail(call, refusal);
+      }
+      return;
+    }
+    call.beginRound(plan, nowNanos);
+    hedgePolicy.recordCall();
+    if (call.lookups.length == 0) {
+      call.epoch = state.epoch();
+      loop.execute(() -> succeed(call, new byte[0]));
+    } else if (selector.assign(call, call.lookups, NodeLink.SUSPECT, nowNanos)
+        < call.lookups.length) {
+      call.lastFailure = "a shard has no reachable reader";
+      backOff(call, nowNanos);
+    }
+  }
+
+  private void sendLookups(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos) {
+    if (call.rowOffsets.length <= MAX_ROWS_PER_FRAME) {
+      sendAttempt(new ReadAttempt(call, link, lookups, nowNanos));
+      return;
+    }
+    int start = 0;
+    int rowCount = 0;
+    for (int end = 1; end <= lookups.length; end++) {
+      rowCount += call.getPlan().decoders[lookups[end - 1].groupIndex].length;
+      if (rowCount >= MAX_ROWS_PER_FRAME || end == lookups.length) {
+        sendAttempt(new ReadAttempt(call, link, Arrays.copyOfRange(lookups, start, end), nowNanos));
+        start = end;
+        rowCount = 0;
+      }
+    }
+  }
+
+  private void sendAttempt(ReadAttempt attempt) {
+    attempts.add(attempt);
+    for (KeyLookup lookup : attempt.lookups) {
+      lookup.attempt = attempt;
+    }
+    int length = codec.encodeRequest(attempt, context.getNewestEpoch());
+    attempt.link.sendFrame(codec.getBuffer(), length, attempt.sentNanos);
+    messageCount++;
+    scheduleCheck(
+        attempt, hedgePolicy.getDelayNanos(attempt.call.rowOffsets.length), attempt.sentNanos);
+  }
+
+  void handleReply(NodeLink link, byte[] frame, int offset, int length) {
+    if (length < ReadFrames.REPLY_HEADER_BYTES) {
+      throw new GenlockException(ErrorCode.INTERNAL, "a read reply has only " + length + " bytes");
+    }
+    byte status = frame[offset + ReadFrames.REPLY_STATUS_OFFSET];
+    if (status == ReadFrames.STATUS_OK) {
+      link.markServing();
+    }
+    ReadAttempt attempt =
+        attempts.remove(LittleEndian.getInt(frame, offset + ReadFrames.REQUEST_ID_OFFSET), link);
+    if (attempt == null || !attempt.isCurrent()) {
+      return;
+    }
+    ReadCall call = attempt.call;
+    long arrivalNanos = link.getLastReceivedNanos();
+    long epoch = LittleEndian.getLong(frame, offset + ReadFrames.REPLY_EPOCH_OFFSET);
+    if (status != ReadFrames.STATUS_OK) {
+      String text = ReadFrameCodec.decodeErrorText(frame, offset, length);
+      handleRefusal(attempt, ErrorCode.fromWireNumber(status), text, epoch);
+      return;
+    }
+    long leaseMicros = LittleEndian.getInt(frame, offset + ReadFrames.REPLY_LEASE_OFFSET);
+    long leaseEndNanos = attempt.sentNanos + leaseMicros * LEASE_NANOS_PER_MICRO;
+    if (arrivalNanos - leaseEndNanos >= 0) {
+      retry(attempt, "the reply arrived after its lease had ended");
+      return;
+    }
+    int acceptedCount;
+    try {
+      acceptedCount = ReadFrameCodec.acceptRows(attempt, frame, offset, length);
+    } catch (GenlockException e) {
+      LOG.error("refusing a read reply: {}", e.getMessage());
+      fail(call, e);
+      return;
+    }
+    if (acceptedCount == 0) {
+      return;
+    }
+    long roundTripNanos = arrivalNanos - attempt.sentNanos;
+    long clusterMicros = LittleEndian.getLong(frame, offset + ReadFrames.REPLY_CLUSTER_TIME_OFFSET);
+    hedgePolicy.recordRoundTrip(roundTripNanos, call.rowOffsets.length);
+    call.epoch = Math.min(call.epoch, epoch);
+    call.maxRoundTripNanos = Math.max(call.maxRoundTripNanos, roundTripNanos);
+    call.clusterTimeOffsetMicros =
+        Math.max(call.clusterTimeOffsetMicros, clusterMicros - arrivalNanos / 1000);
+    if (leaseEndNanos - call.leaseEndNanos < 0) {
+      call.leaseEndNanos = leaseEndNanos;
+    }
+    call.missingLookupCount -= acceptedCount;
+    if (call.missingLookupCount == 0) {
+      finishRound(call);
+    }
+  }
+
+  private void finishRound(ReadCall call) {
+    long wallMicros = loop.getWallTimeMicros();
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - call.leaseEndNanos >= 0) {
+      restart(call, "a lease ended before all replies had arrived");
+      return;
+    }
+    byte[] rowStatuses;
+    try {
+      rowStatuses = StalenessCheck.computeRowStatuses(call, nowNanos, wallMicros);
+    } catch (GenlockException e) {
+      fail(call, e);
+      return;
+    }
+    if (rowStatuses == null) {
+      restart(call, "a reply was delayed for too long to judge staleness");
+    } else {
+      succeed(call, rowStatuses);
+    }
+  }
+
+  private void handleRefusal(ReadAttempt attempt, ErrorCode code, String text, long nodeEpoch) {
+    ReadCall call = attempt.call;
+    NodeLink link = attempt.link;
+    RouteTable.Entry route = call.reader.route;
+    String reason = code + (text.isEmpty() ? "" : ": " + text);
+    switch (code) {
+      case ROUTE_UNKNOWN,
+          MANIFEST_NOT_ADMITTED,
+          GENERATION_NOT_READY,
+          GENERATION_NOT_MAINTAINED -> {
+        RouteState state = route.state;
+        if (route.fixed && nodeEpoch >= Math.max(state.epoch(), call.minimumEpoch)) {
+          ErrorCode reported = code == ErrorCode.ROUTE_UNKNOWN ? ErrorCode.NOT_FOUND : code;
+          fail(call, new GenlockException(reported, state.key().manifestId() + ": " + text));
+        } else if (!route.fixed
+            && (nodeEpoch > state.epoch()
+                || state.refusal() != null
+                || state.routeId() != call.getPlan().routeId)) {
+          call.minimumEpoch = Math.max(call.minimumEpoch, nodeEpoch);
+          restart(call, link.describeFailure(reason));
+        } else {
+          retry(attempt, reason);
+        }
+      }
+      case LEASE_EXPIRED, NOT_READER -> {
+        link.markSuspect(link.getLastReceivedNanos());
+        retry(attempt, reason);
+      }
+      case OVERLOADED -> {
+        if (hedgePolicy.hasToken(link.getLastReceivedNanos())) {
+          hedgePolicy.spendToken();
+          retry(attempt, reason);
+        } else {
+          fail(call, new GenlockException(code, link.describeFailure(text)));
+        }
+      }
+      default -> {
+        if (code.isRetryable()) {
+          retry(attempt, reason);
+        } else {
+          fail(call, new GenlockException(code, link.describeFailure(text)));
+        }
+      }
+    }
+  }
+
+  void handleClosed(NodeLink link, String reason) {
+    if (link.inFlightReadCount == 0 || context.isClosed()) {
+      return;
+    }
+    for (ReadAttempt attempt : attempts.listMatching(candidate -> candidate.link == link)) {
+      attempts.remove(attempt.requestId, link);
+      if (attempt.isCurrent()) {
+        retry(attempt, reason);
+      }
+    }
+  }
+
+  private void retry(ReadAttempt attempt, String reason) {
+    ReadCall call = attempt.call;
+    call.lastFailure = attempt.link.describeFailure(reason);
+    call.markTried(attempt.link);
+    KeyLookup[] missing = ReadCall.findMissing(attempt.lookups, attempt);
+    for (KeyLookup lookup : missing) {
+      lookup.attempt = null;
+    }
+    if (missing.length > 0) {
+      resend(call, missing, NodeLink.HELD, loop.getNanoTime());
+    }
+  }
+
+  private void resend(ReadCall call, KeyLookup[] lookups, int worstFitness, long nowNanos) {
+    int sentCount = selector.assign(call, lookups, worstFitness, nowNanos);
+    retryCount += sentCount > 0 ? 1 : 0;
+    if (sentCount < lookups.length) {
+      backOff(call, nowNanos);
+    }
+  }
+
+  private void restart(ReadCall call, String reason) {
+    retryCount++;
+    call.lastFailure = reason;
+    call.endRound();
+    startRound(call, loop.getNanoTime());
+  }
+
+  private void backOff(ReadCall call, long nowNanos) {
+    // Calls on an unavailable shard must leave capacity for the others.
+    if (callCount.get() > 1 + maxCallCount / 2) {
+      fail(call, new GenlockException(ErrorCode.UNAVAILABLE, String.valueOf(call.lastFailure)));
+      return;
+    }
+    long delayNanos =
+        context.computeBackoffNanos(call.backoffCount++, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    addWaitingCall(call, nowNanos + Math.min(delayNanos, call.deadlineNanos - nowNanos));
+  }
+
+  private void waitForRoute(ReadCall call) {
+    call.routeTicket = routes.requestResolution(call.reader.route, call.minimumEpoch);
+    addWaitingCall(call, call.deadlineNanos);
+  }
+
+  private void addWaitingCall(ReadCall call, long resumeAtNanos) {
+    if (!call.waiting) {
+      call.waiting = true;
+      waitingCalls.add(call);
+    }
+    call.resumeAtNanos = resumeAtNanos;
+    scheduleTimer(resumeAtNanos);
+  }
+
+  /** Continues the calls whose route has been resolved or whose backoff has ended. */
+  void resumeWaitingCalls() {
+    if (waitingCalls.isEmpty()) {
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    List<ReadCall> calls = waitingCalls;
+    waitingCalls = new ArrayList<>();
+    for (ReadCall call : calls) {
+      call.waiting = false;
+      if (call.finished) {
+        continue;
+      }
+      if (nowNanos - call.deadlineNanos >= 0) {
+        failAtDeadline(call);
+      } else if (call.plan == null && call.reader.route.isResolved(call.routeTicket)) {
+        startRound(call, nowNanos);
+      } else if (call.plan == null || nowNanos - call.resumeAtNanos < 0) {
+        addWaitingCall(call, call.resumeAtNanos);
+      } else {
+        resumeAfterBackoff(call, nowNanos);
+      }
+    }
+  }
+
+  private void resumeAfterBackoff(ReadCall call, long nowNanos) {
+    KeyLookup[] missing = ReadCall.findMissing(call.lookups, null);
+    if (missing.length == 0) {
+      return;
+    }
+    if (hedgePolicy.hasToken(nowNanos)) {
+      hedgePolicy.spendToken();
+      call.triedLinks = null;
+      resend(call, missing, NodeLink.SUSPECT, nowNanos);
+    } else {
+      backOff(call, nowNanos);
+    }
+  }
+
+  private void scheduleCheck(ReadAttempt attempt, long delayNanos, long nowNanos) {
+    attempt.checkAtNanos = nowNanos + Math.min(delayNanos, attempt.call.deadlineNanos - nowNanos);
+    scheduleTimer(attempt.checkAtNanos);
+  }
+
+  private void scheduleTimer(long atNanos) {
+    if (timer != null) {
+      if (timerNanos - atNanos <= TIMER_RESOLUTION_NANOS) {
+        return;
+      }
+      timer.cancel();
+    }
+    long nowNanos = loop.getNanoTime();
+    long delayNanos = Math.max(TIMER_RESOLUTION_NANOS, atNanos - nowNanos);
+    timerNanos = nowNanos + delayNanos;
+    timer = loop.schedule(delayNanos, this::handleTimer);
+  }
+
+  private void handleTimer() {
+    timer = null;
+    if (attempts.size() == 0) {
+      attempts.shrinkIfEmpty();
+    } else {
+      // The loop polled its sockets after this instant, but perhaps long before now. Judging by it
+      // keeps a pause of this process from looking like silent nodes.
+      long dueNanos = timerNanos;
+      long nowNanos = loop.getNanoTime();
+      long nextNanos = nowNanos + timeoutNanos;
+      for (ReadAttempt attempt : attempts.listMatching(unused -> true)) {
+        if (dueNanos - attempt.checkAtNanos >= 0) {
+          checkAttempt(attempt, nowNanos);
+        } else if (attempt.checkAtNanos - nextNanos < 0) {
+          nextNanos = attempt.checkAtNanos;
+        }
+      }
+      scheduleTimer(nextNanos);
+    }
+    resumeWaitingCalls();
+  }
+
+  private void checkAttempt(ReadAttempt attempt, long nowNanos) {
+    ReadCall call = attempt.call;
+    NodeLink link = attempt.link;
+    if (attempt.isCurrent() && nowNanos - call.deadlineNanos >= 0) {
+      failAtDeadline(call);
+    }
+    if (!attempt.isCurrent()) {
+      attempts.remove(attempt.requestId, link);
+      return;
+    }
+    long ageNanos = nowNanos - attempt.sentNanos;
+    long delayNanos = hedgePolicy.getDelayNanos(call.rowOffsets.length);
+    scheduleCheck(attempt, ageNanos < delayNanos ? delayNanos - ageNanos : ageNanos / 2, nowNanos);
+    KeyLookup[] missing = ReadCall.findMissing(attempt.lookups, attempt);
+    if (ageNanos < delayNanos || missing.length == 0) {
+      return;
+    }
+    if (nowNanos - link.getLastReceivedNanos() >= delayNanos) {
+      link.markSuspect(nowNanos);
+    }
+    // One token pays for all the reads that a silent node holds: it is sent no more.
+    if (link.isSuspect() && !link.hedgesPrepaid && hedgePolicy.hasToken(nowNanos)) {
+      hedgePolicy.spendToken();
+      link.hedgesPrepaid = true;
+    }
+    // A very late attempt may be repeated even at a reader that the call has tried.
+    boolean forced =
+        ageNanos >> call.forcedHedgeCount >= Math.max(MIN_FORCED_HEDGE_NANOS, 4 * delayNanos);
+    boolean free = link.hedgesPrepaid || (forced && link.isSuspect());
+    if (!free && !hedgePolicy.hasToken(nowNanos)) {
+      return;
+    }
+    call.markTried(link);
+    if (selector.assign(call, missing, forced ? NodeLink.TRIED : NodeLink.HELD, nowNanos) > 0) {
+      hedgeCount++;
+      call.forcedHedgeCount = Math.min(Integer.SIZE, call.forcedHedgeCount + (forced ? 1 : 0));
+      if (!free) {
+        hedgePolicy.spendToken();
+      }
+    }
+  }
+
+  private void succeed(ReadCall call, byte[] rowStatuses) {
+    FeatureBatch batch = new FeatureBatch(call, rowStatuses);
+    finish(call);
+    readCount++;
+    vectorCount += call.vectorCount;
+    try {
+      if (call.claimCallback()) {
+        call.callback.onSuccess(batch);
+      }
+    } catch (RuntimeException e) {
+      LOG.error("a read callback failed", e);
+    }
+  }
+
+  private void failAtDeadline(ReadCall call) {
+    String message =
+        "the read did not finish within " + Durations.format(context.options.readTimeout());
+    String cause = call.routeTicket != 0 ? "its route could not be resolved" : call.lastFailure;
+    fail(
+        call,
+        cause == null
+            ? new GenlockException(ErrorCode.TIMEOUT, message)
+            : new GenlockException(ErrorCode.UNAVAILABLE, message + "; " + cause));
+  }
+
+  private void fail(ReadCall call, GenlockException error) {
+    if (!call.finished) {
+      finish(call);
+      failureCount.increment();
+      // Not inline: a callback that starts another read could recurse without bound.
+      loop.execute(() -> call.reportFailure(error));
+    }
+  }
+
+  private void finish(ReadCall call) {
+    call.finished = true;
+    call.endRound();
+    callCount.decrementAndGet();
+  }
+
+  /** Fails every call, after the client has been marked closed. */
+  void close() {
+    GenlockException error = ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
+    attempts.listMatching(unused -> true).forEach(attempt -> fail(attempt.call, error));
+    waitingCalls.forEach(call -> fail(call, error));
+  }
+}

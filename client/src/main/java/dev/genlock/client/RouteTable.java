@@ -1,0 +1,194 @@
+package dev.genlock.client;
+
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.protocol.serving.RouteState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the routes of the open readers, and the requests that resolve them at the home. One request
+ * is in flight at a time, for all routes that need it. Loop only.
+ */
+final class RouteTable {
+  private static final Logger LOG = LoggerFactory.getLogger(RouteTable.class);
+  private static final long REQUEST_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** Each refusal costs the registry a barrier, so reads of a refused route must not spin. */
+  private static final long PAUSE_NANOS = 20_000_000L;
+
+  private static final int MAX_KEYS_PER_REQUEST = 1024;
+
+  /** The newest known state of one route. */
+  static final class Entry {
+    final RouteKey key;
+
+    /** True for a single view generation, whose route never changes. */
+    final boolean fixed;
+
+    final List<Consumer<String>> activeManifestListeners = new ArrayList<>();
+
+    /** Readable from any thread. */
+    volatile RouteState state;
+
+    private int referenceCount;
+    private long sentTicket;
+    private long resolvedTicket;
+    private long minimumEpoch;
+
+    Entry(RouteState state, boolean fixed) {
+      this.key = state.key();
+      this.state = state;
+      this.fixed = fixed;
+    }
+
+    /** Returns whether a request sent after {@code ticket} was issued has been answered. */
+    boolean isResolved(long ticket) {
+      return resolvedTicket >= ticket;
+    }
+  }
+
+  private record Waiter(Entry entry, long ticket, Runnable callback) {}
+
+  private final ClientContext context;
+  private final HomeSubscription home;
+  private final Runnable onRoutesChanged;
+  private final Map<RouteKey, Entry> entries = new LinkedHashMap<>();
+  private final Set<Entry> unresolvedEntries = new LinkedHashSet<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  /** True while a request is scheduled or in flight. */
+  private boolean busy;
+
+  RouteTable(ClientContext context, HomeSubscription home, Runnable onRoutesChanged) {
+    this.context = context;
+    this.home = home;
+    this.onRoutesChanged = onRoutesChanged;
+  }
+
+  Entry acquire(RouteKey key) {
+    Entry entry =
+        entries.computeIfAbsent(
+            key, unused -> new Entry(new RouteState(key, -1, null, 0, List.of(), null), false));
+    entry.referenceCount++;
+    return entry;
+  }
+
+  void release(Entry entry) {
+    if (entry.fixed || --entry.referenceCount > 0) {
+      return;
+    }
+    entries.remove(entry.key);
+    unresolvedEntries.remove(entry);
+    waiters.removeIf(waiter -> waiter.entry == entry);
+    NodeLink link = home.findLink();
+    if (link != null) {
+      link.sendRequest(
+          new ClientRequest.ReleaseRoutes(List.of(entry.key)), REQUEST_TIMEOUT_NANOS, reply -> {});
+    }
+  }
+
+  /** Asks for the route at {@code minimumEpoch} or later, and returns the request's ticket. */
+  long requestResolution(Entry entry, long minimumEpoch) {
+    entry.minimumEpoch = Math.max(entry.minimumEpoch, minimumEpoch);
+    unresolvedEntries.add(entry);
+    scheduleRequest(0);
+    return entry.sentTicket + 1;
+  }
+
+  /** Runs {@code callback} once a new request for the route has been answered. */
+  void resolve(Entry entry, Runnable callback) {
+    waiters.add(new Waiter(entry, requestResolution(entry, 0), callback));
+  }
+
+  /** Registers every route at a new home. */
+  void resolveAll() {
+    unresolvedEntries.addAll(entries.values());
+    scheduleRequest(0);
+  }
+
+  private void scheduleRequest(long delayNanos) {
+    if (!busy && (delayNanos > 0 || !unresolvedEntries.isEmpty())) {
+      busy = true;
+      context.loop.schedule(delayNanos, this::sendRequest);
+    }
+  }
+
+  private void sendRequest() {
+    NodeLink link = home.findLink();
+    List<Entry> batch = unresolvedEntries.stream().limit(MAX_KEYS_PER_REQUEST).toList();
+    if (link == null || batch.isEmpty()) {
+      busy = false;
+      return;
+    }
+    long minimumEpoch = context.getRequiredEpoch();
+    for (Entry entry : batch) {
+      unresolvedEntries.remove(entry);
+      entry.sentTicket++;
+      minimumEpoch = Math.max(minimumEpoch, Math.max(entry.minimumEpoch, entry.state.epoch()));
+      entry.minimumEpoch = 0;
+    }
+    List<RouteKey> keys = batch.stream().map(entry -> entry.key).toList();
+    link.sendRequest(
+        new ClientRequest.ResolveRoutes(keys, minimumEpoch),
+        REQUEST_TIMEOUT_NANOS,
+        reply -> handleReply(batch, reply));
+  }
+
+  private void handleReply(List<Entry> batch, ClientReply.Body reply) {
+    busy = false;
+    if (!(reply instanceof ClientReply.Routes routes)) {
+      batch.stream().filter(entry -> entry.referenceCount > 0).forEach(unresolvedEntries::add);
+      scheduleRequest(context.computeBackoffNanos(0, 4 * PAUSE_NANOS, 4 * PAUSE_NANOS));
+      return;
+    }
+    boolean refused = routes.routes().stream().anyMatch(state -> state.refusal() != null);
+    scheduleRequest(refused ? PAUSE_NANOS : 0);
+    for (int i = 0; i < batch.size(); i++) {
+      batch.get(i).resolvedTicket = batch.get(i).sentTicket;
+      applyState(batch.get(i), routes.routes().get(i));
+    }
+    onRoutesChanged.run();
+    List<Waiter> ready = waiters.stream().filter(w -> w.entry.isResolved(w.ticket)).toList();
+    waiters.removeIf(waiter -> waiter.entry.isResolved(waiter.ticket));
+    ready.forEach(waiter -> waiter.callback.run());
+  }
+
+  void applyUpdate(ClientReply.Update update) {
+    for (RouteState state : update.routes()) {
+      Entry entry = entries.get(state.key());
+      if (entry != null) {
+        applyState(entry, state);
+      }
+    }
+  }
+
+  private void applyState(Entry entry, RouteState state) {
+    RouteState previous = entry.state;
+    if (state.epoch() < previous.epoch()) {
+      return;
+    }
+    context.observeEpoch(state.epoch());
+    entry.state = state;
+    String activeId = state.activeManifestId();
+    if (activeId != null && !activeId.equals(previous.activeManifestId())) {
+      List.copyOf(entry.activeManifestListeners).forEach(l -> notifyListener(l, activeId));
+    }
+  }
+
+  static void notifyListener(Consumer<String> listener, String activeManifestId) {
+    try {
+      listener.accept(activeManifestId);
+    } catch (RuntimeException e) {
+      LOG.error("an active manifest listener failed", e);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.genlock.client;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows to one source generation. Thread-safe.
+ *
+ * <p>A row maps each key field, the timestamp field and every column to its value. {@code _delete}
+ * set to true makes it a tombstone, and {@code _created_time} replaces the created time that the
+ * client assigns. One invalid row refuses the call before any is sent. Once rows have been sent,
+ * each is saved atomically but the call is not: after a failure, repeat all of it.
+ */
+public final class SourceWriter {
+  private final ClientContext context;
+  private final WriteDispatcher dispatcher;
+  private final SourceGeneration source;
+  private final ConcurrentLinkedQueue<SourceRowEncoder> idleEncoders =
+      new ConcurrentLinkedQueue<>();
+
+  SourceWriter(
+      ClientContext context,
+      WriteDispatcher dispatcher,
+      SourceGeneration source,
+      @Nullable String revision) {
+    String declared = source.definition().revision();
+    if (!Objects.equals(revision, declared)) {
+      throw new GenlockException(
+          ErrorCode.SOURCE_REVISION_MISMATCH,
+          "source %s@%d declares %s, but the writer states %s"
+              .formatted(
+                  source.definition().name(),
+                  source.number(),
+                  describeRevision(declared),
+                  describeRevision(revision)));
+    }
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.source = source;
+  }
+
+  private static String describeRevision(@Nullable String revision) {
+    return revision == null ? "no revision" : "revision " + GenlockException.formatValue(revision);
+  }
+
+  public SourceGeneration getSource() {
+    return source;
+  }
+
+  /** Pushes rows, and returns once a majority of each row's replicas has it on disk. */
+  public void write(List<? extends Map<String, ?>> rows) {
+    write(rows, ClientRequest.WriteKind.PUSH);
+  }
+
+  public void write(List<? extends Map<String, ?>> rows, ClientRequest.WriteKind kind) {
+    context.await(() -> dispatcher.submit(source.keyspaceId(), encodeRows(rows), kind, null, true));
+  }
+
+  /** Like {@link #write(List)}, but fails with OVERLOADED instead of waiting for buffer space. */
+  public CompletableFuture<Void> writeAsync(List<? extends Map<String, ?>> rows) {
+    return writeAsync(rows, ClientRequest.WriteKind.PUSH);
+  }
+
+  public CompletableFuture<Void> writeAsync(
+      List<? extends Map<String, ?>> rows, ClientRequest.WriteKind kind) {
+    return ClientContext.catchFailure(
+        () -> dispatcher.submit(source.keyspaceId(), encodeRows(rows), kind, null, false));
+  }
+
+  /** Encodes rows as a block. Among equal event times of a key, the later row wins. */
+  byte[] encodeRows(List<? extends Map<String, ?>> rows) {
+    long firstCreatedMicros = context.reserveCreatedTimes(rows.size());
+    SourceRowEncoder idleEncoder = idleEncoders.poll();
+    SourceRowEncoder encoder =
+        idleEncoder != null ? idleEncoder : new SourceRowEncoder(source.definition());
+    RowBlockWriter block = new RowBlockWriter();
+    try {
+      for (Map<String, ?> row : rows) {
+        encoder.appendTo(block, source.id(), row, firstCreatedMicros + block.getRowCount());
+      }
+    } catch (GenlockException e) {
+      throw e.withContext("rows[" + block.getRowCount() + "]");
+    }
+    idleEncoders.add(encoder);
+    return block.toByteArray();
+  }
+}

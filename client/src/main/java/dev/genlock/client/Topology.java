@@ -1,0 +1,193 @@
+package dev.genlock.client;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ShardLocation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the client's copy of the nodes, keyspaces and shard locations, and its links to the nodes. A
+ * node has at most two: one for reads and control, and one for writes and scans, whose large
+ * messages would delay reads. Loop only.
+ */
+final class Topology {
+  private static final NodeLink[] NO_LINKS = new NodeLink[0];
+
+  /** The current location of a shard. It has no readers and no primary while it is unknown. */
+  static final class Shard {
+    final int id;
+    NodeLink[] readers = NO_LINKS;
+    @Nullable NodeInfo primary;
+
+    private Shard(int id) {
+      this.id = id;
+    }
+  }
+
+  /** The current shards of a keyspace. */
+  static final class ShardMap {
+    private Shard[] slots;
+
+    private int version;
+
+    private ShardMap(int keyspaceId) {
+      // Until the keyspace is known, its keys map to a placeholder with an id that no shard has.
+      slots = new Shard[] {new Shard(-1 - keyspaceId)};
+    }
+
+    boolean isKnown() {
+      return version > 0;
+    }
+
+    /** Returns a number that grows whenever keys move between shards. */
+    int getVersion() {
+      return version;
+    }
+
+    private void replaceSlots(Shard[] newSlots) {
+      if (!Arrays.equals(slots, newSlots)) {
+        slots = newSlots;
+        version++;
+      }
+    }
+
+    Shard getShard(long keyHash) {
+      return slots[Keyspace.getSlotIndex(keyHash, slots.length)];
+    }
+
+    List<Shard> listShards() {
+      return Arrays.stream(slots).distinct().toList();
+    }
+  }
+
+  private final Function<Address, NodeLink> createLink;
+  private final Set<Address> seeds;
+  private final Map<String, NodeInfo> nodes = new LinkedHashMap<>();
+  private final Map<Integer, ShardLocation> locations = new LinkedHashMap<>();
+  private final Map<Integer, Shard> shards = new LinkedHashMap<>();
+  private final Map<Integer, ShardMap> shardMaps = new LinkedHashMap<>();
+  private final Map<Address, NodeLink> readLinks = new LinkedHashMap<>();
+  private final Map<Address, NodeLink> bulkLinks = new LinkedHashMap<>();
+
+  Topology(List<Address> seeds, Function<Address, NodeLink> createLink) {
+    this.seeds = new LinkedHashSet<>(seeds);
+    this.createLink = createLink;
+  }
+
+  ShardMap getShardMap(int keyspaceId) {
+    return shardMaps.computeIfAbsent(keyspaceId, ShardMap::new);
+  }
+
+  /** Returns the link for writes and scans to the shard's primary, or null if it has none. */
+  @Nullable NodeLink findPrimaryLink(Shard shard) {
+    NodeInfo primary = shard.primary;
+    if (primary == null) {
+      return null;
+    }
+    NodeLink link = bulkLinks.computeIfAbsent(primary.clientAddress(), createLink);
+    link.applyNodeInfo(primary);
+    return link;
+  }
+
+  /** Returns the links to the live nodes and to the addresses that the client was given. */
+  List<NodeLink> listHomeCandidates() {
+    seeds.forEach(this::getReadLink);
+    return readLinks.values().stream()
+        .filter(link -> link.isLive() || seeds.contains(link.address))
+        .toList();
+  }
+
+  void applyUpdate(ClientReply.Update update) {
+    boolean whole = update.fromEpoch() == 0;
+    if (whole) {
+      List.copyOf(nodes.keySet()).forEach(this::removeNode);
+      locations.clear();
+    }
+    update.nodes().removed().forEach(this::removeNode);
+    update.nodes().updated().forEach(node -> removeNode(node.id()));
+    for (NodeInfo node : update.nodes().updated()) {
+      nodes.put(node.id(), node);
+    }
+    update.shards().removed().forEach(locations::remove);
+    update.shards().updated().forEach(location -> locations.put(location.shardId(), location));
+    for (Keyspace keyspace : update.keyspaces().updated()) {
+      getShardMap(keyspace.id())
+          .replaceSlots(keyspace.shardIds().stream().map(this::getShard).toArray(Shard[]::new));
+    }
+    update.shards().removed().forEach(shardId -> resolveShard(getShard(shardId)));
+    update.shards().updated().forEach(location -> resolveShard(getShard(location.shardId())));
+    if (whole || !update.nodes().isEmpty()) {
+      // A failed node and its replacement can share an address, and the live one describes it.
+      nodes.values().stream().filter(node -> !node.live()).forEach(this::applyNodeInfo);
+      nodes.values().stream().filter(NodeInfo::live).forEach(this::applyNodeInfo);
+      shards.values().forEach(this::resolveShard);
+    }
+  }
+
+  private void applyNodeInfo(NodeInfo node) {
+    getReadLink(node.clientAddress()).applyNodeInfo(node);
+  }
+
+  private void removeNode(String nodeId) {
+    NodeInfo node = nodes.remove(nodeId);
+    if (node != null) {
+      getReadLink(node.clientAddress()).markRemoved();
+      NodeLink bulkLink = bulkLinks.get(node.clientAddress());
+      if (bulkLink != null) {
+        bulkLink.markRemoved();
+      }
+    }
+  }
+
+  private Shard getShard(int shardId) {
+    return shards.computeIfAbsent(shardId, Shard::new);
+  }
+
+  private NodeLink getReadLink(Address address) {
+    return readLinks.computeIfAbsent(address, createLink);
+  }
+
+  private void resolveShard(Shard shard) {
+    ShardLocation location = locations.get(shard.id);
+    List<NodeLink> readers = new ArrayList<>();
+    for (String nodeId : location == null ? List.<String>of() : location.readers()) {
+      NodeInfo node = nodes.get(nodeId);
+      if (node != null) {
+        readers.add(getReadLink(node.clientAddress()));
+      }
+    }
+    // The selector counts each link once per key.
+    shard.readers = new LinkedHashSet<>(readers).toArray(NO_LINKS);
+    shard.primary = location == null ? null : nodes.get(location.primary());
+  }
+
+  /** Probes suspect nodes, closes idle connections, and forgets the links of removed nodes. */
+  void maintainLinks(long nowNanos) {
+    Set<Address> knownAddresses = new HashSet<>(seeds);
+    nodes.values().forEach(node -> knownAddresses.add(node.clientAddress()));
+    for (Map<Address, NodeLink> links : List.of(readLinks, bulkLinks)) {
+      for (NodeLink link : new ArrayList<>(links.values())) {
+        if (!link.maintain(nowNanos) && !knownAddresses.contains(link.address)) {
+          links.remove(link.address);
+        }
+      }
+    }
+  }
+
+  void closeLinks(String reason) {
+    List<NodeLink> links = new ArrayList<>(readLinks.values());
+    links.addAll(bulkLinks.values());
+    links.forEach(link -> link.close(reason));
+  }
+}

@@ -1,0 +1,278 @@
+package dev.genlock.client;
+
+import dev.genlock.core.definition.Durations;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the write calls in flight: it splits their rows by shard, queues them in {@link WriteLane}s,
+ * bounds their memory and enforces their deadline. Loop only, except where noted.
+ */
+final class WriteDispatcher {
+  /** The unacknowledged bytes above which writes are refused or blocked. */
+  static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+  private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
+
+  /** The properties that all rows of one message share. */
+  record LaneKey(
+      int shardId, ClientRequest.WriteKind kind, ClientRequest.@Nullable Writer writer) {}
+
+  /** One write call. It succeeds when every fragment of it has been saved. */
+  static final class Call {
+    final CompletableFuture<Void> future;
+    final Topology.ShardMap shardMap;
+    final ClientRequest.WriteKind kind;
+    final ClientRequest.@Nullable Writer writer;
+    final long deadlineNanos;
+    int rowCount;
+    int unsavedFragmentCount;
+    boolean sent;
+    String lastFailure = "the shard's primary is unknown or has not replied";
+
+    private Call(
+        CompletableFuture<Void> future,
+        Topology.ShardMap shardMap,
+        ClientRequest.WriteKind kind,
+        ClientRequest.@Nullable Writer writer,
+        long deadlineNanos) {
+      this.future = future;
+      this.shardMap = shardMap;
+      this.kind = kind;
+      this.writer = writer;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  /** Rows of one call for one shard, which fit in a message. */
+  static final class Fragment {
+    final Call call;
+    final Topology.Shard shard;
+    final RowBlockWriter rows = new RowBlockWriter(0);
+
+    /** The version of the shard map that assigned the rows to {@code shard}. */
+    final int mapVersion;
+
+    /** True once the fragment must travel alone, so that a refusal can be attributed. */
+    boolean isolated;
+
+    private Fragment(Call call, Topology.Shard shard) {
+      this.call = call;
+      this.shard = shard;
+      mapVersion = call.shardMap.getVersion();
+    }
+  }
+
+  private final ClientContext context;
+  private final Topology topology;
+  private final Map<LaneKey, WriteLane> lanes = new LinkedHashMap<>();
+
+  /** In order of deadline. */
+  private final Set<Call> calls = new LinkedHashSet<>();
+
+  private final Object bufferLock = new Object();
+  private long bufferedBytes;
+  private boolean sweepScheduled;
+
+  long writtenRowCount;
+  long messageCount;
+  long retryCount;
+
+  WriteDispatcher(ClientContext context, Topology topology) {
+    this.context = context;
+    this.topology = topology;
+  }
+
+  /**
+   * Starts a write. Thread-safe.
+   *
+   * @param waitForSpace true to block while the buffer is full, instead of failing with OVERLOADED
+   */
+  CompletableFuture<Void> submit(
+      int keyspaceId,
+      byte[] block,
+      ClientRequest.WriteKind kind,
+      ClientRequest.@Nullable Writer writer,
+      boolean waitForSpace) {
+    int rowCount = validateBlock(block);
+    if ((kind == ClientRequest.WriteKind.SESSION) != (writer != null)) {
+      throw GenlockException.invalidArgument(
+          "writer must be given exactly when kind is SESSION, but kind is " + kind);
+    }
+    if (rowCount == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    reserveSpace(block.length, waitForSpace);
+    CompletableFuture<Void> saved =
+        context.submit(
+            ErrorCode.OUTCOME_UNKNOWN,
+            future -> {
+              long deadlineNanos =
+                  context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
+              Call call =
+                  new Call(future, topology.getShardMap(keyspaceId), kind, writer, deadlineNanos);
+              call.rowCount = rowCount;
+              calls.add(call);
+              enqueueRows(call, new RowBlockReader(block));
+              scheduleSweep();
+            });
+    // The space is free before the caller learns the result, so that its next write finds it.
+    int byteCount = block.length;
+    return ClientContext.runFirst(saved, error -> releaseSpace(byteCount));
+  }
+
+  /** Checks the framing and the event times, and returns the number of rows. */
+  private int validateBlock(byte[] block) {
+    long clusterMicros = context.getClusterTimeMicros();
+    int rowCount = 0;
+    for (RowBlockReader reader = new RowBlockReader(block); reader.next(); rowCount++) {
+      if (reader.getRowLength() < RowHeader.SOURCE_HEADER_SIZE) {
+        throw GenlockException.invalidArgument(
+            "rows[%d]: %d bytes are not a source row".formatted(rowCount, reader.getRowLength()));
+      }
+      long eventMicros = RowHeader.getEventTimeMicros(block, reader.getRowOffset());
+      if (eventMicros > clusterMicros + TimeLimits.MAX_FUTURE_MICROS) {
+        throw GenlockException.invalidArgument(
+            "rows[%d]: event time %s is more than %s in the future; cluster time is %s"
+                .formatted(
+                    rowCount,
+                    Timestamps.format(eventMicros),
+                    Durations.format(Duration.ofMillis(TimeLimits.MAX_FUTURE_MICROS / 1000)),
+                    Timestamps.format(clusterMicros)));
+      }
+    }
+    return rowCount;
+  }
+
+  private void reserveSpace(int byteCount, boolean waitForSpace) {
+    synchronized (bufferLock) {
+      // Every buffered call ends by its deadline, so the wait is bounded.
+      while (bufferedBytes > 0 && bufferedBytes + byteCount > MAX_BUFFERED_BYTES) {
+        if (!waitForSpace) {
+          throw new GenlockException(
+              ErrorCode.OVERLOADED,
+              "the client holds %d bytes of unacknowledged writes; the limit is %d"
+                  .formatted(bufferedBytes, MAX_BUFFERED_BYTES));
+        }
+        try {
+          bufferLock.wait();
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new GenlockException(ErrorCode.UNAVAILABLE, "interrupted before the write", e);
+        }
+      }
+      bufferedBytes += byteCount;
+    }
+  }
+
+  private void releaseSpace(int byteCount) {
+    synchronized (bufferLock) {
+      bufferedBytes -= byteCount;
+      bufferLock.notifyAll();
+    }
+  }
+
+  private void enqueueRows(Call call, RowBlockReader reader) {
+    Map<Topology.Shard, Fragment> openFragments = new LinkedHashMap<>();
+    byte[] block = reader.getBuffer();
+    while (reader.next()) {
+      int keyOffset = reader.getKeyOffset();
+      int keyLength = reader.getKeyLength();
+      Topology.Shard shard = call.shardMap.getShard(KeyHash.compute(block, keyOffset, keyLength));
+      Fragment fragment = openFragments.get(shard);
+      if (fragment == null
+          || fragment.rows.size() + keyLength + reader.getRowLength()
+              > WriteLane.MAX_MESSAGE_BYTES) {
+        fragment = new Fragment(call, shard);
+        openFragments.put(shard, fragment);
+        call.unsavedFragmentCount++;
+        lanes
+            .computeIfAbsent(
+                new LaneKey(shard.id, call.kind, call.writer),
+                key -> new WriteLane(key, shard, context, topology, this))
+            .add(fragment);
+      }
+      fragment.rows.append(
+          reader.getTableId(),
+          block,
+          keyOffset,
+          keyLength,
+          block,
+          reader.getRowOffset(),
+          reader.getRowLength());
+    }
+  }
+
+  /** Assigns the rows of a fragment again, after its keyspace was first seen or has changed. */
+  void reassignFragment(Fragment fragment) {
+    fragment.call.unsavedFragmentCount--;
+    enqueueRows(
+        fragment.call, new RowBlockReader(fragment.rows.getBuffer(), 0, fragment.rows.size()));
+  }
+
+  void markSaved(Fragment fragment) {
+    Call call = fragment.call;
+    if (--call.unsavedFragmentCount == 0 && calls.remove(call)) {
+      writtenRowCount += call.rowCount;
+      call.future.complete(null);
+    }
+  }
+
+  void failCall(Call call, GenlockException error) {
+    calls.remove(call);
+    call.future.completeExceptionally(error);
+  }
+
+  void handleTopologyChange() {
+    new ArrayList<>(lanes.values()).forEach(WriteLane::handleTopologyChange);
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && !context.isClosed()) {
+      sweepScheduled = true;
+      context.loop.schedule(SWEEP_INTERVAL_NANOS, this::sweep);
+    }
+  }
+
+  /** Fails the calls that are past their deadline, and drops unused lanes. */
+  private void sweep() {
+    sweepScheduled = false;
+    long nowNanos = context.loop.getNanoTime();
+    GenlockException mismatch = context.getClusterMismatch();
+    for (Call call :
+        calls.stream()
+            .takeWhile(c -> mismatch != null || nowNanos - c.deadlineNanos >= 0)
+            .toList()) {
+      String timeout = Durations.format(context.options.writeTimeout());
+      String cause =
+          mismatch != null
+              ? mismatch.getMessage()
+              : "the write was not acknowledged within " + timeout + "; " + call.lastFailure;
+      failCall(
+          call,
+          call.sent
+              ? new GenlockException(
+                  ErrorCode.OUTCOME_UNKNOWN, cause + "; repeating the write is safe")
+              : new GenlockException(ErrorCode.UNAVAILABLE, cause));
+    }
+    lanes.values().removeIf(WriteLane::discardFinishedFragments);
+    if (!lanes.isEmpty()) {
+      scheduleSweep();
+    }
+  }
+}

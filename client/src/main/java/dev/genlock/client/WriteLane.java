@@ -1,0 +1,188 @@
+package dev.genlock.client;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the queue of rows for one shard and one kind of write. It coalesces the fragments of
+ * different calls and sources into messages, and repeats a message until its calls end. Row order
+ * makes writes commute, so repeats and reordering are harmless. Loop only.
+ */
+final class WriteLane {
+  static final int MAX_MESSAGE_BYTES = 256 << 10;
+
+  /** A shard commits one batch at a time, so a second message suffices to keep it busy. */
+  private static final int MAX_MESSAGES_IN_FLIGHT = 2;
+
+  /** Longer than the stall while a failed reader's lease runs out. */
+  private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private static final long MIN_BACKOFF_NANOS = 10_000_000L;
+  private static final long MAX_BACKOFF_NANOS = 250_000_000L;
+
+  private final WriteDispatcher.LaneKey key;
+  private final Topology.Shard shard;
+  private final ClientContext context;
+  private final Topology topology;
+  private final WriteDispatcher dispatcher;
+  private final ArrayDeque<WriteDispatcher.Fragment> queue = new ArrayDeque<>();
+  private final Map<Long, List<WriteDispatcher.Fragment>> messagesInFlight = new LinkedHashMap<>();
+  private @Nullable NodeLink primaryLink;
+  private long nextMessageNumber;
+  private boolean flushScheduled;
+  private boolean backingOff;
+  private int failureCount;
+
+  WriteLane(
+      WriteDispatcher.LaneKey key,
+      Topology.Shard shard,
+      ClientContext context,
+      Topology topology,
+      WriteDispatcher dispatcher) {
+    this.key = key;
+    this.shard = shard;
+    this.context = context;
+    this.topology = topology;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Queues a fragment, which the caller may go on filling until it returns to the loop. */
+  void add(WriteDispatcher.Fragment fragment) {
+    queue.add(fragment);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled && messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT) {
+      flushScheduled = true;
+      context.loop.execute(this::flush);
+    }
+  }
+
+  /** Resends at once if the primary has changed, because a paused one would never refuse. */
+  void handleTopologyChange() {
+    if (topology.findPrimaryLink(shard) != primaryLink) {
+      dispatcher.retryCount += messagesInFlight.size();
+      messagesInFlight.values().forEach(this::requeue);
+      messagesInFlight.clear();
+      failureCount = 0;
+      backingOff = false;
+    }
+    scheduleFlush();
+  }
+
+  /** Drops the rows of failed calls, and returns whether the lane is then unused. */
+  boolean discardFinishedFragments() {
+    queue.removeIf(fragment -> fragment.call.future.isDone());
+    return queue.isEmpty() && messagesInFlight.isEmpty();
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    primaryLink = topology.findPrimaryLink(shard);
+    while (!backingOff
+        && messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT
+        && context.getClusterMismatch() == null) {
+      WriteDispatcher.Fragment first = peekSendable();
+      if (first == null || primaryLink == null) {
+        return;
+      }
+      List<WriteDispatcher.Fragment> fragments = new ArrayList<>();
+      int byteCount = 0;
+      for (WriteDispatcher.Fragment next = first; next != null; next = peekSendable()) {
+        if (next != first
+            && (first.isolated
+                || next.isolated
+                || byteCount + next.rows.size() > MAX_MESSAGE_BYTES)) {
+          break;
+        }
+        fragments.add(queue.remove());
+        byteCount += next.rows.size();
+      }
+      sendMessage(primaryLink, fragments, byteCount);
+    }
+  }
+
+  /** Returns the first fragment that still belongs in this lane, after removing those before it. */
+  private WriteDispatcher.@Nullable Fragment peekSendable() {
+    for (WriteDispatcher.Fragment next; (next = queue.peek()) != null; ) {
+      if (next.call.future.isDone()) {
+        queue.remove();
+      } else if (next.mapVersion != next.call.shardMap.getVersion()) {
+        dispatcher.reassignFragment(queue.remove());
+      } else {
+        return next;
+      }
+    }
+    return null;
+  }
+
+  private void sendMessage(NodeLink link, List<WriteDispatcher.Fragment> fragments, int byteCount) {
+    ByteBuffer rows = ByteBuffer.allocate(byteCount);
+    for (WriteDispatcher.Fragment fragment : fragments) {
+      rows.put(fragment.rows.getBuffer(), 0, fragment.rows.size());
+      fragment.call.sent = true;
+    }
+    long messageNumber = nextMessageNumber++;
+    messagesInFlight.put(messageNumber, fragments);
+    dispatcher.messageCount++;
+    link.sendRequest(
+        new ClientRequest.Write(
+            shard.id, context.getNewestEpoch(), key.kind(), key.writer(), rows.array()),
+        ATTEMPT_TIMEOUT_NANOS,
+        reply -> handleReply(messageNumber, reply));
+  }
+
+  private void handleReply(long messageNumber, ClientReply.Body reply) {
+    List<WriteDispatcher.Fragment> fragments = messagesInFlight.remove(messageNumber);
+    if (fragments == null) {
+      return;
+    }
+    scheduleFlush();
+    if (reply instanceof ClientReply.Done) {
+      failureCount = 0;
+      fragments.forEach(dispatcher::markSaved);
+      return;
+    }
+    ClientReply.Failure failure = (ClientReply.Failure) reply;
+    if (failure.code().isRetryable()) {
+      dispatcher.retryCount++;
+      fragments.forEach(fragment -> fragment.call.lastFailure = failure.message());
+      requeue(fragments);
+      backOff();
+    } else if (fragments.size() > 1) {
+      // One call's invalid rows must not fail the calls that shared its message.
+      fragments.forEach(fragment -> fragment.isolated = true);
+      requeue(fragments);
+    } else {
+      dispatcher.failCall(
+          fragments.get(0).call, new GenlockException(failure.code(), failure.message()));
+    }
+  }
+
+  private void requeue(List<WriteDispatcher.Fragment> fragments) {
+    for (int i = fragments.size() - 1; i >= 0; i--) {
+      queue.addFirst(fragments.get(i));
+    }
+  }
+
+  private void backOff() {
+    if (!backingOff) {
+      backingOff = true;
+      context.loop.schedule(
+          context.computeBackoffNanos(failureCount++, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS),
+          () -> {
+            backingOff = false;
+            scheduleFlush();
+          });
+    }
+  }
+}

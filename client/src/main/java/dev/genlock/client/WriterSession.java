@@ -1,0 +1,197 @@
+package dev.genlock.client;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.WriterReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named stream writer, which proves that its source generation is continuous. Opening a session
+ * fences the previous one of the same name, whose calls then fail with WRITER_FENCED. Thread-safe.
+ *
+ * <p>A checkpoint waits for all earlier writes. Once rows that were accepted have failed to be
+ * saved, every later checkpoint fails too, so a position never moves past a lost row. Open a new
+ * session and resume from {@link #getResumePositions}.
+ */
+public final class WriterSession implements AutoCloseable {
+  private final GenlockClient client;
+  private final ClientContext context;
+  private final WriteDispatcher dispatcher;
+  private final SourceWriter sourceWriter;
+  private final SourceGeneration source;
+  private final ClientRequest.Writer identity;
+  private final WriterReply opened;
+
+  private CompletableFuture<?> earlierWrites = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> earlierCheckpoints = CompletableFuture.completedFuture(null);
+  private Map<String, Long> positions;
+  private @Nullable Instant watermark;
+  private final List<AdminRequest.SkippedPositions> unreportedSkips = new ArrayList<>();
+  private long rejectedRecordCount;
+  private @Nullable String lastRejection;
+  private volatile boolean fenced;
+
+  WriterSession(
+      GenlockClient client,
+      ClientContext context,
+      WriteDispatcher dispatcher,
+      SourceWriter sourceWriter,
+      String name,
+      WriterReply opened) {
+    this.client = client;
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.sourceWriter = sourceWriter;
+    this.source = sourceWriter.getSource();
+    this.identity = new ClientRequest.Writer(name, opened.token());
+    this.opened = opened;
+    positions = new TreeMap<>(opened.positions());
+    watermark = opened.watermark();
+  }
+
+  /** Returns the next position of each partition, as the previous session last checkpointed it. */
+  public Map<String, Long> getResumePositions() {
+    return opened.positions();
+  }
+
+  /** Returns whether a call has failed because a newer session exists. */
+  public boolean isFenced() {
+    return fenced;
+  }
+
+  /** Writes rows as {@link SourceWriter#write(List)} does. */
+  public void write(List<? extends Map<String, ?>> rows) {
+    context.await(() -> submitBlock(sourceWriter.encodeRows(rows), true));
+  }
+
+  /**
+   * Starts a write. If the future has already failed on return, because a row is invalid or the
+   * client is OVERLOADED, no row was accepted: repeat or report them before the next checkpoint.
+   */
+  public CompletableFuture<Void> writeAsync(List<? extends Map<String, ?>> rows) {
+    return ClientContext.catchFailure(() -> submitBlock(sourceWriter.encodeRows(rows), false));
+  }
+
+  /** Like {@link #writeAsync}, for a row block. */
+  public CompletableFuture<Void> writeBlockAsync(byte[] rowBlock) {
+    return ClientContext.catchFailure(() -> submitBlock(rowBlock, false));
+  }
+
+  private CompletableFuture<Void> submitBlock(byte[] block, boolean waitForSpace) {
+    CompletableFuture<Void> write =
+        detectFencing(
+            dispatcher.submit(
+                source.keyspaceId(),
+                block,
+                ClientRequest.WriteKind.SESSION,
+                identity,
+                waitForSpace));
+    synchronized (this) {
+      earlierWrites = CompletableFuture.allOf(earlierWrites, write);
+    }
+    return write;
+  }
+
+  /** Reports lost records with the next checkpoint, which gives the source a gap. */
+  public synchronized void recordSkipped(String partition, long fromPosition, long toPosition) {
+    unreportedSkips.add(new AdminRequest.SkippedPositions(partition, fromPosition, toPosition));
+  }
+
+  /** Reports an undecodable record with the next checkpoint. */
+  public synchronized void recordRejected(String reason) {
+    rejectedRecordCount++;
+    lastRejection = reason;
+  }
+
+  /** Waits for {@link #checkpointAsync}. */
+  public void checkpoint(Map<String, Long> nextPositions, @Nullable Instant newWatermark) {
+    context.await(() -> checkpointAsync(nextPositions, newWatermark));
+  }
+
+  /**
+   * Records that everything before {@code nextPositions} is saved, once the earlier writes are.
+   *
+   * @param nextPositions the next position to read in each partition that has advanced
+   * @param newWatermark the writer holds no unsaved record that is older; null if it has caught up
+   */
+  public synchronized CompletableFuture<Void> checkpointAsync(
+      Map<String, Long> nextPositions, @Nullable Instant newWatermark) {
+    positions = new TreeMap<>(positions);
+    positions.putAll(nextPositions);
+    watermark = newWatermark;
+    List<AdminRequest.SkippedPositions> skips = List.copyOf(unreportedSkips);
+    AdminRequest.CheckpointWriter request =
+        new AdminRequest.CheckpointWriter(
+            source.definition().name(),
+            source.number(),
+            identity.name(),
+            identity.token(),
+            positions,
+            watermark,
+            skips,
+            rejectedRecordCount,
+            lastRejection);
+    CompletableFuture<Void> checkpoint =
+        CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
+            .thenCompose(none -> client.callAdminAsync(request))
+            .thenRun(() -> markReported(skips));
+    // A failed checkpoint does not block the next, which repeats its positions and skips.
+    earlierCheckpoints = checkpoint.exceptionally(error -> null);
+    return detectFencing(checkpoint);
+  }
+
+  private synchronized void markReported(List<AdminRequest.SkippedPositions> skips) {
+    unreportedSkips.removeAll(skips);
+  }
+
+  /** Waits for {@link #sendHeartbeatAsync}. */
+  public void sendHeartbeat() {
+    context.await(this::sendHeartbeatAsync);
+  }
+
+  /**
+   * Repeats the last checkpoint. Call it several times per {@code max_lag} while the input is idle.
+   * No timer does so, because it would also vouch for a writer that is stuck.
+   */
+  public synchronized CompletableFuture<Void> sendHeartbeatAsync() {
+    return checkpointAsync(positions, watermark);
+  }
+
+  private CompletableFuture<Void> detectFencing(CompletableFuture<Void> operation) {
+    return ClientContext.runFirst(
+        operation,
+        error -> {
+          if (error instanceof GenlockException e && e.getCode() == ErrorCode.WRITER_FENCED) {
+            fenced = true;
+          }
+        });
+  }
+
+  /** Ends the session once its writes and checkpoints have ended. The positions are kept. */
+  public synchronized CompletableFuture<Void> closeAsync() {
+    AdminRequest.CloseWriter request =
+        new AdminRequest.CloseWriter(
+            source.definition().name(), source.number(), identity.name(), identity.token());
+    return CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
+        .exceptionally(error -> null)
+        .thenCompose(
+            none ->
+                fenced
+                    ? CompletableFuture.<Void>completedFuture(null)
+                    : client.callAdminAsync(request).thenRun(() -> {}));
+  }
+
+  @Override
+  public void close() {
+    context.await(this::closeAsync);
+  }
+}
