@@ -1,8 +1,10 @@
 package dev.genlock.core.image;
 
 import dev.genlock.core.definition.SourceDefinition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * An unretired source generation. Retiring it removes it from the image, and shards drop its rows.
@@ -18,4 +20,10 @@ public record SourceGeneration(
     SourceDefinition definition,
     int keyspaceId,
     List<Integer> projectionIds,
-    Map<String, Long> writerTokens) {}
+    Map<String, Long> writerTokens) {
+  /** Returns {@code max_lag}, or {@code Long.MAX_VALUE} for never. */
+  public long getMaxLagMicros() {
+    Duration maxLag = definition.maxLag();
+    return maxLag == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(maxLag);
+  }
+}

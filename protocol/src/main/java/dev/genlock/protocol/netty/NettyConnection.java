@@ -1,8 +1,8 @@
 package dev.genlock.protocol.netty;
 
+import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameHandler;
-import dev.genlock.protocol.transport.LittleEndian;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;

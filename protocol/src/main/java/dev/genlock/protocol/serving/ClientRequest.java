@@ -2,10 +2,15 @@ package dev.genlock.protocol.serving;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a client asks of a store node, apart from reads. Each is answered by its request id. */
 public record ClientRequest(long requestId, Body body) {
+  public ClientRequest {
+    Objects.requireNonNull(body, "body");
+  }
+
   /** The kinds of request. Any of them may be answered by {@link ClientReply.Failure}. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Body {}
@@ -24,10 +29,18 @@ public record ClientRequest(long requestId, Body body) {
    * counts as one process on each manifest, and updates carry the changes of these routes. Before
    * it reports a route as refused, the node renews its lease.
    */
-  public record ResolveRoutes(List<RouteKey> keys, long minimumEpoch) implements Body {}
+  public record ResolveRoutes(List<RouteKey> keys, long minimumEpoch) implements Body {
+    public ResolveRoutes {
+      keys = List.copyOf(keys);
+    }
+  }
 
   /** Undoes {@link ResolveRoutes}. Answered by {@link ClientReply.Done}. */
-  public record ReleaseRoutes(List<RouteKey> keys) implements Body {}
+  public record ReleaseRoutes(List<RouteKey> keys) implements Body {
+    public ReleaseRoutes {
+      keys = List.copyOf(keys);
+    }
+  }
 
   /** Asks for {@link ClientReply.Source}. */
   public record ResolveSource(String name, int number) implements Body {}
@@ -45,7 +58,11 @@ public record ClientRequest(long requestId, Body body) {
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Write(int shardId, long epoch, WriteKind kind, @Nullable Writer writer, byte[] rows)
-      implements Body {}
+      implements Body {
+    public Write {
+      Objects.requireNonNull(rows, "rows");
+    }
+  }
 
   /** How a write proves progress. */
   public enum WriteKind {
@@ -58,7 +75,11 @@ public record ClientRequest(long requestId, Body body) {
   }
 
   /** A named writer and its fencing token. */
-  public record Writer(String name, long token) {}
+  public record Writer(String name, long token) {
+    public Writer {
+      Objects.requireNonNull(name, "name");
+    }
+  }
 
   /**
    * Reads a page of a source or view table at the shard's primary, tombstones included. Answered by
@@ -76,5 +97,9 @@ public record ClientRequest(long requestId, Body body) {
    * ClientReply.Admin}.
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Admin(byte[] request) implements Body {}
+  public record Admin(byte[] request) implements Body {
+    public Admin {
+      Objects.requireNonNull(request, "request");
+    }
+  }
 }

@@ -1,0 +1,40 @@
+package dev.genlock.store.lease;
+
+import dev.genlock.core.image.LeaseTimes;
+
+/**
+ * The right to answer under {@code epoch} until {@code deadlineNanos} on this process's monotonic
+ * clock, with an estimate of cluster time.
+ */
+public record Lease(
+    long epoch, long deadlineNanos, long anchorNanos, long anchorClusterTimeMicros) {
+  public boolean isValid(long nowNanos) {
+    return deadlineNanos - nowNanos > 0;
+  }
+
+  public long getClusterTimeMicros(long nowNanos) {
+    return anchorClusterTimeMicros + (nowNanos - anchorNanos) / 1000;
+  }
+
+  /**
+   * Returns the lease after a grant for a request sent at {@code sentNanos}. The grant's epoch was
+   * current at some time after that, so the deadline also holds for any newer {@code newEpoch}.
+   */
+  Lease renew(long newEpoch, long sentNanos, long nowNanos, long grantedClusterTimeMicros) {
+    long grantedDeadline = sentNanos + LeaseTimes.LEASE_NANOS;
+    // The registry read its clock between the request and the grant. A slow grant bounds cluster
+    // time only loosely, so the earlier estimate is kept if it lies within those bounds.
+    long clusterTimeMicros =
+        epoch == 0
+            ? grantedClusterTimeMicros
+            : Math.clamp(
+                getClusterTimeMicros(nowNanos),
+                grantedClusterTimeMicros,
+                grantedClusterTimeMicros + (nowNanos - sentNanos) / 1000);
+    return new Lease(
+        newEpoch,
+        grantedDeadline - deadlineNanos > 0 ? grantedDeadline : deadlineNanos,
+        nowNanos,
+        clusterTimeMicros);
+  }
+}

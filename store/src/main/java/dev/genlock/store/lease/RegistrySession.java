@@ -1,0 +1,253 @@
+package dev.genlock.store.lease;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's relationship with the registry: it registers, renews the lease, keeps the image,
+ * and relays administrative calls. The image advances only together with a lease on it.
+ */
+public final class RegistrySession {
+  private static final long MIN_REQUEST_INTERVAL_NANOS = 10_000_000;
+  private static final long RETRY_NANOS = 50_000_000;
+  private static final long RENEWAL_TIMEOUT_NANOS = 2_000_000_000L;
+  private static final long ADMIN_TIMEOUT_NANOS = 60_000_000_000L;
+
+  private final EventLoop loop;
+  private final NodeMessage.Register registration;
+  private final Listener listener;
+  private final RegistryConnections connections;
+  private final TreeMap<Long, Long> sentNanosByRequestId = new TreeMap<>();
+  private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
+  private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
+  private ClusterImage image = ClusterImage.EMPTY;
+  private Lease lease;
+  private Roster.Reader self;
+  private String clusterId = "";
+  private long nextRequestId;
+  private long lastRequestNanos;
+  private long timerDeadlineNanos;
+  private EventLoop.@Nullable Timer timer;
+
+  /** The store node's side of the session. */
+  public interface Listener {
+    void onRegistered(String clusterId);
+
+    /** The lease was renewed. {@code deltas} lead from {@code previous} to the current image. */
+    void onLease(ClusterImage previous, List<ImageDelta> deltas);
+
+    void onRejected(String reason);
+
+    NodeMessage.LeaseRequest createLeaseRequest(long requestId);
+
+    NodeStatus collectStatus(RegistryMessage.StatusRequest request);
+  }
+
+  private record RenewalWaiter(long firstRequestId, long deadlineNanos, Runnable callback) {}
+
+  private record AdminCall(
+      Address address, long deadlineNanos, Consumer<byte @Nullable []> callback) {}
+
+  public RegistrySession(
+      EventLoop loop,
+      Network network,
+      List<Address> registryAddresses,
+      NodeMessage.Register registration,
+      Listener listener) {
+    this.loop = loop;
+    this.registration = registration;
+    this.listener = listener;
+    self = new Roster.Reader(registration.nodeId(), 0);
+    nextRequestId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    lastRequestNanos = loop.getNanoTime();
+    lease = new Lease(0, lastRequestNanos, lastRequestNanos, 0);
+    connections =
+        new RegistryConnections(
+            loop,
+            network,
+            registryAddresses,
+            new RegistryConnections.Listener() {
+              @Override
+              public void onMessage(Address sender, RegistryMessage message) {
+                handleMessage(sender, message);
+              }
+
+              @Override
+              public void onLost(Address address) {
+                failAdminCalls(call -> call.address.equals(address));
+                scheduleRequest(RETRY_NANOS);
+              }
+            });
+  }
+
+  public void start() {
+    sendRequest();
+  }
+
+  public ClusterImage getImage() {
+    return image;
+  }
+
+  public Lease getLease() {
+    return lease;
+  }
+
+  public boolean hasLease() {
+    return lease.isValid(loop.getNanoTime());
+  }
+
+  public long getClusterTimeMicros() {
+    return lease.getClusterTimeMicros(loop.getNanoTime());
+  }
+
+  /** Returns this process. Its incarnation is 0 until it is registered. */
+  public Roster.Reader getSelf() {
+    return self;
+  }
+
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  public void send(NodeMessage message) {
+    connections.send(message);
+  }
+
+  /** Sends the next lease request early. */
+  public void renewSoon() {
+    scheduleRequest(MIN_REQUEST_INTERVAL_NANOS);
+  }
+
+  /**
+   * Runs {@code callback} once the image includes every change that was acknowledged before this
+   * call, or after a timeout.
+   */
+  public void runAfterRenewal(Runnable callback) {
+    renewalWaiters.add(
+        new RenewalWaiter(nextRequestId, loop.getNanoTime() + RENEWAL_TIMEOUT_NANOS, callback));
+    renewSoon();
+  }
+
+  /** Relays a request. {@code callback} receives the reply, or null if the outcome is unknown. */
+  public void callAdmin(byte[] request, Consumer<byte @Nullable []> callback) {
+    long requestId = nextRequestId++;
+    Address address = connections.send(new NodeMessage.AdminCall(requestId, request));
+    adminCalls.put(
+        requestId, new AdminCall(address, loop.getNanoTime() + ADMIN_TIMEOUT_NANOS, callback));
+  }
+
+  /** Makes the next request follow the last one by at most {@code intervalNanos}. */
+  private void scheduleRequest(long intervalNanos) {
+    long deadlineNanos = lastRequestNanos + intervalNanos;
+    if (timer != null) {
+      if (timerDeadlineNanos - deadlineNanos <= 0) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerDeadlineNanos = deadlineNanos;
+    timer = loop.schedule(Math.max(0, deadlineNanos - loop.getNanoTime()), this::sendRequest);
+  }
+
+  private void sendRequest() {
+    long now = loop.getNanoTime();
+    timer = null;
+    lastRequestNanos = now;
+    scheduleRequest(LeaseTimes.RENEWAL_INTERVAL_NANOS);
+    if (self.incarnation() == 0) {
+      connections.sendHeartbeat(registration);
+    } else {
+      long requestId = nextRequestId++;
+      sentNanosByRequestId.values().removeIf(sent -> now - sent > 10 * LeaseTimes.LEASE_NANOS);
+      sentNanosByRequestId.put(requestId, now);
+      connections.sendHeartbeat(listener.createLeaseRequest(requestId));
+    }
+    releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0);
+    failAdminCalls(call -> now - call.deadlineNanos >= 0);
+  }
+
+  private void handleMessage(Address sender, RegistryMessage message) {
+    switch (message) {
+      case RegistryMessage.Registered registered -> {
+        if (self.incarnation() == 0) {
+          self = new Roster.Reader(self.nodeId(), registered.incarnation());
+          clusterId = registered.clusterId();
+          listener.onRegistered(clusterId);
+          renewSoon();
+        }
+      }
+      case RegistryMessage.Rejected rejected -> listener.onRejected(rejected.reason());
+      case RegistryMessage.LeaseGrant grant -> {
+        handleGrant(grant);
+        failAdminCalls(call -> !call.address.equals(sender));
+      }
+      case RegistryMessage.EpochNotice notice -> {
+        if (notice.epoch() > image.epoch()) {
+          renewSoon();
+        }
+      }
+      case RegistryMessage.StatusRequest request ->
+          connections.sendTo(
+              sender,
+              new NodeMessage.StatusReply(request.requestId(), listener.collectStatus(request)));
+      case RegistryMessage.AdminResult result -> {
+        AdminCall call = adminCalls.remove(result.requestId());
+        if (call != null) {
+          call.callback.accept(result.reply());
+        }
+      }
+      case RegistryMessage.NotLeader _ -> {}
+    }
+  }
+
+  private void handleGrant(RegistryMessage.LeaseGrant grant) {
+    Long sentNanos = sentNanosByRequestId.remove(grant.requestId());
+    if (sentNanos == null) {
+      return;
+    }
+    ClusterImage previous = image;
+    ClusterImage next = image;
+    List<ImageDelta> applied = new ArrayList<>();
+    for (ImageDelta delta : grant.deltas()) {
+      if (delta.epoch() > next.epoch()
+          && (delta.fromEpoch() == next.epoch() || delta.fromEpoch() == 0)) {
+        next = next.apply(delta);
+        applied.add(delta);
+      }
+    }
+    if (next.epoch() < grant.epoch()) {
+      return;
+    }
+    image = next;
+    lease = lease.renew(image.epoch(), sentNanos, loop.getNanoTime(), grant.clusterTimeMicros());
+    listener.onLease(previous, applied);
+    releaseRenewalWaiters(waiter -> waiter.firstRequestId <= grant.requestId());
+  }
+
+  private void releaseRenewalWaiters(Predicate<RenewalWaiter> condition) {
+    while (!renewalWaiters.isEmpty() && condition.test(renewalWaiters.getFirst())) {
+      renewalWaiters.removeFirst().callback.run();
+    }
+  }
+
+  private void failAdminCalls(Predicate<AdminCall> condition) {
+    List<AdminCall> failed = adminCalls.values().stream().filter(condition).toList();
+    adminCalls.values().removeIf(condition);
+    failed.forEach(call -> call.callback.accept(null));
+  }
+}

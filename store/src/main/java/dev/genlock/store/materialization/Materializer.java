@@ -1,0 +1,234 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.Primary;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.replication.ShardReplica;
+import dev.genlock.store.state.BatchLimits;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accepts writes for the shards that this node leads, and schedules their entries.
+ *
+ * <p>Entries are built in rounds, at most one round every {@link #ROUND_INTERVAL_NANOS}, so that
+ * the entries of all shards share their frames and disk syncs. An idle node starts a round at once.
+ */
+public final class Materializer {
+  private static final long ROUND_INTERVAL_NANOS = 3_000_000;
+  private static final long MAX_WAITING_BYTES_PER_SHARD = 4 << 20;
+  private static final long MAX_WAITING_BYTES = 64 << 20;
+  private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
+
+  /** Backfills leave the loop this much idle time for each unit that they use. */
+  private static final int BACKFILL_IDLE_RATIO = 2;
+
+  private final EventLoop loop;
+  private final RegistrySession session;
+  private final ReplicaSet replicas;
+  private final BatchLimits limits;
+  private final BooleanSupplier hasFreeMemory;
+  private final GenerationIndex generations;
+  private final EntryBuilder builder;
+  private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
+  private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
+  private boolean roundScheduled;
+  private long nextRoundNanos;
+  private long nextReportNanos;
+  private long backfillStartNanos;
+  private long nextBackfillNanos;
+
+  public Materializer(
+      EventLoop loop,
+      RegistrySession session,
+      ReplicaSet replicas,
+      TransformCompiler compiler,
+      BatchLimits limits,
+      BooleanSupplier hasFreeMemory) {
+    this.loop = loop;
+    this.session = session;
+    this.replicas = replicas;
+    this.limits = limits;
+    this.hasFreeMemory = hasFreeMemory;
+    generations =
+        new GenerationIndex(
+            loop, compiler, () -> writers.values().forEach(ShardWriter::handleGenerationChange));
+    builder = new EntryBuilder(generations);
+    nextRoundNanos = loop.getNanoTime();
+    nextReportNanos = nextRoundNanos;
+    nextBackfillNanos = nextRoundNanos;
+  }
+
+  /** Follows a new image, after the replicas have. */
+  public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
+    generations.update(image, deltas);
+    for (ShardReplica replica : replicas.getAll()) {
+      Primary primary = replica.getPrimary();
+      int shardId = replica.getState().getShardId();
+      if (primary != null && !writers.containsKey(shardId)) {
+        int keyspaceId = Objects.requireNonNull(image.rosters().get(shardId)).keyspaceId();
+        ShardWriter writer =
+            new ShardWriter(this, generations, primary, replica.getState(), keyspaceId);
+        primary.setListener(writer);
+        writers.put(shardId, writer);
+        schedule(writer);
+      }
+    }
+  }
+
+  /** Queues a write, or throws. {@code callback} receives null once it is saved, or the failure. */
+  public void write(ClientRequest.Write write, Consumer<@Nullable GenlockException> callback) {
+    ShardWriter writer = writers.get(write.shardId());
+    if (writer == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_PRIMARY,
+          "node " + session.getSelf().nodeId() + " is not the primary of shard " + write.shardId());
+    }
+    long waitingBytes = 0;
+    for (ShardWriter other : writers.values()) {
+      waitingBytes += other.getWaitingBytes();
+    }
+    if (writer.getWaitingBytes() > MAX_WAITING_BYTES_PER_SHARD
+        || waitingBytes > MAX_WAITING_BYTES) {
+      throw new GenlockException(
+          ErrorCode.OVERLOADED,
+          "shard "
+              + write.shardId()
+              + " has "
+              + writer.getWaitingBytes()
+              + " bytes of waiting writes");
+    }
+    if (!hasFreeMemory.getAsBoolean()) {
+      throw new GenlockException(
+          ErrorCode.INSUFFICIENT_MEMORY,
+          "the tables of node %s have reached its memory limit; add nodes or retire generations"
+              .formatted(session.getSelf().nodeId()));
+    }
+    Keyspace keyspace =
+        Objects.requireNonNull(session.getImage().keyspaces().get(writer.getKeyspaceId()));
+    WriteValidator.validate(write, keyspace, generations, getClusterTimeMicros());
+    writer.add(
+        new ShardWriter.Write(
+            write.rows(), write.kind() == ClientRequest.WriteKind.PUSH, callback));
+  }
+
+  /** Returns the completed backfills that the image still shows as running, if a report is due. */
+  public List<CompletedBackfill> collectCompletedBackfills() {
+    long now = loop.getNanoTime();
+    if (now - nextReportNanos < 0) {
+      return List.of();
+    }
+    nextReportNanos = now + REPORT_INTERVAL_NANOS;
+    List<CompletedBackfill> completed = new ArrayList<>();
+    for (GenerationIndex.View view : generations.getViews()) {
+      ViewGeneration generation = view.generation;
+      if (view.stopping || generation.state() != GenerationState.BACKFILLING) {
+        continue;
+      }
+      List<Integer> shardIds =
+          writers.values().stream()
+              .filter(
+                  writer ->
+                      writer
+                              .getState()
+                              .findCompleteRows(generation.id(), generation.backfillEpoch())
+                          != null)
+              .map(ShardWriter::getShardId)
+              .toList();
+      if (!shardIds.isEmpty()) {
+        completed.add(new CompletedBackfill(generation.id(), generation.backfillEpoch(), shardIds));
+      }
+    }
+    return completed;
+  }
+
+  long getClusterTimeMicros() {
+    return session.getClusterTimeMicros();
+  }
+
+  void reportBackfillsSoon() {
+    nextReportNanos = loop.getNanoTime();
+    session.renewSoon();
+  }
+
+  void remove(ShardWriter writer) {
+    writers.remove(writer.getShardId());
+    scheduled.remove(writer);
+  }
+
+  void schedule(ShardWriter writer) {
+    if (writer.hasWork()) {
+      scheduled.add(writer);
+      scheduleRound();
+    }
+  }
+
+  /** Readers hold the committed rows as pending, so they are told now unless a round is due. */
+  void scheduleAfterCommit(ShardWriter writer) {
+    if (writer.getWaitingBytes() >= limits.writeBytes()) {
+      nextRoundNanos = loop.getNanoTime();
+    }
+    schedule(writer);
+    writer.announceCommit();
+  }
+
+  boolean tryBeginBackfill() {
+    backfillStartNanos = loop.getNanoTime();
+    return backfillStartNanos - nextBackfillNanos >= 0 && hasFreeMemory.getAsBoolean();
+  }
+
+  void endBackfill() {
+    long now = loop.getNanoTime();
+    long usedNanos = Math.min(now - backfillStartNanos, ROUND_INTERVAL_NANOS);
+    // Credit from up to one round of idle time lets several shards backfill in the same round.
+    long creditLimit = now - ROUND_INTERVAL_NANOS;
+    nextBackfillNanos =
+        (nextBackfillNanos - creditLimit > 0 ? nextBackfillNanos : creditLimit)
+            + (1 + BACKFILL_IDLE_RATIO) * usedNanos;
+  }
+
+  private void scheduleRound() {
+    if (!roundScheduled) {
+      roundScheduled = true;
+      loop.schedule(Math.max(0, nextRoundNanos - loop.getNanoTime()), this::runRound);
+    }
+  }
+
+  /** Stops after one batch's worth of work, so that peers' messages are handled in between. */
+  private void runRound() {
+    nextRoundNanos = loop.getNanoTime() + ROUND_INTERVAL_NANOS;
+    int inputBytes = 0;
+    for (ShardWriter writer : List.copyOf(scheduled)) {
+      if (inputBytes >= limits.writeBytes()) {
+        nextRoundNanos -= ROUND_INTERVAL_NANOS;
+        break;
+      }
+      scheduled.remove(writer);
+      if (writer.hasWork()) {
+        inputBytes += writer.appendEntry(builder, limits);
+        schedule(writer);
+      }
+    }
+    roundScheduled = false;
+    if (!scheduled.isEmpty()) {
+      scheduleRound();
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.store.replication.Primary;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.TableCommand;
+import dev.genlock.store.table.RowTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Produces the entries of one shard while this node is its primary: the commands that make its
+ * tables follow the image, the waiting writes, and the backfills.
+ *
+ * <p>A backfill adds the rows that a started view lacks. Writes keep all other rows current, so it
+ * is complete exactly when the view has as many rows as its source, and a new primary resumes it by
+ * scanning again.
+ */
+final class ShardWriter implements Primary.Listener {
+  private final Materializer materializer;
+  private final GenerationIndex generations;
+  private final Primary primary;
+  private final ShardState state;
+  private final int keyspaceId;
+  private final ArrayDeque<Write> waiting = new ArrayDeque<>();
+  private final List<Write> appended = new ArrayList<>();
+  private final ArrayDeque<ShardTable.View> backfills = new ArrayDeque<>();
+  private long backfillCursor;
+  private long waitingBytes;
+  private boolean tablesMatchImage;
+  private boolean canCompute;
+  private boolean owesAnnouncement;
+  private boolean completesBackfill;
+
+  /** {@code callback} receives null once the rows are saved, or the failure. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Write(
+      byte[] rows, boolean provesProgress, Consumer<@Nullable GenlockException> callback) {}
+
+  ShardWriter(
+      Materializer materializer,
+      GenerationIndex generations,
+      Primary primary,
+      ShardState state,
+      int keyspaceId) {
+    this.materializer = materializer;
+    this.generations = generations;
+    this.primary = primary;
+    this.state = state;
+    this.keyspaceId = keyspaceId;
+  }
+
+  int getShardId() {
+    return state.getShardId();
+  }
+
+  int getKeyspaceId() {
+    return keyspaceId;
+  }
+
+  ShardState getState() {
+    return state;
+  }
+
+  long getWaitingBytes() {
+    return waitingBytes;
+  }
+
+  void add(Write write) {
+    waiting.add(write);
+    waitingBytes += write.rows.length;
+    materializer.schedule(this);
+  }
+
+  void handleGenerationChange() {
+    tablesMatchImage = false;
+    materializer.schedule(this);
+  }
+
+  @Override
+  public void onIdle() {
+    complete(appended, null);
+    owesAnnouncement = true;
+    if (completesBackfill) {
+      completesBackfill = false;
+      materializer.reportBackfillsSoon();
+    }
+    materializer.scheduleAfterCommit(this);
+  }
+
+  @Override
+  public void onClosed() {
+    GenlockException failure =
+        new GenlockException(
+            ErrorCode.NOT_PRIMARY, "the primary of shard " + getShardId() + " changed");
+    complete(appended, failure);
+    complete(waiting, failure);
+    materializer.remove(this);
+  }
+
+  /** Tells the readers of a commit that no new entry has announced. */
+  void announceCommit() {
+    if (owesAnnouncement && primary.isIdle()) {
+      primary.announceCommit();
+    }
+    owesAnnouncement = false;
+  }
+
+  boolean hasWork() {
+    return primary.isIdle()
+        && (!tablesMatchImage || (canCompute && !(waiting.isEmpty() && backfills.isEmpty())));
+  }
+
+  /** Appends at most one entry, and returns the bytes of source rows that it processed. */
+  int appendEntry(EntryBuilder builder, BatchLimits limits) {
+    builder.begin();
+    int inputBytes = 0;
+    if (!tablesMatchImage) {
+      tablesMatchImage = !addTableCommands(builder);
+    }
+    if (tablesMatchImage && canCompute) {
+      while (!waiting.isEmpty() && inputBytes < limits.writeBytes()) {
+        Write write = waiting.removeFirst();
+        builder.addWrite(state, write.rows, write.provesProgress);
+        appended.add(write);
+        inputBytes += write.rows.length;
+      }
+      waitingBytes -= inputBytes;
+      inputBytes += addBackfills(builder, limits.backfillBytes());
+    }
+    LogEntry.Content content = builder.finish(materializer.getClusterTimeMicros());
+    if (content.isEmpty()) {
+      // Committed rows already supersede these writes.
+      complete(appended, null);
+    } else {
+      owesAnnouncement = false;
+      primary.append(content);
+    }
+    return inputBytes;
+  }
+
+  /** Adds the commands that start and drop tables, and returns whether there are any. */
+  private boolean addTableCommands(EntryBuilder builder) {
+    List<TableCommand> commands = new ArrayList<>();
+    for (GenerationIndex.View view : generations.getViews()) {
+      ViewGeneration generation = view.generation;
+      if (generation.keyspaceId() == keyspaceId
+          && !view.stopping
+          && view.evaluator != null
+          && !(state.findTable(generation.id()) instanceof ShardTable.View table
+              && table.getBackfillEpoch() >= generation.backfillEpoch())) {
+        commands.add(
+            new TableCommand(
+                TableCommand.Kind.START_VIEW,
+                generation.id(),
+                generation.sourceId(),
+                generation.backfillEpoch()));
+      }
+    }
+    ShardTable.View firstBackfill = backfills.peekFirst();
+    backfills.clear();
+    canCompute = true;
+    for (ShardTable.View table : state.getViews()) {
+      GenerationIndex.View view = generations.findView(table.getId());
+      if (generations.isFenced(table.getId())) {
+        commands.add(new TableCommand(TableCommand.Kind.DROP_TABLE, table.getId(), 0, 0));
+      } else if (view == null || view.evaluator == null) {
+        canCompute = false;
+      } else if (!view.stopping && table.getCompletedEpoch() < table.getBackfillEpoch()) {
+        backfills.add(table);
+      }
+    }
+    // The backfill in progress keeps its turn and its cursor.
+    if (firstBackfill != null && backfills.remove(firstBackfill)) {
+      backfills.addFirst(firstBackfill);
+    } else {
+      backfillCursor = 0;
+    }
+    for (ShardTable.Source source : state.getSources()) {
+      if (generations.findSource(source.getId()) == null && source.getViews().isEmpty()) {
+        commands.add(new TableCommand(TableCommand.Kind.DROP_TABLE, source.getId(), 0, 0));
+      }
+    }
+    commands.forEach(builder::addCommand);
+    return !commands.isEmpty();
+  }
+
+  private int addBackfills(EntryBuilder builder, int maxBytes) {
+    ShardTable.View first = backfills.peekFirst();
+    for (Iterator<ShardTable.View> views = backfills.iterator(); views.hasNext(); ) {
+      ShardTable.View view = views.next();
+      if (view.getRows().getRowCount() == getSource(view).getRows().getRowCount()) {
+        builder.addCommand(
+            new TableCommand(
+                TableCommand.Kind.COMPLETE_VIEW, view.getId(), 0, view.getBackfillEpoch()));
+        completesBackfill = true;
+        views.remove();
+      }
+    }
+    ShardTable.View view = backfills.peekFirst();
+    if (view != first) {
+      backfillCursor = 0;
+    }
+    if (view == null || !materializer.tryBeginBackfill()) {
+      return 0;
+    }
+    long cursor = builder.addBackfill(getSource(view), view, backfillCursor, maxBytes);
+    backfillCursor = cursor == RowTable.SCAN_END ? 0 : cursor;
+    materializer.endBackfill();
+    return maxBytes;
+  }
+
+  private ShardTable.Source getSource(ShardTable.View view) {
+    return (ShardTable.Source) Objects.requireNonNull(state.findTable(view.getSourceId()));
+  }
+
+  private static void complete(Collection<Write> writes, @Nullable GenlockException failure) {
+    writes.forEach(write -> write.callback.accept(failure));
+    writes.clear();
+  }
+}

@@ -1,0 +1,155 @@
+package dev.genlock.store.node;
+
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.Staleness;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.replication.ShardReplica;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.table.RowTable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Sums the state of a node's replicas for the registry. */
+final class StatusCollector {
+  private static final int SAMPLE_ROWS_PER_SHARD = 512;
+
+  private final ClusterImage image;
+  private final RegistryMessage.StatusRequest request;
+  private final RandomGenerator random;
+  private final long clusterTimeMicros;
+  private final List<NodeStatus.Shard> shards = new ArrayList<>();
+  private final Map<Integer, NodeStatus.Source> sources = new TreeMap<>();
+  private final Map<Integer, NodeStatus.View> views = new TreeMap<>();
+  private final RowBlockWriter sample = new RowBlockWriter();
+
+  StatusCollector(
+      RegistrySession session, RegistryMessage.StatusRequest request, RandomGenerator random) {
+    this.request = request;
+    this.random = random;
+    image = session.getImage();
+    clusterTimeMicros = session.getClusterTimeMicros();
+  }
+
+  NodeStatus collect(ReplicaSet replicas, List<NodeStatus.RouteUse> routes) {
+    for (ShardReplica replica : replicas.getAll()) {
+      ShardState state = replica.getState();
+      long viewByteCount = sumBytes(state.getViews());
+      shards.add(
+          new NodeStatus.Shard(
+              state.getShardId(),
+              replica.getTerm(),
+              replica.isLeading(),
+              viewByteCount + sumBytes(state.getSources()),
+              viewByteCount,
+              state.getReadKeyCount(),
+              state.getWrittenRowCount()));
+      if (replica.isLeading()) {
+        select(state, state.getSources(), request.sourceIds(), ShardTable.Source.class)
+            .forEach(this::addSource);
+        select(state, state.getViews(), request.viewIds(), ShardTable.View.class)
+            .forEach(this::addView);
+      }
+    }
+    return new NodeStatus(
+        image.epoch(), shards, List.copyOf(sources.values()), List.copyOf(views.values()), routes);
+  }
+
+  private static <T extends ShardTable> Collection<T> select(
+      ShardState state, Collection<T> all, @Nullable List<Integer> tableIds, Class<T> type) {
+    return tableIds == null
+        ? all
+        : tableIds.stream()
+            .distinct()
+            .map(state::findTable)
+            .filter(type::isInstance)
+            .map(type::cast)
+            .toList();
+  }
+
+  private static long sumBytes(Collection<? extends ShardTable> tables) {
+    return tables.stream().mapToLong(table -> table.getRows().getByteCount()).sum();
+  }
+
+  private void addSource(ShardTable.Source table) {
+    SourceGeneration source = image.sources().get(table.getId());
+    if (source == null) {
+      return;
+    }
+    sources.merge(
+        table.getId(),
+        new NodeStatus.Source(
+            table.getId(),
+            table.getRows().getRowCount(),
+            table.getRows().getByteCount(),
+            table.getNewestEventTimeMicros(),
+            List.copyOf(table.getActivity())),
+        (first, second) -> {
+          List<NodeStatus.Interval> activity = new ArrayList<>(first.activity());
+          activity.addAll(second.activity());
+          return new NodeStatus.Source(
+              first.sourceId(),
+              first.rowCount() + second.rowCount(),
+              first.byteCount() + second.byteCount(),
+              Math.max(first.newestEventTimeMicros(), second.newestEventTimeMicros()),
+              NodeStatus.Interval.merge(activity, source.getMaxLagMicros()));
+        });
+  }
+
+  private void addView(ShardTable.View table) {
+    ViewGeneration view = image.views().get(table.getId());
+    if (view == null) {
+      return;
+    }
+    RowTable rows = table.getRows();
+    long freshRowCount = request.sampleCoverage() ? estimateFreshRows(rows, view.definition()) : -1;
+    views.merge(
+        table.getId(),
+        new NodeStatus.View(table.getId(), rows.getRowCount(), rows.getByteCount(), freshRowCount),
+        (first, second) ->
+            new NodeStatus.View(
+                first.viewId(),
+                first.rowCount() + second.rowCount(),
+                first.byteCount() + second.byteCount(),
+                Math.max(-1, first.freshRowCount() + second.freshRowCount())));
+  }
+
+  /** A row with a failed expression does not count, so a broken transform cannot be promoted. */
+  private long estimateFreshRows(RowTable table, ViewDefinition view) {
+    sample.clear();
+    table.sample(random, SAMPLE_ROWS_PER_SHARD, 0, sample);
+    RowLayout layout = RowLayout.of(view);
+    long maxStalenessMicros = Staleness.getMaxStalenessMicros(view);
+    byte[] block = sample.getBuffer();
+    long freshCount = 0;
+    for (RowBlockReader rows = new RowBlockReader(block, 0, sample.size()); rows.next(); ) {
+      int offset = rows.getRowOffset();
+      boolean fresh =
+          !RowHeader.isTombstone(block, offset)
+              && !Staleness.isStale(
+                  RowHeader.getEventTimeMicros(block, offset),
+                  maxStalenessMicros,
+                  clusterTimeMicros);
+      for (int column = 0; fresh && column < layout.getColumnCount(); column++) {
+        fresh = !layout.isError(block, offset, column);
+      }
+      freshCount += fresh ? 1 : 0;
+    }
+    return freshCount == 0 ? 0 : table.getRowCount() * freshCount / sample.getRowCount();
+  }
+}

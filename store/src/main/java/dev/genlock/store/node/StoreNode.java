@@ -1,0 +1,190 @@
+package dev.genlock.store.node;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.lease.Lease;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.materialization.Materializer;
+import dev.genlock.store.materialization.TransformCompiler;
+import dev.genlock.store.replication.PeerLinks;
+import dev.genlock.store.replication.ReplicaContext;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.replication.ReplicationMetrics;
+import dev.genlock.store.serving.ClientService;
+import dev.genlock.store.table.TableMemory;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * One incarnation of a store node. All of its state belongs to one protocol loop; only reads run on
+ * other loops. The host supplies the clock, network, disk and memory, binds the two ports, and ends
+ * the node by stopping its loops.
+ */
+public final class StoreNode {
+  private static final int RECLAIM_STEPS_PER_TICK = 5;
+
+  private final StoreNodeSettings settings;
+  private final Host host;
+  private final RegistrySession session;
+  private final PeerLinks links;
+  private final ReplicaSet replicas;
+  private final Materializer materializer;
+  private final ClientService clients;
+
+  /**
+   * The environment of a node.
+   *
+   * @param onRejected told, on the loop, that the registry requires this process to stop
+   */
+  public record Host(
+      EventLoop loop,
+      Network network,
+      ShardDisk disk,
+      TableMemory memory,
+      TransformCompiler compiler,
+      MeterRegistry meterRegistry,
+      Consumer<String> onRejected) {}
+
+  /** Must be called on the protocol loop. */
+  public StoreNode(StoreNodeSettings settings, Host host) {
+    this.settings = settings;
+    this.host = host;
+    NodeMessage.Register registration =
+        new NodeMessage.Register(
+            settings.nodeId(),
+            host.loop.getRandom().nextLong(),
+            host.disk.getClusterId(),
+            host.disk.getDiskId(),
+            settings.zone(),
+            settings.clientAddress(),
+            settings.peerAddress(),
+            settings.memoryLimitBytes());
+    session =
+        new RegistrySession(
+            host.loop,
+            host.network,
+            settings.registryAddresses(),
+            registration,
+            new SessionListener());
+    links = new PeerLinks(host.loop, host.network, session);
+    replicas =
+        new ReplicaSet(
+            new ReplicaContext(
+                host.loop,
+                host.disk,
+                host.memory,
+                links,
+                session,
+                settings.batchLimits(),
+                new ReplicationMetrics(host.meterRegistry)));
+    materializer =
+        new Materializer(
+            host.loop,
+            session,
+            replicas,
+            host.compiler,
+            settings.batchLimits(),
+            () -> host.memory.getUsedBytes() < settings.memoryLimitBytes());
+    clients =
+        new ClientService(
+            host.loop,
+            session,
+            replicas,
+            materializer,
+            host.memory,
+            settings.batchLimits(),
+            host.meterRegistry);
+  }
+
+  /** Loads the disk, which blocks, and then registers. Must be called on the protocol loop. */
+  public void start() {
+    replicas.recover();
+    session.start();
+    tick();
+  }
+
+  /** Returns the handler of a connection to the client port, which may belong to any loop. */
+  public FrameHandler acceptClient(Connection connection) {
+    return clients.accept(connection);
+  }
+
+  /** Returns the handler of a connection to the peer port, which belongs to the protocol loop. */
+  public FrameHandler acceptPeer(Connection connection) {
+    return links.createHandler(replicas::receive);
+  }
+
+  /** Returns the newest lease. Thread-safe. */
+  public Lease getLease() {
+    return clients.getView().getLease();
+  }
+
+  /** Tells the registry why the node is about to stop, so that it fails over without a timeout. */
+  public void announceStop(String reason) {
+    session.send(
+        new NodeMessage.Stopped(settings.nodeId(), session.getSelf().incarnation(), reason));
+  }
+
+  private void tick() {
+    host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
+    replicas.tick();
+    for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
+      host.memory.reclaim();
+    }
+  }
+
+  private final class SessionListener implements RegistrySession.Listener {
+    @Override
+    public void onRegistered(String clusterId) {
+      if (host.disk.getClusterId() == null) {
+        host.disk.saveClusterId(clusterId);
+      }
+    }
+
+    @Override
+    public void onLease(ClusterImage previous, List<ImageDelta> deltas) {
+      if (!deltas.isEmpty()) {
+        Set<Integer> changedShardIds = new TreeSet<>();
+        for (ImageDelta delta : deltas) {
+          delta.rosters().updated().forEach(roster -> changedShardIds.add(roster.shardId()));
+        }
+        replicas.updateImage(session.getImage(), changedShardIds);
+        materializer.updateImage(session.getImage(), deltas);
+      }
+      clients.updateLease(previous, deltas);
+    }
+
+    @Override
+    public void onRejected(String reason) {
+      host.onRejected.accept(reason);
+    }
+
+    @Override
+    public NodeMessage.LeaseRequest createLeaseRequest(long requestId) {
+      return new NodeMessage.LeaseRequest(
+          requestId,
+          settings.nodeId(),
+          session.getSelf().incarnation(),
+          session.getImage().epoch(),
+          host.memory.getUsedBytes(),
+          replicas.getSuspects(),
+          materializer.collectCompletedBackfills());
+    }
+
+    @Override
+    public NodeStatus collectStatus(RegistryMessage.StatusRequest request) {
+      return new StatusCollector(session, request, host.loop.getRandom())
+          .collect(replicas, request.includeRoutes() ? clients.listRouteUse() : List.of());
+    }
+  }
+}

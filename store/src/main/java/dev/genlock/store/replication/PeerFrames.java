@@ -1,0 +1,192 @@
+package dev.genlock.store.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.Append;
+import dev.genlock.store.replication.PeerMessage.CommitQuery;
+import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.LogQuery;
+import dev.genlock.store.replication.PeerMessage.LogReply;
+import dev.genlock.store.replication.PeerMessage.SnapshotAck;
+import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.state.LogEntry;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Encodes replication frames: the frame type, the sender's cluster id, node id and incarnation, and
+ * then any number of messages, each as a kind, shard id, term and its other fields.
+ */
+final class PeerFrames {
+  private static final byte APPEND = 1;
+  private static final byte ACK = 2;
+  private static final byte COMMIT_QUERY = 3;
+  private static final byte COMMIT_REPLY = 4;
+  private static final byte SNAPSHOT_CHUNK = 5;
+  private static final byte SNAPSHOT_ACK = 6;
+  private static final byte LOG_QUERY = 7;
+  private static final byte LOG_REPLY = 8;
+  private static final int MAX_FIXED_BYTES = 64;
+
+  private ByteBuffer output = allocate(1024);
+
+  /** A decoded frame. */
+  record Frame(String clusterId, Roster.Reader sender, List<PeerMessage> messages) {}
+
+  void beginFrame(String clusterId, Roster.Reader sender) {
+    output.clear().put(FrameType.REPLICATION);
+    putBytes(clusterId.getBytes(UTF_8));
+    putBytes(sender.nodeId().getBytes(UTF_8));
+    output.putLong(sender.incarnation());
+  }
+
+  int getFrameLength() {
+    return output.position();
+  }
+
+  void sendFrame(Connection connection) {
+    connection.send(output.array(), 0, output.position());
+  }
+
+  void add(PeerMessage message) {
+    reserve(0);
+    switch (message) {
+      case Append append -> {
+        putHeader(APPEND, message).putLong(append.previousIndex()).putLong(append.previousTerm());
+        output.putLong(append.commitIndex()).put(toByte(append.needsAck()));
+        output.putInt(append.entries().size());
+        for (LogEntry entry : append.entries()) {
+          putBytes(entry.getBytes());
+        }
+      }
+      case Ack ack -> {
+        putHeader(ACK, message).putLong(ack.replicaId()).putLong(ack.rosterVersion());
+        output.put(toByte(ack.hasDisk())).put(toByte(ack.accepted())).putLong(ack.index());
+      }
+      case CommitQuery query -> putHeader(COMMIT_QUERY, message).putLong(query.queryId());
+      case CommitReply reply ->
+          putHeader(COMMIT_REPLY, message).putLong(reply.queryId()).putLong(reply.commitIndex());
+      case SnapshotChunk chunk -> {
+        putHeader(SNAPSHOT_CHUNK, message).putLong(chunk.snapshotId()).putInt(chunk.sequence());
+        output.put(toByte(chunk.hasSourceRows())).put(toByte(chunk.last()));
+        putBytes(chunk.data());
+      }
+      case SnapshotAck ack ->
+          putHeader(SNAPSHOT_ACK, message).putLong(ack.snapshotId()).putInt(ack.sequence());
+      case LogQuery _ -> putHeader(LOG_QUERY, message);
+      case LogReply reply -> {
+        putHeader(LOG_REPLY, message).putLong(reply.lastTerm()).putLong(reply.lastIndex());
+        putBytes(reply.diskId().getBytes(UTF_8));
+      }
+    }
+  }
+
+  static Frame decode(byte[] buffer, int offset, int length) {
+    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length).order(ByteOrder.LITTLE_ENDIAN);
+    if (input.get() != FrameType.REPLICATION) {
+      throw GenlockException.invalidArgument(
+          "frame type " + buffer[offset] + " is not accepted on the peer port");
+    }
+    String clusterId = getText(input);
+    Roster.Reader sender = new Roster.Reader(getText(input), input.getLong());
+    List<PeerMessage> messages = new ArrayList<>();
+    while (input.hasRemaining()) {
+      messages.add(getMessage(input));
+    }
+    return new Frame(clusterId, sender, messages);
+  }
+
+  private static PeerMessage getMessage(ByteBuffer input) {
+    byte kind = input.get();
+    int shardId = input.getInt();
+    long term = input.getLong();
+    return switch (kind) {
+      case APPEND ->
+          new Append(
+              shardId,
+              term,
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.get() != 0,
+              getEntries(input));
+      case ACK ->
+          new Ack(
+              shardId,
+              term,
+              input.getLong(),
+              input.getLong(),
+              input.get() != 0,
+              input.get() != 0,
+              input.getLong());
+      case COMMIT_QUERY -> new CommitQuery(shardId, term, input.getLong());
+      case COMMIT_REPLY -> new CommitReply(shardId, term, input.getLong(), input.getLong());
+      case SNAPSHOT_CHUNK ->
+          new SnapshotChunk(
+              shardId,
+              term,
+              input.getLong(),
+              input.getInt(),
+              input.get() != 0,
+              input.get() != 0,
+              getBytes(input));
+      case SNAPSHOT_ACK -> new SnapshotAck(shardId, term, input.getLong(), input.getInt());
+      case LOG_QUERY -> new LogQuery(shardId, term);
+      case LOG_REPLY ->
+          new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
+      default -> throw GenlockException.invalidArgument("unknown peer message kind " + kind);
+    };
+  }
+
+  private static List<LogEntry> getEntries(ByteBuffer input) {
+    List<LogEntry> entries = new ArrayList<>(1);
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      entries.add(new LogEntry(getBytes(input)));
+    }
+    return entries;
+  }
+
+  private static String getText(ByteBuffer input) {
+    return new String(getBytes(input), UTF_8);
+  }
+
+  private static byte[] getBytes(ByteBuffer input) {
+    int length = input.getInt();
+    Objects.checkFromIndexSize(0, length, input.remaining());
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return bytes;
+  }
+
+  private ByteBuffer putHeader(byte kind, PeerMessage message) {
+    return output.put(kind).putInt(message.shardId()).putLong(message.term());
+  }
+
+  private void putBytes(byte[] bytes) {
+    reserve(bytes.length);
+    output.putInt(bytes.length).put(bytes);
+  }
+
+  private void reserve(int variableBytes) {
+    int needed = variableBytes + MAX_FIXED_BYTES;
+    if (output.remaining() < needed) {
+      output = allocate(2 * (output.position() + needed)).put(output.flip());
+    }
+  }
+
+  private static ByteBuffer allocate(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static byte toByte(boolean value) {
+    return (byte) (value ? 1 : 0);
+  }
+}

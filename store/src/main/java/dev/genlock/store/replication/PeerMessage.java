@@ -1,0 +1,75 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.store.state.LogEntry;
+import java.util.List;
+
+/** A message between two replicas of a shard. Any may be lost, delayed or duplicated. */
+public sealed interface PeerMessage {
+  int shardId();
+
+  /** Returns the sender's highest term. Messages of older terms are ignored. */
+  long term();
+
+  /**
+   * Entries that follow {@code (previousTerm, previousIndex)}, and the primary's commit index.
+   *
+   * @param needsAck false if the message only announces the commit index
+   */
+  record Append(
+      int shardId,
+      long term,
+      long previousIndex,
+      long previousTerm,
+      long commitIndex,
+      boolean needsAck,
+      List<LogEntry> entries)
+      implements PeerMessage {}
+
+  /**
+   * The answer to an append or a snapshot.
+   *
+   * @param replicaId grows whenever the process recreates or demotes its replica
+   * @param rosterVersion the newest roster that the sender has seen
+   * @param hasDisk whether the sender keeps source rows and acknowledges only what is on disk
+   * @param index if accepted, the sender's log matches up to here; else its commit index
+   */
+  record Ack(
+      int shardId,
+      long term,
+      long replicaId,
+      long rosterVersion,
+      boolean hasDisk,
+      boolean accepted,
+      long index)
+      implements PeerMessage {}
+
+  /** A reader with pending rows asks for the commit index. */
+  record CommitQuery(int shardId, long term, long queryId) implements PeerMessage {}
+
+  /** Sent only by a primary that has committed an entry of its own term. */
+  record CommitReply(int shardId, long term, long queryId, long commitIndex)
+      implements PeerMessage {}
+
+  /** Part of a snapshot. Chunk 0 is the header, and the others are row blocks. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record SnapshotChunk(
+      int shardId,
+      long term,
+      long snapshotId,
+      int sequence,
+      boolean hasSourceRows,
+      boolean last,
+      byte[] data)
+      implements PeerMessage {}
+
+  /** Asks for the next chunk. The last chunk is answered by an {@link Ack} instead. */
+  record SnapshotAck(int shardId, long term, long snapshotId, int sequence)
+      implements PeerMessage {}
+
+  /** Fences a durable member during cold recovery and asks for the end of its log. */
+  record LogQuery(int shardId, long term) implements PeerMessage {}
+
+  /** The end of a durable member's log. */
+  record LogReply(int shardId, long term, long lastTerm, long lastIndex, String diskId)
+      implements PeerMessage {}
+}

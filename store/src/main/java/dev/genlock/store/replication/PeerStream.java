@@ -1,0 +1,281 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.image.Roster;
+import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.Append;
+import dev.genlock.store.replication.PeerMessage.SnapshotAck;
+import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.StateScan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the primary's log to one process and tracks how much of it that process holds. One message
+ * is outstanding at a time. Uncommitted entries come from memory, older ones from disk, and a
+ * snapshot replaces those that a checkpoint has removed.
+ */
+final class PeerStream {
+  static final long UNKNOWN_INDEX = -1;
+
+  private static final int PROBE_TICKS = 3;
+  private static final int CHUNK_RETRY_TICKS = 10;
+  private static final int ABANDON_TICKS = 60;
+
+  private final Roster.Reader peer;
+  private final long term;
+  private final ShardState state;
+  private final ShardLog log;
+  private final ReplicaContext context;
+  private final Runnable onReachedTail;
+
+  private long replicaId;
+  private long rosterVersion;
+  private boolean hasDisk = true;
+  private long matchIndex = UNKNOWN_INDEX;
+  private long sentIndex;
+  private long sentTerm;
+  private int silentTicks;
+  private boolean readingDisk;
+  private boolean closed;
+  private @Nullable Snapshot snapshot;
+
+  private static final class Snapshot {
+    final StateScan scan;
+    SnapshotChunk chunk;
+
+    Snapshot(StateScan scan, SnapshotChunk chunk) {
+      this.scan = scan;
+      this.chunk = chunk;
+    }
+  }
+
+  /** {@code onReachedTail} runs when a message carries everything that has been committed. */
+  PeerStream(
+      Roster.Reader peer,
+      long term,
+      ShardState state,
+      ShardLog log,
+      ReplicaContext context,
+      Runnable onReachedTail) {
+    this.peer = peer;
+    this.term = term;
+    this.state = state;
+    this.log = log;
+    this.context = context;
+    this.onReachedTail = onReachedTail;
+    sentIndex = log.getCommitIndex();
+    sentTerm = log.getCommitTerm();
+  }
+
+  Roster.Reader getPeer() {
+    return peer;
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getRosterVersion() {
+    return rosterVersion;
+  }
+
+  boolean hasDisk() {
+    return hasDisk;
+  }
+
+  /** Returns whether the peer is responsive and still needs committed entries. */
+  boolean isCatchingUp() {
+    return replicaId != 0 && matchIndex < log.getCommitIndex() && silentTicks < ABANDON_TICKS;
+  }
+
+  /** Sends the uncommitted entries, which every reader and intact durable member can accept. */
+  void start() {
+    sendAfter(log.getCommitIndex());
+  }
+
+  /** Sends what the peer lacks, unless a message is outstanding. */
+  void sendNewEntries() {
+    if (!isBusy() && matchIndex >= sentIndex && matchIndex < log.getLastIndex()) {
+      silentTicks = 0;
+      sendAfter(matchIndex);
+    }
+  }
+
+  void announceCommit() {
+    if (matchIndex >= log.getCommitIndex() && matchIndex >= sentIndex) {
+      sendAppend(log.getCommitIndex(), log.getCommitTerm(), false, List.of());
+    }
+  }
+
+  /** Asks for an acknowledgement of the last message without repeating its entries. */
+  void probe() {
+    if (!isBusy()) {
+      sendAppend(sentIndex, sentTerm, true, List.of());
+    }
+  }
+
+  void handleAck(Ack ack) {
+    if (ack.replicaId() < replicaId) {
+      return;
+    }
+    if (ack.replicaId() > replicaId) {
+      replicaId = ack.replicaId();
+      hasDisk = ack.hasDisk();
+      matchIndex = UNKNOWN_INDEX;
+      endSnapshot();
+    }
+    rosterVersion = Math.max(rosterVersion, ack.rosterVersion());
+    if (ack.accepted()) {
+      matchIndex = Math.max(matchIndex, ack.index());
+      if (snapshot != null && matchIndex >= snapshot.scan.getHeader().index()) {
+        endSnapshot();
+      }
+      if (matchIndex >= log.getCommitIndex()) {
+        onReachedTail.run();
+      }
+      sendNewEntries();
+    } else if (!isBusy()) {
+      if (matchIndex < log.getCommitIndex()) {
+        matchIndex = UNKNOWN_INDEX;
+      }
+      silentTicks = 0;
+      sendAfter(Math.max(matchIndex, Math.min(ack.index(), log.getCommitIndex())));
+    }
+  }
+
+  void handleSnapshotAck(SnapshotAck ack) {
+    Snapshot current = snapshot;
+    if (current == null
+        || ack.snapshotId() != current.chunk.snapshotId()
+        || ack.sequence() != current.chunk.sequence()) {
+      return;
+    }
+    silentTicks = 0;
+    byte[] rows = current.scan.readChunk(context.limits.chunkBytes());
+    current.chunk =
+        new SnapshotChunk(
+            state.getShardId(),
+            term,
+            ack.snapshotId(),
+            ack.sequence() + 1,
+            hasDisk,
+            current.scan.isFinished(),
+            rows);
+    context.links.send(peer.nodeId(), current.chunk);
+  }
+
+  void tick() {
+    if (snapshot == null && matchIndex >= sentIndex) {
+      sendNewEntries();
+      return;
+    }
+    silentTicks++;
+    if (snapshot == null) {
+      if (silentTicks % PROBE_TICKS == 0) {
+        probe();
+      }
+    } else if (silentTicks >= ABANDON_TICKS) {
+      endSnapshot();
+    } else if (silentTicks % CHUNK_RETRY_TICKS == 0) {
+      // The acknowledgement of the last chunk may be lost after the transfer has ended.
+      if (snapshot.chunk.last()) {
+        sendAppend(sentIndex, sentTerm, true, List.of());
+      }
+      context.links.send(peer.nodeId(), snapshot.chunk);
+    }
+  }
+
+  void close() {
+    closed = true;
+    endSnapshot();
+  }
+
+  private boolean isBusy() {
+    return readingDisk || snapshot != null;
+  }
+
+  private void sendAfter(long index) {
+    if (index >= log.getCommitIndex()) {
+      sendEntries(index, log.getTerm(index), log.getEntriesAfter(index));
+      return;
+    }
+    long lastIndex = log.getCommitIndex();
+    readingDisk = true;
+    context.disk.readEntries(
+        state.getShardId(),
+        index + 1,
+        lastIndex,
+        context.limits.catchUpBytes(),
+        encodedEntries -> {
+          readingDisk = false;
+          if (closed) {
+            return;
+          }
+          if (encodedEntries.isEmpty()) {
+            startSnapshot();
+            return;
+          }
+          List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
+          sendEntries(index, entries.getFirst().getPreviousTerm(), entries);
+          if (sentIndex == lastIndex) {
+            onReachedTail.run();
+          }
+        });
+  }
+
+  private void sendEntries(long previousIndex, long previousTerm, List<LogEntry> entries) {
+    sentIndex = previousIndex + entries.size();
+    sentTerm = entries.isEmpty() ? previousTerm : entries.getLast().getTerm();
+    sendAppend(
+        previousIndex,
+        previousTerm,
+        true,
+        hasDisk ? entries : entries.stream().map(LogEntry::copyWithoutSourceRows).toList());
+  }
+
+  private void sendAppend(
+      long previousIndex, long previousTerm, boolean needsAck, List<LogEntry> entries) {
+    context.links.send(
+        peer.nodeId(),
+        new Append(
+            state.getShardId(),
+            term,
+            previousIndex,
+            previousTerm,
+            log.getCommitIndex(),
+            needsAck,
+            entries));
+  }
+
+  /** If no transfer is free, the next probe is rejected and leads here again. */
+  private void startSnapshot() {
+    sentIndex = log.getCommitIndex();
+    sentTerm = log.getCommitTerm();
+    if (matchIndex >= sentIndex || !context.tryStartTransfer()) {
+      return;
+    }
+    StateScan scan = new StateScan(state, sentIndex, sentTerm, hasDisk);
+    snapshot =
+        new Snapshot(
+            scan,
+            new SnapshotChunk(
+                state.getShardId(),
+                term,
+                context.createId(),
+                0,
+                hasDisk,
+                false,
+                scan.getHeader().encode()));
+    silentTicks = 0;
+    context.links.send(peer.nodeId(), snapshot.chunk);
+  }
+
+  private void endSnapshot() {
+    if (snapshot != null) {
+      snapshot = null;
+      context.endTransfer();
+    }
+  }
+}

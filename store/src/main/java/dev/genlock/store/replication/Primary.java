@@ -1,0 +1,323 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
+import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.SnapshotAck;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The primary of one shard for one term. It appends entries, commits them, and moves the roster
+ * towards its target.
+ *
+ * <p>An entry commits when every durable member has it on disk and every reader, departing reader
+ * and awaited joiner has it in memory. The first entry of the term is empty, and older entries
+ * commit only with it. Later entries are appended one at a time, each after the last has committed.
+ *
+ * <p>A joiner first catches up without delaying commits. Once it is near the end of the log,
+ * commits wait for it, and it is proposed when it holds every entry from before that wait. The
+ * members of a proposal are awaited until the roster's version changes, which decides the outcome.
+ */
+public final class Primary {
+  private static final int SUSPECT_TICKS = 20;
+  private static final int JOINER_TIMEOUT_TICKS = 10;
+  private static final int JOINER_BACKOFF_TICKS = 20;
+  private static final int PROPOSAL_RETRY_TICKS = 4;
+  private static final int HANDOVER_DELAY_TICKS = 20;
+
+  private final ReplicaContext context;
+  private final ShardState state;
+  private final ShardLog log;
+  private final Runnable onCommit;
+  private final long term;
+  private final String selfId;
+  private final TreeMap<String, PeerStream> streams = new TreeMap<>();
+
+  /** The joiners that commits wait for, with the last index from before the wait. */
+  private final TreeMap<String, Long> awaitedJoiners = new TreeMap<>();
+
+  private Roster roster;
+  private @Nullable ProposeRoster proposal;
+  private Listener listener = () -> {};
+  private boolean closed;
+  private long tickCount;
+  private long rosterTick;
+  private long nextJoinTick;
+  private int stalledTicks;
+
+  /** The producer of entries. */
+  public interface Listener {
+    /** Every entry has committed, so {@link #append} is allowed. It must not be called inline. */
+    void onIdle();
+
+    /** The role ended. An uncommitted entry may still be committed by the next primary. */
+    default void onClosed() {}
+  }
+
+  Primary(
+      Roster roster, ReplicaContext context, ShardState state, ShardLog log, Runnable onCommit) {
+    this.roster = roster;
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.onCommit = onCommit;
+    term = roster.term();
+    selfId = context.session.getSelf().nodeId();
+  }
+
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  public boolean isIdle() {
+    return !closed && isEstablished() && log.getCommitIndex() == log.getLastIndex();
+  }
+
+  /** Appends the next entry. The primary must be idle. */
+  public void append(LogEntry.Content content) {
+    log.append(
+        LogEntry.create(
+            term, log.getLastIndex() + 1, log.getLastTerm(), log.getCommitIndex(), content));
+    streams.values().forEach(PeerStream::sendNewEntries);
+  }
+
+  /** Tells idle members the commit index. The next {@link #append} would do so too. */
+  public void announceCommit() {
+    streams.values().forEach(PeerStream::announceCommit);
+  }
+
+  boolean isEstablished() {
+    return log.getCommitTerm() == term;
+  }
+
+  boolean needsOldEntries() {
+    return streams.values().stream().anyMatch(PeerStream::isCatchingUp);
+  }
+
+  void start() {
+    context.metrics.primaryTerms.increment();
+    append(LogEntry.Content.createEmpty());
+    updateRoster(roster);
+  }
+
+  /** Takes the roster of a new image, in which the roster or a node may have changed. */
+  void updateRoster(Roster newRoster) {
+    if (newRoster.version() != roster.version()) {
+      proposal = null;
+      rosterTick = tickCount;
+    }
+    roster = newRoster;
+    Map<String, Roster.Reader> peers = listPeers();
+    for (PeerStream stream : List.copyOf(streams.values())) {
+      Roster.Reader peer = stream.getPeer();
+      if (!peer.equals(peers.get(peer.nodeId()))) {
+        streams.remove(peer.nodeId());
+        stream.close();
+      }
+    }
+    awaitedJoiners.keySet().removeIf(id -> !streams.containsKey(id) || !isJoiner(getStream(id)));
+    for (Roster.Reader peer : peers.values()) {
+      if (!streams.containsKey(peer.nodeId())) {
+        PeerStream stream =
+            new PeerStream(peer, term, state, log, context, () -> awaitJoiner(peer.nodeId()));
+        streams.put(peer.nodeId(), stream);
+        stream.start();
+      }
+    }
+    advance();
+  }
+
+  void handleAck(Roster.Reader sender, Ack ack) {
+    PeerStream stream = streams.get(sender.nodeId());
+    if (stream != null && stream.getPeer().equals(sender)) {
+      stream.handleAck(ack);
+      advance();
+    }
+  }
+
+  void handleSnapshotAck(Roster.Reader sender, SnapshotAck ack) {
+    PeerStream stream = streams.get(sender.nodeId());
+    if (stream != null && stream.getPeer().equals(sender)) {
+      stream.handleSnapshotAck(ack);
+    }
+  }
+
+  /** Commits the log if every awaited member holds it, and proposes joiners that are ready. */
+  void advance() {
+    long lastIndex = log.getLastIndex();
+    if (log.getCommitIndex() < lastIndex
+        && log.getStoredIndex() >= lastIndex
+        && listBlockingMembers().isEmpty()
+        && awaitedJoiners.keySet().stream().noneMatch(this::isBehind)) {
+      stalledTicks = 0;
+      log.commit(lastIndex);
+      context.metrics.commits.increment();
+      onCommit.run();
+      listener.onIdle();
+    }
+    if (!awaitedJoiners.isEmpty()) {
+      proposeRoster();
+    }
+  }
+
+  void tick(Set<String> suspects) {
+    tickCount++;
+    streams.values().forEach(PeerStream::tick);
+    // Members are blamed only while this node's own disk is not the cause.
+    if (log.getCommitIndex() < log.getLastIndex() && log.getStoredIndex() >= log.getLastIndex()) {
+      stalledTicks++;
+    }
+    if (stalledTicks >= SUSPECT_TICKS) {
+      for (String nodeId : listBlockingMembers()) {
+        PeerStream stream = streams.get(nodeId);
+        if (stream != null && roster.readers().contains(stream.getPeer())) {
+          suspects.add(nodeId);
+        }
+      }
+    }
+    if (stalledTicks > 0
+        && stalledTicks % JOINER_TIMEOUT_TICKS == 0
+        && awaitedJoiners.keySet().removeIf(this::isBehind)) {
+      nextJoinTick = tickCount + JOINER_BACKOFF_TICKS;
+      advance();
+    }
+    for (PeerStream stream : streams.values()) {
+      boolean isStale =
+          stream.getRosterVersion() != roster.version()
+              || !awaitedJoiners.containsKey(stream.getPeer().nodeId());
+      if (isStale && isJoiner(stream) && stream.getMatchIndex() >= log.getCommitIndex()) {
+        stream.probe();
+      }
+    }
+    if (proposal == null) {
+      proposeRoster();
+    } else if (tickCount % PROPOSAL_RETRY_TICKS == 0) {
+      context.session.send(proposal);
+    }
+  }
+
+  void close() {
+    closed = true;
+    streams.values().forEach(PeerStream::close);
+    listener.onClosed();
+  }
+
+  /** Returns the current process of each node that must or should hold the log. */
+  private Map<String, Roster.Reader> listPeers() {
+    Set<String> nodeIds = new TreeSet<>(roster.target().voters());
+    nodeIds.addAll(roster.target().caches());
+    roster.voters().forEach(voter -> nodeIds.add(voter.nodeId()));
+    roster.readers().forEach(reader -> nodeIds.add(reader.nodeId()));
+    roster.departing().forEach(member -> nodeIds.add(member.nodeId()));
+    nodeIds.remove(selfId);
+    Map<String, Roster.Reader> peers = new TreeMap<>();
+    for (String nodeId : nodeIds) {
+      NodeInfo node = context.session.getImage().nodes().get(nodeId);
+      if (node != null
+          && (node.live()
+              || roster.durable().contains(nodeId)
+              || roster.hasReader(nodeId, node.incarnation())
+              || roster.hasDeparting(nodeId, node.incarnation())
+              || (proposal != null && streams.containsKey(nodeId)))) {
+        peers.put(nodeId, new Roster.Reader(nodeId, node.incarnation()));
+      }
+    }
+    return peers;
+  }
+
+  /** Returns the members of the roster or the proposal that lack the last entry. */
+  private List<String> listBlockingMembers() {
+    List<String> blocking = new ArrayList<>(0);
+    addBlockingMembers(roster.durable(), roster.readers(), blocking);
+    for (Roster.Departing member : roster.departing()) {
+      addIfBlocking(member.nodeId(), member.incarnation(), blocking);
+    }
+    if (proposal != null) {
+      addBlockingMembers(proposal.durable(), proposal.readers(), blocking);
+    }
+    return blocking;
+  }
+
+  private void addBlockingMembers(
+      List<String> durable, List<Roster.Reader> readers, List<String> blocking) {
+    for (String nodeId : durable) {
+      if (!nodeId.equals(selfId) && (isBehind(nodeId) || !getStream(nodeId).hasDisk())) {
+        blocking.add(nodeId);
+      }
+    }
+    for (Roster.Reader reader : readers) {
+      addIfBlocking(reader.nodeId(), reader.incarnation(), blocking);
+    }
+  }
+
+  private void addIfBlocking(String nodeId, long incarnation, List<String> blocking) {
+    boolean holdsLog =
+        nodeId.equals(selfId)
+            ? incarnation == context.session.getSelf().incarnation()
+            : !isBehind(nodeId) && getStream(nodeId).getPeer().incarnation() == incarnation;
+    if (!holdsLog) {
+      blocking.add(nodeId);
+    }
+  }
+
+  private boolean isBehind(String nodeId) {
+    PeerStream stream = streams.get(nodeId);
+    return stream == null || stream.getMatchIndex() < log.getLastIndex();
+  }
+
+  private PeerStream getStream(String nodeId) {
+    return Objects.requireNonNull(streams.get(nodeId));
+  }
+
+  private boolean isJoiner(PeerStream stream) {
+    Roster.Reader peer = stream.getPeer();
+    if (roster.readers().contains(peer) || roster.hasDeparting(peer.nodeId(), peer.incarnation())) {
+      return false;
+    }
+    NodeInfo node = context.session.getImage().nodes().get(peer.nodeId());
+    return node != null
+        && node.live()
+        && (roster.target().contains(peer.nodeId()) || roster.findVoter(peer.nodeId()) != null);
+  }
+
+  private void awaitJoiner(String nodeId) {
+    if (tickCount >= nextJoinTick && isJoiner(getStream(nodeId))) {
+      awaitedJoiners.putIfAbsent(nodeId, log.getLastIndex());
+    }
+  }
+
+  private void proposeRoster() {
+    if (proposal != null) {
+      return;
+    }
+    List<RosterChange.Joiner> readyJoiners = new ArrayList<>();
+    awaitedJoiners.forEach(
+        (nodeId, waitIndex) -> {
+          PeerStream stream = getStream(nodeId);
+          // A replica is dropped or demoted only under a newer roster than it last acknowledged,
+          // and that makes the compare-and-set fail.
+          if (stream.getMatchIndex() >= waitIndex
+              && stream.getRosterVersion() == roster.version()) {
+            NodeInfo node = Objects.requireNonNull(context.session.getImage().nodes().get(nodeId));
+            readyJoiners.add(
+                new RosterChange.Joiner(stream.getPeer(), node.diskId(), stream.hasDisk()));
+          }
+        });
+    proposal =
+        RosterChange.propose(roster, readyJoiners, tickCount - rosterTick >= HANDOVER_DELAY_TICKS);
+    if (proposal != null) {
+      context.metrics.rosterProposals.increment();
+      context.session.send(proposal);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.table.TableMemory;
+
+/** What the replicas of one node share. */
+public final class ReplicaContext {
+  /**
+   * The interval of the node's tick. Waits are counted in ticks, which a pause does not advance.
+   */
+  public static final long TICK_NANOS = 50_000_000;
+
+  private static final int MAX_CONCURRENT_TRANSFERS = 3;
+
+  final EventLoop loop;
+  final ShardDisk disk;
+  final TableMemory memory;
+  final PeerLinks links;
+  final RegistrySession session;
+  final BatchLimits limits;
+  final ReplicationMetrics metrics;
+  private long nextId;
+  private int transferCount;
+
+  public ReplicaContext(
+      EventLoop loop,
+      ShardDisk disk,
+      TableMemory memory,
+      PeerLinks links,
+      RegistrySession session,
+      BatchLimits limits,
+      ReplicationMetrics metrics) {
+    this.loop = loop;
+    this.disk = disk;
+    this.memory = memory;
+    this.links = links;
+    this.session = session;
+    this.limits = limits;
+    this.metrics = metrics;
+    nextId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+  }
+
+  /** Returns an id that grows within this process and that no other process has used. */
+  long createId() {
+    return nextId++;
+  }
+
+  /** Reserves one of the node's outbound snapshot transfers, which throttles rebuilds. */
+  boolean tryStartTransfer() {
+    if (transferCount == MAX_CONCURRENT_TRANSFERS) {
+      return false;
+    }
+    transferCount++;
+    return true;
+  }
+
+  void endTransfer() {
+    transferCount--;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Roster;
+import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.LogEntry;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of one node. It creates, demotes and deletes them as the rosters say. */
+public final class ReplicaSet {
+  private final ReplicaContext context;
+  private final TreeMap<Integer, ShardReplica> replicas = new TreeMap<>();
+  private final Checkpointer checkpointer;
+  private Set<String> suspects = Set.of();
+  private boolean hasImage;
+
+  public ReplicaSet(ReplicaContext context) {
+    this.context = context;
+    checkpointer = new Checkpointer(context, replicas);
+  }
+
+  /**
+   * Loads the replicas on disk. None of them answers reads before it has joined its shard again.
+   */
+  public void recover() {
+    context.disk.recover(
+        new ShardDisk.RecoveryVisitor() {
+          @Override
+          public void onCheckpoint(int shardId, long index, byte[] encodedHeader) {
+            CheckpointHeader header = CheckpointHeader.decode(encodedHeader);
+            getOrCreate(shardId, true).getState().restore(header);
+            getOrCreate(shardId, true).getLog().startAfter(header);
+          }
+
+          @Override
+          public void onChunk(int shardId, byte[] chunk) {
+            getOrCreate(shardId, true).getState().loadChunk(chunk);
+            context.memory.reclaim();
+          }
+
+          @Override
+          public void onEntry(int shardId, long index, byte[] entry) {
+            getOrCreate(shardId, true).getLog().recover(new LogEntry(entry));
+            context.memory.reclaim();
+          }
+        });
+  }
+
+  public @Nullable ShardReplica find(int shardId) {
+    return replicas.get(shardId);
+  }
+
+  public Collection<ShardReplica> getAll() {
+    return replicas.values();
+  }
+
+  /** Returns the nodes that have stalled the commits of this node's primaries. */
+  public List<String> getSuspects() {
+    return List.copyOf(suspects);
+  }
+
+  /** Follows a new image in which the rosters of {@code changedShardIds}, or any node, changed. */
+  public void updateImage(ClusterImage image, Set<Integer> changedShardIds) {
+    hasImage = true;
+    Set<Integer> shardIds = new TreeSet<>(changedShardIds);
+    shardIds.addAll(replicas.keySet());
+    for (int shardId : shardIds) {
+      updateReplica(shardId, image.rosters().get(shardId));
+    }
+  }
+
+  public void receive(Roster.Reader sender, PeerMessage message) {
+    ShardReplica replica = replicas.get(message.shardId());
+    if (hasImage && replica != null) {
+      replica.receive(sender, message);
+    }
+  }
+
+  public void tick() {
+    Set<String> newSuspects = new TreeSet<>();
+    for (ShardReplica replica : replicas.values()) {
+      replica.tick(newSuspects);
+    }
+    suspects = newSuspects;
+    checkpointer.tick();
+  }
+
+  private void updateReplica(int shardId, @Nullable Roster roster) {
+    if (roster == null) {
+      remove(shardId);
+      return;
+    }
+    Roster.Reader self = context.session.getSelf();
+    boolean needsDisk =
+        roster.findVoter(self.nodeId()) != null || roster.target().voters().contains(self.nodeId());
+    boolean mayServe =
+        roster.readers().contains(self) || roster.hasDeparting(self.nodeId(), self.incarnation());
+    if (!needsDisk && !mayServe && !roster.target().caches().contains(self.nodeId())) {
+      remove(shardId);
+      return;
+    }
+    if (needsDisk && !mayServe && !getOrCreate(shardId, true).getLog().hasDisk()) {
+      remove(shardId);
+    }
+    ShardReplica replica = getOrCreate(shardId, needsDisk);
+    replica.updateRoster(roster);
+    if (!needsDisk && replica.getLog().hasDisk()) {
+      replica.dropDisk();
+    }
+  }
+
+  private ShardReplica getOrCreate(int shardId, boolean hasDisk) {
+    return replicas.computeIfAbsent(shardId, id -> new ShardReplica(id, context, hasDisk));
+  }
+
+  private void remove(int shardId) {
+    ShardReplica replica = replicas.remove(shardId);
+    if (replica != null) {
+      replica.close();
+    }
+  }
+}

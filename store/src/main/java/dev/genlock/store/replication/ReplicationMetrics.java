@@ -1,0 +1,27 @@
+package dev.genlock.store.replication;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** Counts the events of replication. */
+public final class ReplicationMetrics {
+  final Counter commits;
+  final Counter primaryTerms;
+  final Counter coldRecoveries;
+  final Counter snapshots;
+  final Counter truncations;
+  final Counter commitQueries;
+  final Counter rosterProposals;
+  final Counter checkpoints;
+
+  public ReplicationMetrics(MeterRegistry registry) {
+    commits = registry.counter("genlock.store.commits");
+    primaryTerms = registry.counter("genlock.store.primary.terms");
+    coldRecoveries = registry.counter("genlock.store.cold.recoveries");
+    snapshots = registry.counter("genlock.store.snapshots.installed");
+    truncations = registry.counter("genlock.store.log.truncations");
+    commitQueries = registry.counter("genlock.store.commit.queries");
+    rosterProposals = registry.counter("genlock.store.roster.proposals");
+    checkpoints = registry.counter("genlock.store.checkpoints");
+  }
+}

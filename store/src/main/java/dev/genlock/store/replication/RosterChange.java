@@ -1,0 +1,104 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the next step from a roster towards its target. */
+final class RosterChange {
+  private final Roster roster;
+  private final Roster.Target target;
+  private final TreeMap<String, Roster.Voter> voters = new TreeMap<>();
+  private final TreeMap<String, Roster.Reader> readers = new TreeMap<>();
+  private final TreeSet<String> durable;
+
+  /** A process that holds the whole log and that commits already wait for. */
+  record Joiner(Roster.Reader process, String diskId, boolean hasDisk) {}
+
+  private RosterChange(Roster roster) {
+    this.roster = roster;
+    target = roster.target();
+    durable = new TreeSet<>(roster.durable());
+    roster.voters().forEach(voter -> voters.put(voter.nodeId(), voter));
+    roster.readers().forEach(reader -> readers.put(reader.nodeId(), reader));
+  }
+
+  /**
+   * Returns the proposal, or null if nothing can change now.
+   *
+   * @param mayHandOver whether the target's primary may take over from one that could stay
+   */
+  static @Nullable ProposeRoster propose(Roster roster, List<Joiner> joiners, boolean mayHandOver) {
+    RosterChange change = new RosterChange(roster);
+    joiners.forEach(change::addJoiner);
+    change.removeSurplusMembers();
+    return change.toProposal(mayHandOver && joiners.isEmpty());
+  }
+
+  private void addJoiner(Joiner joiner) {
+    String nodeId = joiner.process.nodeId();
+    if (voters.containsKey(nodeId) || target.voters().contains(nodeId)) {
+      if (!joiner.hasDisk) {
+        return;
+      }
+      voters.put(nodeId, new Roster.Voter(nodeId, joiner.diskId));
+      durable.add(nodeId);
+    }
+    readers.put(nodeId, joiner.process);
+  }
+
+  private void removeSurplusMembers() {
+    // Voters without the data go first, and the primary goes last.
+    List<String> surplus =
+        voters.keySet().stream()
+            .filter(nodeId -> !target.voters().contains(nodeId))
+            .sorted(
+                Comparator.<String, Boolean>comparing(readers::containsKey)
+                    .thenComparing(roster.primary()::equals))
+            .limit(Math.max(0, voters.size() - target.voters().size()))
+            .toList();
+    for (String nodeId : surplus) {
+      voters.remove(nodeId);
+      durable.remove(nodeId);
+    }
+    // This also removes a cache that must become a voter. It joins again with the source rows.
+    readers.keySet().removeIf(id -> !voters.containsKey(id) && !target.caches().contains(id));
+  }
+
+  private @Nullable ProposeRoster toProposal(boolean mayHandOver) {
+    List<String> candidates = durable.stream().filter(readers::containsKey).toList();
+    if (candidates.isEmpty() || durable.size() <= voters.size() / 2) {
+      return null;
+    }
+    String primary = roster.primary();
+    boolean mustHandOver = !candidates.contains(primary);
+    if ((mayHandOver || mustHandOver) && candidates.contains(target.primary())) {
+      primary = target.primary();
+    } else if (mustHandOver) {
+      primary = candidates.getFirst();
+    }
+    boolean unchanged =
+        primary.equals(roster.primary())
+            && hasSameElements(voters.values(), roster.voters())
+            && hasSameElements(durable, roster.durable())
+            && hasSameElements(readers.values(), roster.readers());
+    return unchanged
+        ? null
+        : new ProposeRoster(
+            roster.shardId(),
+            roster.version(),
+            primary,
+            List.copyOf(voters.values()),
+            List.copyOf(durable),
+            List.copyOf(readers.values()));
+  }
+
+  private static <T> boolean hasSameElements(Collection<T> first, Collection<T> second) {
+    return first.size() == second.size() && first.containsAll(second);
+  }
+}

@@ -1,0 +1,180 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The log of one replica. Uncommitted entries are kept in memory; committing one applies it to the
+ * state and leaves it only on disk. A cache has no disk, so an entry counts as stored at once.
+ */
+final class ShardLog {
+  private final ShardState state;
+  private final ReplicaContext context;
+  private final Runnable onStored;
+  private final List<LogEntry> uncommitted = new ArrayList<>();
+  private boolean hasDisk;
+  private long commitIndex;
+  private long commitTerm;
+  private long storedIndex;
+  private long checkpointIndex;
+  private long truncationCount;
+
+  /** Grows when the disk content is deleted, which invalidates earlier disk callbacks. */
+  private long diskVersion;
+
+  ShardLog(ShardState state, ReplicaContext context, boolean hasDisk, Runnable onStored) {
+    this.state = state;
+    this.context = context;
+    this.hasDisk = hasDisk;
+    this.onStored = onStored;
+  }
+
+  boolean hasDisk() {
+    return hasDisk;
+  }
+
+  long getDiskVersion() {
+    return diskVersion;
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getCommitTerm() {
+    return commitTerm;
+  }
+
+  long getLastIndex() {
+    return commitIndex + uncommitted.size();
+  }
+
+  long getLastTerm() {
+    return getTerm(getLastIndex());
+  }
+
+  /** Returns the highest index that this replica may acknowledge. */
+  long getStoredIndex() {
+    return hasDisk ? storedIndex : getLastIndex();
+  }
+
+  /** {@code index} must lie between the commit index and the last index. */
+  long getTerm(long index) {
+    return index == commitIndex ? commitTerm : getEntry(index).getTerm();
+  }
+
+  /** Returns the entries after {@code index}, which must not be below the commit index. */
+  List<LogEntry> getEntriesAfter(long index) {
+    return List.copyOf(uncommitted.subList((int) (index - commitIndex), uncommitted.size()));
+  }
+
+  /** Committed entries are the same on all replicas, so they match without a comparison. */
+  boolean contains(long index, long term) {
+    return index <= commitIndex || (index <= getLastIndex() && getTerm(index) == term);
+  }
+
+  /** Adds an entry whose predecessor matches, and removes conflicting entries from its index on. */
+  void append(LogEntry entry) {
+    long index = entry.getIndex();
+    if (contains(index, entry.getTerm())) {
+      return;
+    }
+    if (index <= getLastIndex()) {
+      uncommitted.subList((int) (index - commitIndex - 1), uncommitted.size()).clear();
+      storedIndex = Math.min(storedIndex, index - 1);
+      context.metrics.truncations.increment();
+      truncationCount++;
+    }
+    uncommitted.add(entry);
+    if (hasDisk) {
+      long version = diskVersion;
+      long truncationsBefore = truncationCount;
+      context.disk.append(
+          state.getShardId(),
+          index,
+          entry.getBytes(),
+          () -> {
+            // After a truncation, the callback of the replacing entry covers all earlier ones.
+            if (version == diskVersion && truncationsBefore == truncationCount) {
+              storedIndex = index;
+              onStored.run();
+            }
+          });
+    }
+  }
+
+  /** Applies the entries up to {@code index}, which must match the primary's log. */
+  void commit(long index) {
+    while (commitIndex < index) {
+      LogEntry entry = uncommitted.removeFirst();
+      state.apply(entry);
+      commitIndex++;
+      commitTerm = entry.getTerm();
+    }
+  }
+
+  boolean hasCommitsSinceCheckpoint() {
+    return commitIndex > checkpointIndex;
+  }
+
+  void markCheckpoint() {
+    checkpointIndex = commitIndex;
+  }
+
+  PendingKeys collectPendingKeys() {
+    return PendingKeys.collect(uncommitted);
+  }
+
+  /** Adds an entry read from this node's disk at start. */
+  void recover(LogEntry entry) {
+    if (entry.getIndex() != getLastIndex() + 1) {
+      throw new IllegalStateException(
+          "shard %d: the disk returned entry %d after entry %d"
+              .formatted(state.getShardId(), entry.getIndex(), getLastIndex()));
+    }
+    uncommitted.add(entry);
+    storedIndex = entry.getIndex();
+    commit(entry.getCommitIndex());
+  }
+
+  /** Continues an empty log from a checkpoint or snapshot that is on disk. */
+  void startAfter(CheckpointHeader header) {
+    commitIndex = header.index();
+    commitTerm = header.term();
+    storedIndex = header.index();
+    checkpointIndex = header.index();
+  }
+
+  /** Empties the log, the state and the disk. */
+  void clear() {
+    deleteFromDisk();
+    uncommitted.clear();
+    commitIndex = 0;
+    commitTerm = 0;
+    storedIndex = 0;
+    checkpointIndex = 0;
+    state.clear();
+  }
+
+  /** Turns a voter's log into a cache's. */
+  void dropDisk() {
+    deleteFromDisk();
+    hasDisk = false;
+    state.dropSources();
+  }
+
+  private void deleteFromDisk() {
+    diskVersion++;
+    if (hasDisk) {
+      context.disk.deleteShard(state.getShardId());
+    }
+  }
+
+  private LogEntry getEntry(long index) {
+    return uncommitted.get((int) (index - commitIndex - 1));
+  }
+}

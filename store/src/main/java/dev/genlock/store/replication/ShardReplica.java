@@ -1,0 +1,305 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.image.Roster;
+import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.Append;
+import dev.genlock.store.replication.PeerMessage.CommitQuery;
+import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.LogQuery;
+import dev.genlock.store.replication.PeerMessage.LogReply;
+import dev.genlock.store.replication.PeerMessage.SnapshotAck;
+import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ShardState;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one shard. It owns the highest term and the role within it: follower, primary
+ * or coordinator of a cold recovery.
+ *
+ * <p>Terms are issued by the registry and are not saved. A restarted process learns a term at least
+ * as high as any that it promised from its first image, and handles no message before that.
+ */
+public final class ShardReplica {
+  private final ReplicaContext context;
+  private final ShardState state;
+  private final ShardLog log;
+  private final ReadBarrier readBarrier;
+  private final SnapshotReceiver snapshotReceiver;
+  private @Nullable Roster roster;
+  private @Nullable Primary primary;
+  private @Nullable ColdRecovery recovery;
+  private long replicaId;
+  private long term;
+  private String primaryId = "";
+
+  /** The log is known to equal the log of this term's primary up to here. */
+  private long matchIndex;
+
+  private boolean owesAck;
+
+  ShardReplica(int shardId, ReplicaContext context, boolean hasDisk) {
+    this.context = context;
+    replicaId = context.createId();
+    state = new ShardState(shardId, context.memory, context.loop.getRandom(), hasDisk);
+    log = new ShardLog(state, context, hasDisk, this::handleStored);
+    readBarrier = new ReadBarrier(log, context, this::sendCommitQuery);
+    snapshotReceiver = new SnapshotReceiver(state, log, context);
+  }
+
+  public ShardState getState() {
+    return state;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  /** Returns the primary role, if this replica has it. */
+  public @Nullable Primary getPrimary() {
+    return primary;
+  }
+
+  ShardLog getLog() {
+    return log;
+  }
+
+  /**
+   * Passes true to {@code callback} once the state holds every entry that was committed before this
+   * call, or false after a timeout. The result is meaningful only while the node is a leased
+   * reader.
+   */
+  public void awaitCommitted(Consumer<Boolean> callback) {
+    if (log.getLastIndex() == log.getCommitIndex() || isLeading()) {
+      callback.accept(true);
+    } else {
+      readBarrier.add(callback);
+    }
+  }
+
+  /** Returns whether this is a primary that has committed an entry of its own term. */
+  public boolean isLeading() {
+    return primary != null && primary.isEstablished();
+  }
+
+  void updateRoster(Roster newRoster) {
+    roster = newRoster;
+    advanceTerm(newRoster.term(), newRoster.primary());
+    Roster.Reader self = context.session.getSelf();
+    boolean appointed = newRoster.term() == term && newRoster.primary().equals(self.nodeId());
+    if (primary != null) {
+      primary.updateRoster(newRoster);
+    } else if (recovery != null) {
+      recovery.updateRoster(newRoster);
+    } else if (appointed && newRoster.recovering()) {
+      recovery = new ColdRecovery(newRoster, context, createLogReply());
+    } else if (appointed && newRoster.readers().contains(self)) {
+      primary = new Primary(newRoster, context, state, log, this::handleCommit);
+      primary.start();
+    }
+  }
+
+  /** Turns a voter into a cache. */
+  void dropDisk() {
+    replicaId = context.createId();
+    snapshotReceiver.abort();
+    log.dropDisk();
+    sendOwedAck();
+  }
+
+  void close() {
+    endRole();
+    readBarrier.failAll();
+    log.clear();
+  }
+
+  void tick(Set<String> suspects) {
+    readBarrier.tick();
+    if (primary != null) {
+      primary.tick(suspects);
+    } else if (recovery != null) {
+      recovery.tick();
+    }
+  }
+
+  boolean canCheckpoint() {
+    return log.hasDisk()
+        && !snapshotReceiver.isActive()
+        && (primary == null || !primary.needsOldEntries());
+  }
+
+  void receive(Roster.Reader sender, PeerMessage message) {
+    if (message.term() < term) {
+      return;
+    }
+    switch (message) {
+      case Append append -> {
+        advanceTerm(append.term(), sender.nodeId());
+        handleAppend(append);
+      }
+      case SnapshotChunk chunk -> {
+        advanceTerm(chunk.term(), sender.nodeId());
+        handleSnapshotChunk(chunk);
+      }
+      case LogQuery query -> {
+        advanceTerm(query.term(), sender.nodeId());
+        if (log.hasDisk()) {
+          context.links.send(sender.nodeId(), createLogReply());
+        }
+      }
+      case CommitReply reply -> {
+        if (reply.term() == term && reply.commitIndex() <= matchIndex) {
+          log.commit(reply.commitIndex());
+          handleCommit();
+          readBarrier.handleReply(reply.queryId());
+        }
+      }
+      case CommitQuery query -> {
+        if (query.term() == term && isLeading()) {
+          context.links.send(
+              sender.nodeId(),
+              new CommitReply(query.shardId(), term, query.queryId(), log.getCommitIndex()));
+        }
+      }
+      case Ack ack -> {
+        if (ack.term() == term && primary != null) {
+          primary.handleAck(sender, ack);
+        }
+      }
+      case SnapshotAck ack -> {
+        if (ack.term() == term && primary != null) {
+          primary.handleSnapshotAck(sender, ack);
+        }
+      }
+      case LogReply reply -> {
+        if (reply.term() == term && recovery != null) {
+          recovery.handleReply(sender, reply);
+        }
+      }
+    }
+  }
+
+  private void advanceTerm(long newTerm, String newPrimaryId) {
+    if (newTerm <= term) {
+      return;
+    }
+    term = newTerm;
+    primaryId = newPrimaryId;
+    owesAck = false;
+    snapshotReceiver.abort();
+    matchIndex = log.getCommitIndex();
+    endRole();
+    // A former primary served its uncommitted keys without asking; now they are pending.
+    state.setPendingKeys(log.collectPendingKeys());
+    readBarrier.restartQuery();
+  }
+
+  private void endRole() {
+    Primary formerPrimary = primary;
+    primary = null;
+    recovery = null;
+    if (formerPrimary != null) {
+      formerPrimary.close();
+    }
+  }
+
+  private void handleAppend(Append append) {
+    boolean lacksSourceRows =
+        log.hasDisk()
+            && !append.entries().isEmpty()
+            && !append.entries().getFirst().hasSourceRows();
+    if (lacksSourceRows
+        || snapshotReceiver.isActive()
+        || !log.contains(append.previousIndex(), append.previousTerm())) {
+      if (append.needsAck()) {
+        sendAck(false, log.getCommitIndex());
+      }
+      return;
+    }
+    append.entries().forEach(log::append);
+    matchIndex = Math.max(matchIndex, append.previousIndex() + append.entries().size());
+    log.commit(Math.min(append.commitIndex(), matchIndex));
+    handleCommit();
+    owesAck |= append.needsAck();
+    sendOwedAck();
+  }
+
+  private void handleSnapshotChunk(SnapshotChunk chunk) {
+    if (log.hasDisk() && !chunk.hasSourceRows()) {
+      sendAck(false, log.getCommitIndex());
+      return;
+    }
+    if (chunk.sequence() == 0 && !snapshotReceiver.isReceiving(chunk.snapshotId())) {
+      CheckpointHeader header = CheckpointHeader.decode(chunk.data());
+      // Readers and intact durable members hold every committed entry, so they never get past this
+      // check, and a delayed snapshot cannot erase them.
+      if (log.contains(header.index(), header.term())) {
+        acknowledgeSnapshot(header.index());
+        return;
+      }
+      if (!snapshotReceiver.tryBegin(chunk.snapshotId(), header)) {
+        return;
+      }
+      matchIndex = 0;
+      owesAck = false;
+    }
+    snapshotReceiver.receive(
+        chunk,
+        sequence ->
+            context.links.send(
+                primaryId, new SnapshotAck(chunk.shardId(), term, chunk.snapshotId(), sequence)),
+        () -> acknowledgeSnapshot(log.getCommitIndex()));
+  }
+
+  private void acknowledgeSnapshot(long index) {
+    matchIndex = Math.max(matchIndex, index);
+    handleCommit();
+    owesAck = true;
+    sendOwedAck();
+  }
+
+  /** Publishes the pending keys after any change of the log, and releases waiting reads. */
+  private void handleCommit() {
+    state.setPendingKeys(isLeading() ? PendingKeys.NONE : log.collectPendingKeys());
+    readBarrier.handleCommit(isLeading());
+  }
+
+  private void handleStored() {
+    if (primary != null) {
+      primary.advance();
+    } else {
+      sendOwedAck();
+    }
+  }
+
+  private void sendOwedAck() {
+    if (owesAck && log.getStoredIndex() >= matchIndex) {
+      owesAck = false;
+      sendAck(true, matchIndex);
+    }
+  }
+
+  private void sendAck(boolean accepted, long index) {
+    long rosterVersion = Objects.requireNonNull(roster).version();
+    context.links.send(
+        primaryId,
+        new Ack(
+            state.getShardId(), term, replicaId, rosterVersion, log.hasDisk(), accepted, index));
+  }
+
+  private void sendCommitQuery(long queryId) {
+    if (primary == null) {
+      context.metrics.commitQueries.increment();
+      context.links.send(primaryId, new CommitQuery(state.getShardId(), term, queryId));
+    }
+  }
+
+  private LogReply createLogReply() {
+    return new LogReply(
+        state.getShardId(), term, log.getLastTerm(), log.getLastIndex(), context.disk.getDiskId());
+  }
+}

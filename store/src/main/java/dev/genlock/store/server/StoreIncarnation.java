@@ -1,0 +1,130 @@
+package dev.genlock.store.server;
+
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.disk.DiskStorage;
+import dev.genlock.store.node.StoreNode;
+import dev.genlock.store.table.TableMemory;
+import dev.genlock.transform.ViewTransform;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The threads, sockets, disk and memory of one {@link StoreNode}. */
+final class StoreIncarnation implements AutoCloseable {
+  private static final long STOP_MESSAGE_DELAY_NANOS = 20_000_000;
+
+  private final NettyNetwork network = new NettyNetwork();
+  private final EventLoop loop = network.createLoop("genlock-protocol");
+  private final TableMemory memory = new TableMemory();
+  private final ExecutorService compilerThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("genlock-compiler").daemon().factory());
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private volatile @Nullable DiskStorage disk;
+  private volatile @Nullable StoreNode node;
+
+  /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
+  void start(StoreSettings settings, MeterRegistry meterRegistry) {
+    network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
+    DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
+    disk = storage;
+    StoreNode.Host host =
+        new StoreNode.Host(
+            loop,
+            network,
+            storage,
+            memory,
+            this::compileTransform,
+            meterRegistry,
+            reason -> failure.complete(new GenlockException(ErrorCode.CONFLICT, reason)));
+    StoreNode created =
+        CompletableFuture.supplyAsync(() -> new StoreNode(settings.node(), host), loop::execute)
+            .join();
+    List<EventLoop> readLoops = new ArrayList<>();
+    for (int i = 0; i < settings.readThreadCount(); i++) {
+      readLoops.add(network.createLoop("genlock-read-" + i));
+    }
+    network.listen(
+        new Address(settings.bindHost(), settings.node().peerAddress().port()),
+        List.of(loop),
+        created::acceptPeer);
+    network.listen(
+        new Address(settings.bindHost(), settings.node().clientAddress().port()),
+        readLoops,
+        created::acceptClient);
+    node = created;
+    loop.execute(created::start);
+  }
+
+  /** Completes with the first error after which this incarnation must not continue. */
+  CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
+  long getLeaseRemainingNanos() {
+    StoreNode current = node;
+    return current == null
+        ? 0
+        : Math.max(0, current.getLease().deadlineNanos() - loop.getNanoTime());
+  }
+
+  long getEpoch() {
+    StoreNode current = node;
+    return current == null ? 0 : current.getLease().epoch();
+  }
+
+  long getTableBytes() {
+    return memory.getUsedBytes();
+  }
+
+  long getDiskBytes() {
+    DiskStorage storage = disk;
+    return storage == null ? 0 : storage.getUsedBytes();
+  }
+
+  /** Gives the node a moment to tell the registry why it stops. */
+  void announceStop(String reason) {
+    StoreNode current = node;
+    if (current != null && getEpoch() > 0) {
+      CompletableFuture<Boolean> sent = new CompletableFuture<>();
+      loop.execute(() -> current.announceStop(reason));
+      loop.schedule(STOP_MESSAGE_DELAY_NANOS, () -> sent.complete(true));
+      sent.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+    }
+  }
+
+  @Override
+  public void close() {
+    node = null;
+    network.close();
+    compilerThread.shutdownNow();
+    DiskStorage storage = disk;
+    if (storage != null) {
+      storage.close();
+    }
+    memory.close();
+  }
+
+  private void compileTransform(ViewDefinition view, Consumer<ViewTransform> onCompiled) {
+    compilerThread.execute(
+        () -> {
+          try {
+            ViewTransform transform = ViewTransform.compile(view);
+            loop.execute(() -> onCompiled.accept(transform));
+          } catch (RuntimeException e) {
+            failure.complete(e);
+          }
+        });
+  }
+}

@@ -1,0 +1,137 @@
+package dev.genlock.store.server;
+
+import dev.genlock.store.disk.DiskException;
+import dev.genlock.store.disk.DiskStorage;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.File;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store process. After a disk failure it stops serving, reports the cause, and starts a new
+ * incarnation: with a new disk id if the data is damaged, or once there is space if the disk was
+ * full. The new incarnation catches up from its peers. Any other failure ends the server.
+ */
+public final class StoreServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
+  private static final long MIN_FREE_DISK_BYTES = 64 << 20;
+  private static final long RESTART_DELAY_SECONDS = 2;
+
+  private final StoreSettings settings;
+  private final MeterRegistry meterRegistry;
+  private final CompletableFuture<Boolean> closeRequested = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private volatile @Nullable StoreIncarnation incarnation;
+  private boolean hasStarted;
+
+  private StoreServer(StoreSettings settings, MeterRegistry meterRegistry) {
+    this.settings = settings;
+    this.meterRegistry = meterRegistry;
+  }
+
+  /** Returns at once. {@link #getTermination} reports a failure to start. */
+  public static StoreServer start(StoreSettings settings, MeterRegistry meterRegistry) {
+    StoreServer server = new StoreServer(settings, meterRegistry);
+    server.registerGauge("lease.remaining.seconds", node -> node.getLeaseRemainingNanos() / 1e9);
+    server.registerGauge("epoch", StoreIncarnation::getEpoch);
+    server.registerGauge("table.bytes", StoreIncarnation::getTableBytes);
+    server.registerGauge("disk.bytes", StoreIncarnation::getDiskBytes);
+    server.registerGauge("memory.limit.bytes", _ -> settings.node().memoryLimitBytes());
+    Thread.ofPlatform().name("genlock-supervisor").start(server::supervise);
+    return server;
+  }
+
+  /** Returns whether the node is registered and holds a lease. */
+  public boolean isReady() {
+    StoreIncarnation current = incarnation;
+    return current != null && current.getLeaseRemainingNanos() > 0;
+  }
+
+  /** Completes when the server has stopped, exceptionally if it failed. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination;
+  }
+
+  @Override
+  public void close() {
+    closeRequested.complete(true);
+    termination.exceptionally(_ -> null).join();
+  }
+
+  private void registerGauge(String name, ToDoubleFunction<StoreIncarnation> getValue) {
+    Gauge.builder(
+            "genlock.store." + name,
+            () -> {
+              StoreIncarnation current = incarnation;
+              return current == null ? 0 : getValue.applyAsDouble(current);
+            })
+        .register(meterRegistry);
+  }
+
+  private void supervise() {
+    try {
+      while (!closeRequested.isDone()) {
+        try {
+          runIncarnation();
+        } catch (DiskException e) {
+          recoverFromDiskFailure(e);
+        }
+      }
+      termination.complete(null);
+    } catch (Throwable e) {
+      termination.completeExceptionally(e);
+    }
+  }
+
+  private void runIncarnation() throws Throwable {
+    try (StoreIncarnation current = new StoreIncarnation()) {
+      current.start(settings, meterRegistry);
+      incarnation = current;
+      hasStarted = true;
+      CompletableFuture.anyOf(closeRequested, current.getFailure()).join();
+      Throwable failure = current.getFailure().getNow(null);
+      current.announceStop(
+          failure == null ? "the process was stopped" : String.valueOf(failure.getMessage()));
+      if (failure != null) {
+        throw failure;
+      }
+    } finally {
+      incarnation = null;
+    }
+  }
+
+  private void recoverFromDiskFailure(DiskException failure) {
+    // A held lock or an unknown format version does not go away by waiting.
+    if (!failure.isCorruption() && !hasStarted && hasFreeSpace()) {
+      throw failure;
+    }
+    meterRegistry.counter("genlock.store.disk.failures").increment();
+    LOG.error("stopped serving: {}", failure.getMessage());
+    if (failure.isCorruption()) {
+      LOG.error(
+          "moved the damaged data to {}; the node will copy its shards from its peers",
+          DiskStorage.quarantine(settings.dataDirectory()));
+    } else if (!hasFreeSpace()) {
+      LOG.error(
+          "waiting until {} has {} MiB free", settings.dataDirectory(), MIN_FREE_DISK_BYTES >> 20);
+    }
+    boolean closing;
+    do {
+      closing =
+          closeRequested
+              .copy()
+              .completeOnTimeout(false, RESTART_DELAY_SECONDS, TimeUnit.SECONDS)
+              .join();
+    } while (!closing && !hasFreeSpace());
+  }
+
+  private boolean hasFreeSpace() {
+    File directory = settings.dataDirectory().toFile();
+    return !directory.exists() || directory.getUsableSpace() >= MIN_FREE_DISK_BYTES;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.protocol.transport.MessageCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One accepted client connection. It answers reads on its own loop and passes everything else to
+ * the protocol loop, which owns {@link #subscription}.
+ */
+final class ClientConnection implements FrameHandler {
+  /** The limit on requests that have not reached the protocol loop, for the whole node. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  final Subscription subscription = new Subscription();
+
+  private final Connection connection;
+  private final ReadExecutor executor;
+  private final ClientService service;
+  private final ReadExecutor.ReplySink directSink;
+  private final List<Runnable> protocolTasks = new ArrayList<>();
+  private final ConcurrentLinkedQueue<byte[]> outbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean outboxScheduled = new AtomicBoolean();
+
+  // The read requests of the current batch of frames.
+  private byte[] readBuffer = new byte[0];
+  private int[] readRanges = new int[8];
+  private int readRangeCount;
+
+  ClientConnection(Connection connection, ReadExecutor executor, ClientService service) {
+    this.connection = connection;
+    this.executor = executor;
+    this.service = service;
+    directSink = connection::send;
+  }
+
+  @Override
+  public void onFrame(byte[] buffer, int offset, int length) {
+    if (buffer[offset] == FrameType.READ_REQUEST && length >= ReadFrames.REQUEST_HEADER_BYTES) {
+      if (readRangeCount == readRanges.length) {
+        readRanges = Arrays.copyOf(readRanges, 2 * readRangeCount);
+      }
+      readBuffer = buffer;
+      readRanges[readRangeCount++] = offset;
+      readRanges[readRangeCount++] = length;
+      return;
+    }
+    ClientRequest request = MessageCodec.decodeFrame(buffer, offset, length, ClientRequest.class);
+    if (service.queuedBytes.get() > MAX_QUEUED_BYTES) {
+      sendFailure(
+          request, new GenlockException(ErrorCode.OVERLOADED, "the node's request queue is full"));
+      return;
+    }
+    service.queuedBytes.addAndGet(length);
+    protocolTasks.add(
+        () -> {
+          service.queuedBytes.addAndGet(-length);
+          service.handleRequest(this, request);
+        });
+  }
+
+  @Override
+  public void onBatchEnd() {
+    if (readRangeCount > 0) {
+      answerReads();
+    }
+    if (!protocolTasks.isEmpty()) {
+      List<Runnable> tasks = List.copyOf(protocolTasks);
+      protocolTasks.clear();
+      service.loop.execute(() -> tasks.forEach(Runnable::run));
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    onBatchEnd();
+    service.loop.execute(() -> service.subscriptions.remove(this));
+  }
+
+  /** Thread-safe. */
+  void send(ClientReply reply) {
+    sendFrame(MessageCodec.encodeFrame(reply));
+  }
+
+  /** Thread-safe. */
+  void sendFailure(ClientRequest request, GenlockException failure) {
+    service.metrics.recordRefusal(failure.getCode());
+    send(
+        new ClientReply(
+            request.requestId(),
+            new ClientReply.Failure(
+                failure.getCode(), failure.getMessage(), service.getView().getLease().epoch())));
+  }
+
+  /** Thread-safe. */
+  void sendFrame(byte[] frame) {
+    outbox.add(frame);
+    if (!outboxScheduled.getAndSet(true)) {
+      connection.getLoop().execute(this::drainOutbox);
+    }
+  }
+
+  private void drainOutbox() {
+    outboxScheduled.set(false);
+    for (byte[] frame = outbox.poll(); frame != null; frame = outbox.poll()) {
+      connection.send(frame);
+    }
+  }
+
+  private void answerReads() {
+    ServingView view = service.getView();
+    int count = readRangeCount;
+    readRangeCount = 0;
+    for (int i = 0; i < count; i += 2) {
+      ReadExecutor.Plan plan =
+          executor.plan(view, readBuffer, readRanges[i], readRanges[i + 1], true);
+      if (plan != ReadExecutor.Plan.PLANNED) {
+        deferOrRefuse(view, plan, readRanges[i], readRanges[i + 1]);
+      } else if (executor.isFull()) {
+        executor.execute(view, readBuffer, directSink);
+      }
+    }
+    executor.execute(view, readBuffer, directSink);
+  }
+
+  private void deferOrRefuse(ServingView view, ReadExecutor.Plan plan, int offset, int length) {
+    int requestId = ReadExecutor.getRequestId(readBuffer, offset);
+    if (plan != ReadExecutor.Plan.BLOCKED
+        && !DeferredReads.needsNewerImage(plan, view, readBuffer, offset)) {
+      executor.sendError(view, requestId, plan.errorCode, directSink);
+    } else if (service.deferredReads.tryReserve(length)) {
+      byte[] request = Arrays.copyOfRange(readBuffer, offset, offset + length);
+      protocolTasks.add(
+          () ->
+              service.deferredReads.submit(
+                  request,
+                  (frame, start, frameLength) ->
+                      sendFrame(Arrays.copyOfRange(frame, start, start + frameLength))));
+    } else {
+      executor.sendError(view, requestId, ErrorCode.OVERLOADED, directSink);
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.materialization.Materializer;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.replication.ShardReplica;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.TableMemory;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** The client port of a store node. It publishes the serving view and dispatches requests. */
+public final class ClientService {
+  final EventLoop loop;
+  final ServingMetrics metrics;
+  final Subscriptions subscriptions;
+  final DeferredReads deferredReads;
+  final AtomicLong queuedBytes = new AtomicLong();
+
+  private final RegistrySession session;
+  private final ReplicaSet replicas;
+  private final Materializer materializer;
+  private final TableMemory memory;
+  private final BatchLimits limits;
+  private final Map<EventLoop, ReadExecutor> executors = new ConcurrentHashMap<>();
+  private volatile ServingView view;
+
+  public ClientService(
+      EventLoop loop,
+      RegistrySession session,
+      ReplicaSet replicas,
+      Materializer materializer,
+      TableMemory memory,
+      BatchLimits limits,
+      MeterRegistry meterRegistry) {
+    this.loop = loop;
+    this.session = session;
+    this.replicas = replicas;
+    this.materializer = materializer;
+    this.memory = memory;
+    this.limits = limits;
+    metrics = new ServingMetrics(meterRegistry);
+    view = new ServingView(session.getLease());
+    subscriptions = new Subscriptions(session);
+    deferredReads =
+        new DeferredReads(
+            session, replicas, this::getView, new ReadExecutor(loop, memory, metrics), metrics);
+  }
+
+  /** Returns the handler of an accepted connection. Called on the connection's loop. */
+  public FrameHandler accept(Connection connection) {
+    ReadExecutor executor =
+        executors.computeIfAbsent(
+            connection.getLoop(), readLoop -> new ReadExecutor(readLoop, memory, metrics));
+    return new ClientConnection(connection, executor, this);
+  }
+
+  /** Thread-safe. */
+  public ServingView getView() {
+    return view;
+  }
+
+  /** Follows a renewal, after the replicas have. */
+  public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
+    view = view.update(previous, session, replicas, loop.getNanoTime());
+    if (!deltas.isEmpty()) {
+      subscriptions.publish(previous, deltas);
+    }
+  }
+
+  public List<NodeStatus.RouteUse> listRouteUse() {
+    return subscriptions.listRouteUse(view);
+  }
+
+  void handleRequest(ClientConnection client, ClientRequest request) {
+    if (needsRenewal(request.body())) {
+      session.runAfterRenewal(() -> answer(client, request));
+    } else {
+      answer(client, request);
+    }
+  }
+
+  /** Returns whether the answer could differ because of a change that was already acknowledged. */
+  private boolean needsRenewal(ClientRequest.Body body) {
+    long epoch = session.getImage().epoch();
+    return switch (body) {
+      case ClientRequest.Write write -> write.epoch() > epoch;
+      case ClientRequest.ResolveRoutes resolve ->
+          resolve.minimumEpoch() > epoch
+              || resolve.keys().stream()
+                  .anyMatch(key -> subscriptions.getState(key).refusal() != null);
+      case ClientRequest.ResolveSource _, ClientRequest.ResolveView _ -> true;
+      default -> false;
+    };
+  }
+
+  private void answer(ClientConnection client, ClientRequest request) {
+    Consumer<ClientReply.Body> reply =
+        body -> client.send(new ClientReply(request.requestId(), body));
+    Consumer<GenlockException> fail = failure -> client.sendFailure(request, failure);
+    try {
+      if (!(request.body() instanceof ClientRequest.Admin) && !session.hasLease()) {
+        throw new GenlockException(
+            ErrorCode.LEASE_EXPIRED,
+            "node " + session.getSelf().nodeId() + " has no lease from the registry");
+      }
+      dispatch(client, request.body(), reply, fail);
+    } catch (GenlockException e) {
+      fail.accept(e);
+    }
+  }
+
+  private void dispatch(
+      ClientConnection client,
+      ClientRequest.Body body,
+      Consumer<ClientReply.Body> reply,
+      Consumer<GenlockException> fail) {
+    ClusterImage image = session.getImage();
+    switch (body) {
+      case ClientRequest.Write write -> {
+        checkEpoch(write.epoch());
+        metrics.writeRequests.increment();
+        materializer.write(
+            write,
+            failure -> {
+              if (failure == null) {
+                reply.accept(new ClientReply.Done());
+              } else {
+                fail.accept(failure);
+              }
+            });
+      }
+      case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
+      case ClientRequest.Ping _ ->
+          reply.accept(
+              new ClientReply.Pong(
+                  image.epoch(), client.subscription.updateEpoch, session.getClusterTimeMicros()));
+      case ClientRequest.ResolveRoutes resolve -> {
+        checkEpoch(resolve.minimumEpoch());
+        reply.accept(new ClientReply.Routes(subscriptions.openRoutes(client, resolve.keys())));
+      }
+      case ClientRequest.ReleaseRoutes release -> {
+        release.keys().forEach(client.subscription.routes::remove);
+        reply.accept(new ClientReply.Done());
+      }
+      case ClientRequest.ResolveSource resolve ->
+          reply.accept(new ClientReply.Source(findSource(image, resolve), image.epoch()));
+      case ClientRequest.ResolveView resolve ->
+          reply.accept(new ClientReply.View(findView(image, resolve), image.epoch()));
+      case ClientRequest.Scan scan -> reply.accept(readPage(scan));
+      case ClientRequest.Admin admin ->
+          session.callAdmin(
+              admin.request(),
+              result -> {
+                if (result == null) {
+                  fail.accept(
+                      new GenlockException(
+                          ErrorCode.OUTCOME_UNKNOWN, "the registry leader did not answer"));
+                } else {
+                  reply.accept(new ClientReply.Admin(result));
+                }
+              });
+    }
+  }
+
+  private void checkEpoch(long minimumEpoch) {
+    long epoch = session.getImage().epoch();
+    if (epoch < minimumEpoch) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "the request needs epoch " + minimumEpoch + ", but the node is at " + epoch);
+    }
+  }
+
+  private static SourceGeneration findSource(ClusterImage image, ClientRequest.ResolveSource name) {
+    return image.sources().values().stream()
+        .filter(
+            source ->
+                source.number() == name.number() && source.definition().name().equals(name.name()))
+        .findFirst()
+        .orElseThrow(() -> createNotFound("source", name.name(), name.number()));
+  }
+
+  private static ViewGeneration findView(ClusterImage image, ClientRequest.ResolveView name) {
+    return image.views().values().stream()
+        .filter(
+            view -> view.number() == name.number() && view.definition().name().equals(name.name()))
+        .findFirst()
+        .orElseThrow(() -> createNotFound("view", name.name(), name.number()));
+  }
+
+  private static GenlockException createNotFound(String kind, String name, int number) {
+    return new GenlockException(
+        ErrorCode.NOT_FOUND, "%s %s@%d does not exist or is retired".formatted(kind, name, number));
+  }
+
+  private ClientReply.ScanPage readPage(ClientRequest.Scan scan) {
+    ShardReplica replica = replicas.find(scan.shardId());
+    if (replica == null || !replica.isLeading()) {
+      throw new GenlockException(
+          ErrorCode.NOT_PRIMARY, "the node does not lead shard " + scan.shardId());
+    }
+    ClientRequest.ScanCursor cursor = scan.cursor();
+    if (cursor != null
+        && (cursor.term() != replica.getTerm() || cursor.position() == RowTable.SCAN_END)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the primary of shard " + scan.shardId() + " changed during the scan");
+    }
+    ShardTable table = replica.getState().findTable(scan.tableId());
+    RowBlockWriter rows = new RowBlockWriter();
+    long position =
+        table == null
+            ? RowTable.SCAN_END
+            : table
+                .getRows()
+                .scan(
+                    cursor == null ? 0 : cursor.position(),
+                    limits.chunkBytes(),
+                    scan.tableId(),
+                    rows);
+    return new ClientReply.ScanPage(
+        rows.toByteArray(),
+        position == RowTable.SCAN_END
+            ? null
+            : new ClientRequest.ScanCursor(replica.getTerm(), position));
+  }
+}

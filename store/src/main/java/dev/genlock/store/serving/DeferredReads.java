@@ -1,0 +1,127 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.state.ShardState;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Answers, on the protocol loop, the reads that a read loop cannot answer at once: those of pending
+ * rows, and those from a client that has seen a newer epoch than this node.
+ */
+final class DeferredReads {
+  private static final long MAX_WAITING_BYTES = 16 << 20;
+  private static final int OVERHEAD_BYTES = 512;
+
+  private final RegistrySession session;
+  private final ReplicaSet replicas;
+  private final Supplier<ServingView> currentView;
+  private final ReadExecutor executor;
+  private final ServingMetrics metrics;
+  private final AtomicLong waitingBytes = new AtomicLong();
+
+  DeferredReads(
+      RegistrySession session,
+      ReplicaSet replicas,
+      Supplier<ServingView> currentView,
+      ReadExecutor executor,
+      ServingMetrics metrics) {
+    this.session = session;
+    this.replicas = replicas;
+    this.currentView = currentView;
+    this.executor = executor;
+    this.metrics = metrics;
+  }
+
+  /** Reserves space for a request, which must then be passed to {@link #submit}. Thread-safe. */
+  boolean tryReserve(int requestLength) {
+    if (waitingBytes.get() > MAX_WAITING_BYTES) {
+      return false;
+    }
+    waitingBytes.addAndGet(requestLength + OVERHEAD_BYTES);
+    metrics.deferredReads.increment();
+    return true;
+  }
+
+  void submit(byte[] request, ReadExecutor.ReplySink destination) {
+    ReadExecutor.ReplySink sink =
+        (frame, offset, length) -> {
+          waitingBytes.addAndGet(-request.length - OVERHEAD_BYTES);
+          destination.send(frame, offset, length);
+        };
+    ServingView view = currentView.get();
+    ReadExecutor.Plan plan = executor.plan(view, request, 0, request.length, true);
+    if (needsNewerImage(plan, view, request, 0)) {
+      session.runAfterRenewal(
+          () -> {
+            ServingView renewed = currentView.get();
+            resolve(
+                renewed, request, executor.plan(renewed, request, 0, request.length, true), sink);
+          });
+    } else {
+      resolve(view, request, plan, sink);
+    }
+  }
+
+  static boolean needsNewerImage(
+      ReadExecutor.Plan plan, ServingView view, byte[] buffer, int offset) {
+    return (plan == ReadExecutor.Plan.ROUTE_UNKNOWN || plan == ReadExecutor.Plan.NOT_READER)
+        && LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_EPOCH_OFFSET)
+            > view.getLease().epoch();
+  }
+
+  private void resolve(
+      ServingView view, byte[] request, ReadExecutor.Plan plan, ReadExecutor.ReplySink sink) {
+    if (plan == ReadExecutor.Plan.BLOCKED) {
+      awaitShards(view, request, new LinkedHashSet<>(executor.getBlockedShards()), sink);
+    } else {
+      answer(view, request, plan, sink);
+    }
+  }
+
+  /**
+   * The read keeps {@code view}, so the lease check at its end proves that the node was a reader of
+   * every shard during the whole wait.
+   */
+  private void awaitShards(
+      ServingView view, byte[] request, Set<ShardState> shards, ReadExecutor.ReplySink sink) {
+    Consumer<Boolean> onShardDone =
+        new Consumer<>() {
+          private int remainingCount = shards.size();
+          private boolean allCaughtUp = true;
+
+          @Override
+          public void accept(Boolean caughtUp) {
+            allCaughtUp &= caughtUp;
+            if (--remainingCount == 0) {
+              answer(
+                  view,
+                  request,
+                  allCaughtUp
+                      ? executor.plan(view, request, 0, request.length, false)
+                      : ReadExecutor.Plan.BLOCKED,
+                  sink);
+            }
+          }
+        };
+    for (ShardState shard : shards) {
+      Objects.requireNonNull(replicas.find(shard.getShardId())).awaitCommitted(onShardDone);
+    }
+  }
+
+  private void answer(
+      ServingView view, byte[] request, ReadExecutor.Plan plan, ReadExecutor.ReplySink sink) {
+    if (plan == ReadExecutor.Plan.PLANNED) {
+      executor.execute(view, request, sink);
+    } else {
+      executor.sendError(view, ReadExecutor.getRequestId(request, 0), plan.errorCode, sink);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.protocol.serving.RouteState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes routes to clients, with the reason when one cannot be read. */
+final class RouteStates {
+  private RouteStates() {}
+
+  static RouteState describe(ClusterImage image, RouteKey key) {
+    Deployment deployment = image.deployments().get(key.deployment());
+    Route route = deployment == null ? null : deployment.findRoute(key.manifestId());
+    String activeManifestId = deployment == null ? null : deployment.activeManifestId();
+    if (route == null) {
+      String message =
+          (deployment == null
+                  ? "deployment %s does not exist; promote manifest %s to create it"
+                  : "deployment %s does not admit manifest %s: it was never admitted or promoted, or it was revoked")
+              .formatted(
+                  GenlockException.formatValue(key.deployment()),
+                  GenlockException.formatValue(key.manifestId()));
+      return new RouteState(
+          key,
+          image.epoch(),
+          activeManifestId,
+          0,
+          List.of(),
+          new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, message));
+    }
+    List<RouteState.View> views = new ArrayList<>();
+    RouteState.Refusal refusal = null;
+    for (int viewId : route.viewIds()) {
+      ViewGeneration view = image.views().get(viewId);
+      if (view == null) {
+        return new RouteState(
+            key,
+            image.epoch(),
+            activeManifestId,
+            0,
+            List.of(),
+            new RouteState.Refusal(
+                ErrorCode.GENERATION_NOT_MAINTAINED,
+                "a generation of manifest " + key.manifestId() + " is retired"));
+      }
+      views.add(new RouteState.View(view.number(), view.fingerprint(), view.keyspaceId()));
+      if (refusal == null && view.state() != GenerationState.READY) {
+        refusal =
+            new RouteState.Refusal(
+                view.state().isMaintained()
+                    ? ErrorCode.GENERATION_NOT_READY
+                    : ErrorCode.GENERATION_NOT_MAINTAINED,
+                new GenerationName(view.definition().name(), view.number())
+                    + " is "
+                    + view.state());
+      }
+    }
+    return new RouteState(key, image.epoch(), activeManifestId, route.id(), views, refusal);
+  }
+}

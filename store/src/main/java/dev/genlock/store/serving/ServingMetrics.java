@@ -1,0 +1,36 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.error.ErrorCode;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Counts what the node answers. Thread-safe. */
+final class ServingMetrics {
+  private final MeterRegistry registry;
+  private final Counter readRequests;
+  private final Counter readRows;
+  private final Map<ErrorCode, Counter> refusals = new ConcurrentHashMap<>();
+  final Counter deferredReads;
+  final Counter writeRequests;
+
+  ServingMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    readRequests = registry.counter("genlock.store.read.requests");
+    readRows = registry.counter("genlock.store.read.rows");
+    deferredReads = registry.counter("genlock.store.reads.deferred");
+    writeRequests = registry.counter("genlock.store.write.requests");
+  }
+
+  void recordReads(int requestCount, int rowCount) {
+    readRequests.increment(requestCount);
+    readRows.increment(rowCount);
+  }
+
+  void recordRefusal(ErrorCode code) {
+    refusals
+        .computeIfAbsent(code, _ -> registry.counter("genlock.store.refusals", "code", code.name()))
+        .increment();
+  }
+}

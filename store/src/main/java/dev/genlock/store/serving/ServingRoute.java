@@ -1,0 +1,37 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.store.lease.Lease;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A route that the node may answer, in the form that the read path needs. */
+final class ServingRoute {
+  final int[] viewIds;
+  final int[] keyspaceIds;
+  final long[] backfillEpochs;
+
+  /** The last lease that admits the route, or null if the newest image admits it. */
+  final @Nullable Lease lastLease;
+
+  /** The cluster time of a recent read, shared by all versions of the route. */
+  final AtomicLong lastReadMicros;
+
+  ServingRoute(List<ViewGeneration> views, AtomicLong lastReadMicros) {
+    viewIds = views.stream().mapToInt(ViewGeneration::id).toArray();
+    keyspaceIds = views.stream().mapToInt(ViewGeneration::keyspaceId).toArray();
+    backfillEpochs = views.stream().mapToLong(ViewGeneration::backfillEpoch).toArray();
+    lastLease = null;
+    this.lastReadMicros = lastReadMicros;
+  }
+
+  /** Copies a route that a new image no longer admits. */
+  ServingRoute(ServingRoute route, Lease lastLease) {
+    viewIds = route.viewIds;
+    keyspaceIds = route.keyspaceIds;
+    backfillEpochs = route.backfillEpochs;
+    lastReadMicros = route.lastReadMicros;
+    this.lastLease = lastLease;
+  }
+}

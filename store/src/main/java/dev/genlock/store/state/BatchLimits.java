@@ -1,0 +1,15 @@
+package dev.genlock.store.state;
+
+/**
+ * How much work one step on the protocol loop may do. A batch ends with the first row, entry or
+ * write that reaches its limit.
+ *
+ * @param writeBytes the source rows that one log entry takes from waiting writes
+ * @param backfillBytes the source rows that one log entry backfills
+ * @param chunkBytes the rows in one chunk of a checkpoint, snapshot or scan
+ * @param catchUpBytes the log entries in one message to a joiner
+ */
+public record BatchLimits(int writeBytes, int backfillBytes, int chunkBytes, int catchUpBytes) {
+  public static final BatchLimits DEFAULT =
+      new BatchLimits(128 << 10, 64 << 10, 256 << 10, 512 << 10);
+}

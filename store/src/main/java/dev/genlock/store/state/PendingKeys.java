@@ -1,0 +1,57 @@
+package dev.genlock.store.state;
+
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockReader;
+import java.util.List;
+
+/**
+ * An immutable set of the (view, key) pairs that uncommitted entries write. It holds 64-bit hashes
+ * in an open-addressing array: a collision only sends a read to the primary needlessly.
+ */
+public final class PendingKeys {
+  public static final PendingKeys NONE = new PendingKeys(new long[1]);
+
+  private final long[] slots;
+
+  private PendingKeys(long[] slots) {
+    this.slots = slots;
+  }
+
+  public static PendingKeys collect(List<LogEntry> entries) {
+    int rowCount = 0;
+    for (LogEntry entry : entries) {
+      for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
+        rowCount++;
+      }
+    }
+    if (rowCount == 0) {
+      return NONE;
+    }
+    long[] slots = new long[Integer.highestOneBit(rowCount) * 4];
+    for (LogEntry entry : entries) {
+      for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
+        long keyHash = KeyHash.compute(entry.getBytes(), rows.getKeyOffset(), rows.getKeyLength());
+        long element = combine(rows.getTableId(), keyHash);
+        slots[findSlot(slots, element)] = element;
+      }
+    }
+    return new PendingKeys(slots);
+  }
+
+  public boolean contains(int viewId, long keyHash) {
+    return this != NONE && slots[findSlot(slots, combine(viewId, keyHash))] != 0;
+  }
+
+  private static long combine(int viewId, long keyHash) {
+    return (keyHash + viewId * 0x9E3779B97F4A7C15L) | Long.MIN_VALUE;
+  }
+
+  private static int findSlot(long[] slots, long element) {
+    int mask = slots.length - 1;
+    int index = (int) element & mask;
+    while (slots[index] != 0 && slots[index] != element) {
+      index = (index + 1) & mask;
+    }
+    return index;
+  }
+}

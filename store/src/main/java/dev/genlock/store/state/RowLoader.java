@@ -1,0 +1,67 @@
+package dev.genlock.store.state;
+
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.store.table.RowTable;
+
+/**
+ * Puts row blocks into a shard's tables. It works in windows and loads each window's slots and rows
+ * before it writes any, so that their cache misses overlap.
+ */
+final class RowLoader {
+  private static final int WINDOW_ROWS = 32;
+
+  private final RowTable[] tables = new RowTable[WINDOW_ROWS];
+  private final long[] hashes = new long[WINDOW_ROWS];
+  private final int[] keyOffsets = new int[WINDOW_ROWS];
+  private final int[] keyLengths = new int[WINDOW_ROWS];
+  private final int[] rowOffsets = new int[WINDOW_ROWS];
+  private final int[] rowLengths = new int[WINDOW_ROWS];
+
+  /** Keeps the compiler from removing the loads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touchSum;
+
+  void load(ShardState state, byte[] bytes, RowBlockReader rows) {
+    int count = 0;
+    while (rows.next()) {
+      ShardTable table = state.findTableForRow(rows.getTableId());
+      if (table == null) {
+        continue;
+      }
+      if (table instanceof ShardTable.Source source) {
+        source.newestEventTimeMicros =
+            Math.max(
+                source.newestEventTimeMicros,
+                RowHeader.getEventTimeMicros(bytes, rows.getRowOffset()));
+      }
+      tables[count] = table.getRows();
+      hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
+      keyOffsets[count] = rows.getKeyOffset();
+      keyLengths[count] = rows.getKeyLength();
+      rowOffsets[count] = rows.getRowOffset();
+      rowLengths[count] = rows.getRowLength();
+      if (++count == WINDOW_ROWS) {
+        putWindow(bytes, count);
+        count = 0;
+      }
+    }
+    putWindow(bytes, count);
+  }
+
+  private void putWindow(byte[] bytes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += tables[i].touchSlot(hashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += tables[i].touchRow(hashes[i]);
+    }
+    touchSum = sum;
+    for (int i = 0; i < count; i++) {
+      tables[i].put(
+          hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
+    }
+  }
+}

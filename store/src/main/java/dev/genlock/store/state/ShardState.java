@@ -1,0 +1,207 @@
+package dev.genlock.store.state;
+
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.TableMemory;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed tables of one shard replica, and the keys that its uncommitted entries write.
+ *
+ * <p>The node's protocol loop makes every change. Read loops call only the methods marked
+ * thread-safe. A reader must check {@link #getPendingKeys} before it reads a row: a key is added
+ * before the entry is acknowledged and removed only after the entry is applied.
+ */
+public final class ShardState {
+  private final int shardId;
+  private final TableMemory memory;
+  private final RandomGenerator random;
+  private final TreeMap<Integer, ShardTable.Source> sources = new TreeMap<>();
+  private final TreeMap<Integer, ShardTable.View> views = new TreeMap<>();
+  private final RowLoader loader = new RowLoader();
+  private final LongAdder readKeyCount = new LongAdder();
+  private volatile AtomicReferenceArray<@Nullable ShardTable> tablesById =
+      new AtomicReferenceArray<>(0);
+  private volatile PendingKeys pendingKeys = PendingKeys.NONE;
+  private boolean keepsSources;
+  private long writtenRowCount;
+
+  /** A cache passes false for {@code keepsSources}. */
+  public ShardState(int shardId, TableMemory memory, RandomGenerator random, boolean keepsSources) {
+    this.shardId = shardId;
+    this.memory = memory;
+    this.random = random;
+    this.keepsSources = keepsSources;
+  }
+
+  public int getShardId() {
+    return shardId;
+  }
+
+  /** Thread-safe. */
+  public @Nullable ShardTable findTable(int tableId) {
+    AtomicReferenceArray<@Nullable ShardTable> tables = tablesById;
+    return tableId >= 0 && tableId < tables.length() ? tables.getAcquire(tableId) : null;
+  }
+
+  /** Returns the view's rows if this replica has applied the end of that backfill. Thread-safe. */
+  public @Nullable RowTable findCompleteRows(int viewId, long backfillEpoch) {
+    return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch
+        ? view.getRows()
+        : null;
+  }
+
+  /** Thread-safe. */
+  public PendingKeys getPendingKeys() {
+    return pendingKeys;
+  }
+
+  public void setPendingKeys(PendingKeys keys) {
+    if (pendingKeys != keys) {
+      pendingKeys = keys;
+    }
+  }
+
+  /** Thread-safe. */
+  public void addReadKeyCount(int count) {
+    readKeyCount.add(count);
+  }
+
+  public long getReadKeyCount() {
+    return readKeyCount.sum();
+  }
+
+  public long getWrittenRowCount() {
+    return writtenRowCount;
+  }
+
+  public Collection<ShardTable.Source> getSources() {
+    return sources.values();
+  }
+
+  public Collection<ShardTable.View> getViews() {
+    return views.values();
+  }
+
+  public void apply(LogEntry entry) {
+    loader.load(this, entry.getBytes(), entry.readAllRows());
+    for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
+      writtenRowCount++;
+    }
+    for (int i = 0; i < entry.getCommandCount(); i++) {
+      TableCommand command = entry.getCommand(i);
+      switch (command.kind()) {
+        case START_VIEW ->
+            getOrCreateView(command.tableId(), command.sourceId()).backfillEpoch = command.value();
+        case COMPLETE_VIEW ->
+            Objects.requireNonNull(views.get(command.tableId())).completedEpoch = command.value();
+        case DROP_TABLE -> dropTable(command.tableId());
+        case PROGRESS -> {
+          if (keepsSources) {
+            getOrCreateSource(command.tableId())
+                .recordProgress(entry.getTimeMicros(), command.value());
+          }
+        }
+      }
+    }
+  }
+
+  /** Replaces the state by the empty tables of {@code header}. */
+  public void restore(CheckpointHeader header) {
+    clear();
+    if (keepsSources) {
+      for (CheckpointHeader.Source saved : header.sources()) {
+        ShardTable.Source source = getOrCreateSource(saved.id());
+        source.newestEventTimeMicros = saved.newestEventTimeMicros();
+        source.activity.addAll(saved.activity());
+      }
+    }
+    for (CheckpointHeader.View saved : header.views()) {
+      ShardTable.View view = getOrCreateView(saved.id(), saved.sourceId());
+      view.backfillEpoch = saved.backfillEpoch();
+      view.completedEpoch = saved.completedEpoch();
+    }
+  }
+
+  /** Adds a chunk of a {@link StateScan}. */
+  public void loadChunk(byte[] chunk) {
+    loader.load(this, chunk, new RowBlockReader(chunk, 0, chunk.length));
+  }
+
+  /** Turns a voter's state into a cache's. */
+  public void dropSources() {
+    keepsSources = false;
+    List.copyOf(sources.keySet()).forEach(this::dropTable);
+  }
+
+  public void clear() {
+    List.copyOf(views.keySet()).forEach(this::dropTable);
+    List.copyOf(sources.keySet()).forEach(this::dropTable);
+  }
+
+  /** View tables are created by a command, so an unknown id is a source. A cache ignores those. */
+  @Nullable ShardTable findTableForRow(int tableId) {
+    ShardTable table = findTable(tableId);
+    return table != null || !keepsSources ? table : getOrCreateSource(tableId);
+  }
+
+  private ShardTable.Source getOrCreateSource(int sourceId) {
+    if (findTable(sourceId) instanceof ShardTable.Source existing) {
+      return existing;
+    }
+    ShardTable.Source source =
+        new ShardTable.Source(sourceId, memory.createTable(random.nextLong()));
+    sources.put(sourceId, source);
+    publish(source);
+    return source;
+  }
+
+  private ShardTable.View getOrCreateView(int viewId, int sourceId) {
+    if (findTable(viewId) instanceof ShardTable.View existing) {
+      return existing;
+    }
+    ShardTable.View view =
+        new ShardTable.View(viewId, sourceId, memory.createTable(random.nextLong()));
+    views.put(viewId, view);
+    if (keepsSources) {
+      getOrCreateSource(sourceId).views.add(view);
+    }
+    publish(view);
+    return view;
+  }
+
+  private void publish(ShardTable table) {
+    AtomicReferenceArray<@Nullable ShardTable> tables = tablesById;
+    if (table.getId() >= tables.length()) {
+      AtomicReferenceArray<@Nullable ShardTable> larger =
+          new AtomicReferenceArray<>(table.getId() * 3 / 2 + 1);
+      for (int id = 0; id < tables.length(); id++) {
+        larger.setPlain(id, tables.getPlain(id));
+      }
+      tablesById = larger;
+    }
+    tablesById.set(table.getId(), table);
+  }
+
+  private void dropTable(int tableId) {
+    ShardTable table = findTable(tableId);
+    if (table == null) {
+      return;
+    }
+    tablesById.set(tableId, null);
+    sources.remove(tableId);
+    views.remove(tableId);
+    if (table instanceof ShardTable.View view
+        && findTable(view.getSourceId()) instanceof ShardTable.Source source) {
+      source.views.remove(view);
+    }
+    table.getRows().drop();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.genlock.store.state;
+
+import dev.genlock.protocol.control.NodeStatus.Interval;
+import dev.genlock.store.table.RowTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows of one generation in one shard. Only {@link ShardState} changes a table. */
+public abstract sealed class ShardTable {
+  private final int id;
+  private final RowTable rows;
+
+  private ShardTable(int id, RowTable rows) {
+    this.id = id;
+    this.rows = rows;
+  }
+
+  public final int getId() {
+    return id;
+  }
+
+  public final RowTable getRows() {
+    return rows;
+  }
+
+  /** A source generation's newest rows, and the progress of its writers. */
+  public static final class Source extends ShardTable {
+    private static final int MAX_ACTIVITY_INTERVALS = 16;
+
+    final List<View> views = new ArrayList<>();
+    final List<Interval> activity = new ArrayList<>();
+    long newestEventTimeMicros = Long.MIN_VALUE;
+
+    Source(int id, RowTable rows) {
+      super(id, rows);
+    }
+
+    /** Returns the views that each write must compute. */
+    public List<View> getViews() {
+      return views;
+    }
+
+    public List<Interval> getActivity() {
+      return activity;
+    }
+
+    public long getNewestEventTimeMicros() {
+      return newestEventTimeMicros;
+    }
+
+    void recordProgress(long timeMicros, long maxLagMicros) {
+      Interval last = activity.isEmpty() ? null : activity.getLast();
+      if (last == null || timeMicros - last.endMicros() > maxLagMicros) {
+        activity.add(new Interval(timeMicros, timeMicros));
+        if (activity.size() > MAX_ACTIVITY_INTERVALS) {
+          activity.removeFirst();
+        }
+      } else if (timeMicros > last.endMicros()) {
+        activity.set(activity.size() - 1, new Interval(last.startMicros(), timeMicros));
+      }
+    }
+  }
+
+  /** A view generation. It has been maintained without interruption since its creation. */
+  public static final class View extends ShardTable {
+    private final int sourceId;
+    long backfillEpoch;
+    volatile long completedEpoch;
+
+    View(int id, int sourceId, RowTable rows) {
+      super(id, rows);
+      this.sourceId = sourceId;
+    }
+
+    public int getSourceId() {
+      return sourceId;
+    }
+
+    /** Returns the epoch of the newest backfill that started. */
+    public long getBackfillEpoch() {
+      return backfillEpoch;
+    }
+
+    /** Returns the epoch of the newest backfill that ended, or 0. Thread-safe. */
+    public long getCompletedEpoch() {
+      return completedEpoch;
+    }
+  }
+}
