@@ -55,6 +55,9 @@ final class FeatureCompiler {
       CelMutableAst parsed = CelMutableAst.fromCelAst(CelEnvironment.PARSER.parse(text).getAst());
       NullRewriter rewriter = new NullRewriter(source, parsed.expr());
       CelAbstractSyntaxTree ast = checkTypes(parsed.toParsedAst(true), rewriter.getVariables());
+      if (ComparisonRewriter.rewrite(parsed, ast)) {
+        ast = checkTypes(parsed.toParsedAst(true), rewriter.getVariables());
+      }
       checkResultType(ast, ast.getExpr(), type);
       LoopRules.check(ast);
       return new FeatureProgram.Expression(

@@ -96,6 +96,8 @@ class ViewTransformTest {
           seconds / 0.0 -> float64 -> Infinity
           0.0 / 0.0 -> float32 -> NaN
           cents > 19.5 && !open -> bool -> false
+          0.0 / 0.0 > 5 || -0.0 < 0 -> bool -> false
+          vector.filter(x, 0 < x) -> list<float32> -> [1.5]
           cuisine.lowerAscii() + '-' + string(cents) -> string -> thai-1999
           string(seconds) -> string -> 540.0
           cuisine.matches('^Th') -> bool -> true
