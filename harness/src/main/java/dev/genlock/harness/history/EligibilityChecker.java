@@ -1,0 +1,141 @@
+package dev.genlock.harness.history;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.harness.history.Operation.Write;
+import dev.genlock.harness.history.RouteModel.DeploymentState;
+import dev.genlock.harness.history.RouteTimeline.Change;
+import dev.genlock.harness.history.Violation.Promise;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Checks the changes that the registry accepted: no route moves to a generation that is stopped or
+ * whose source has fallen behind a newer generation of that source (P6), and no generation that is
+ * served is stopped without force (P7).
+ */
+final class EligibilityChecker {
+  private static final long MAX_SOURCE_LAG_MICROS = 5_000_000;
+
+  private final History history;
+  private final RouteTimeline timeline;
+  private final ValueOracle oracle;
+  private final Consumer<Violation> report;
+
+  /** For each source generation, the newest event time that was acknowledged. */
+  private final SortedMap<GenerationName, RunningMaximum> savedEventTimes = new TreeMap<>();
+
+  /** For each source generation, the newest event time that was sent. */
+  private final SortedMap<GenerationName, RunningMaximum> sentEventTimes = new TreeMap<>();
+
+  EligibilityChecker(
+      History history, RouteTimeline timeline, ValueOracle oracle, Consumer<Violation> report) {
+    this.history = history;
+    this.timeline = timeline;
+    this.oracle = oracle;
+    this.report = report;
+  }
+
+  void check() {
+    List<Operation> writes =
+        history.operations().stream()
+            .filter(operation -> operation.call() instanceof Write)
+            .filter(operation -> operation.succeeded() || operation.hasUnknownOutcome())
+            .toList();
+    writes.stream()
+        .filter(Operation::succeeded)
+        .forEach(write -> addEventTimes(savedEventTimes, write, write.completeNanos()));
+    writes.stream()
+        .sorted(Comparator.comparingLong(Operation::invokeNanos))
+        .forEach(write -> addEventTimes(sentEventTimes, write, write.invokeNanos()));
+    for (Change change : timeline.getChanges()) {
+      if (history.isBefore(change.operation().completeNanos(), timeline.getUnknownSinceNanos())) {
+        checkChange(change);
+      }
+    }
+  }
+
+  private void addEventTimes(
+      Map<GenerationName, RunningMaximum> eventTimes, Operation operation, long timeNanos) {
+    Write write = (Write) operation.call();
+    RunningMaximum maximum =
+        eventTimes.computeIfAbsent(write.source(), _ -> new RunningMaximum(history));
+    write.rows().forEach(row -> maximum.add(timeNanos, row.eventTimeMicros()));
+  }
+
+  private void checkChange(Change change) {
+    switch (change.call().request()) {
+      case AdminRequest.StopView(String view, int generation, boolean force) when !force ->
+          checkUnused(change, new GenerationName(view, generation));
+      case AdminRequest.RetireView(String view, int generation, boolean force) when !force ->
+          checkUnused(change, new GenerationName(view, generation));
+      case AdminRequest.Rollout _ ->
+          listNewlyRouted(change).forEach(generation -> checkMaintained(change, generation));
+      default -> {}
+    }
+  }
+
+  private void checkUnused(Change change, GenerationName generation) {
+    boolean served =
+        change.before().deployments().values().stream()
+            .flatMap(deployment -> deployment.routes().values().stream())
+            .anyMatch(route -> route.contains(generation));
+    if (served && !change.before().stoppedGenerations().contains(generation)) {
+      String message = generation + " was stopped although an admitted manifest is routed to it";
+      report.accept(new Violation(Promise.P7, message, change.operation()));
+    }
+  }
+
+  private static SortedSet<GenerationName> listNewlyRouted(Change change) {
+    SortedSet<GenerationName> generations = new TreeSet<>();
+    for (String name : change.after().deployments().keySet()) {
+      DeploymentState before = change.before().getDeployment(name);
+      DeploymentState after = change.after().getDeployment(name);
+      after
+          .routes()
+          .forEach(
+              (manifestId, route) -> {
+                boolean activated =
+                    manifestId.equals(after.activeManifestId())
+                        && !manifestId.equals(before.activeManifestId());
+                String replacedId = activated ? before.activeManifestId() : manifestId;
+                List<GenerationName> replaced =
+                    replacedId == null
+                        ? List.of()
+                        : before.routes().getOrDefault(replacedId, List.of());
+                route.stream()
+                    .filter(served -> !replaced.contains(served))
+                    .forEach(generations::add);
+              });
+    }
+    return generations;
+  }
+
+  private void checkMaintained(Change change, GenerationName generation) {
+    Operation operation = change.operation();
+    if (change.before().stoppedGenerations().contains(generation)) {
+      report.accept(new Violation(Promise.P6, generation + " is stopped", operation));
+    }
+    GenerationName source = oracle.getSource(generation.name(), generation.number());
+    RunningMaximum sent = sentEventTimes.get(source);
+    long latestNanos = operation.completeNanos() + 4 * history.clockUncertaintyNanos() + 1;
+    long newestMicros = sent == null ? RunningMaximum.NONE : sent.getMaximumBefore(latestNanos);
+    savedEventTimes.forEach(
+        (other, saved) -> {
+          long lagMicros = saved.getMaximumBefore(operation.invokeNanos()) - newestMicros;
+          if (other.name().equals(source.name())
+              && other.number() > source.number()
+              && lagMicros > MAX_SOURCE_LAG_MICROS) {
+            String message =
+                "the source of %s is %d us behind %s".formatted(generation, lagMicros, other);
+            report.accept(new Violation(Promise.P6, message, operation));
+          }
+        });
+  }
+}

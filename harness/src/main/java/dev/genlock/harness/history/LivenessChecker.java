@@ -1,0 +1,78 @@
+package dev.genlock.harness.history;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.harness.history.Operation.Admin;
+import dev.genlock.harness.history.Operation.Call;
+import dev.genlock.harness.history.Operation.QuietPeriod;
+import dev.genlock.harness.history.Operation.Read;
+import dev.genlock.harness.history.Operation.Write;
+import dev.genlock.harness.history.Violation.Promise;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the history has a quiet period in which reads and writes succeeded, no call was
+ * unavailable, and at least one of the promotions and one of the rollbacks, if there were any, were
+ * accepted. A store that refuses everything therefore fails. {@link RouteChecker} decides whether
+ * the refusal of a manifest is right.
+ */
+final class LivenessChecker {
+  private final History history;
+  private final Consumer<Violation> report;
+
+  LivenessChecker(History history, Consumer<Violation> report) {
+    this.history = history;
+    this.report = report;
+  }
+
+  void check() {
+    List<Operation> periods =
+        history.operations().stream()
+            .filter(operation -> operation.call() instanceof QuietPeriod)
+            .toList();
+    if (periods.isEmpty()) {
+      report.accept(new Violation(Promise.LIVENESS, "the history has no quiet period", null));
+    }
+    periods.forEach(this::checkPeriod);
+  }
+
+  private void checkPeriod(Operation period) {
+    SortedMap<String, Boolean> succeededByKind =
+        new TreeMap<>(Map.of("read", false, "write", false));
+    for (Operation operation : history.operations()) {
+      if (operation.invokeNanos() < period.invokeNanos()
+          || operation.completeNanos() > period.completeNanos()) {
+        continue;
+      }
+      String kind = findKind(operation.call());
+      if (kind != null) {
+        succeededByKind.merge(kind, operation.succeeded(), Boolean::logicalOr);
+      }
+      if (operation.hasUnknownOutcome() || operation.error() == ErrorCode.CLOCK_SKEW) {
+        report.accept(new Violation(Promise.LIVENESS, "a call failed without a fault", operation));
+      }
+    }
+    succeededByKind.forEach(
+        (kind, succeeded) -> {
+          if (!succeeded) {
+            report.accept(new Violation(Promise.LIVENESS, "no " + kind + " succeeded", period));
+          }
+        });
+  }
+
+  private static @Nullable String findKind(Call call) {
+    return switch (call) {
+      case Read _ -> "read";
+      case Write _ -> "write";
+      case Admin admin when admin.request() instanceof AdminRequest.PromoteDeployments ->
+          "promotion";
+      case Admin admin when admin.request() instanceof AdminRequest.Rollback -> "rollback";
+      default -> null;
+    };
+  }
+}

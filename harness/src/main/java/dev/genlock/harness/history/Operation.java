@@ -1,0 +1,80 @@
+package dev.genlock.harness.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call as its caller saw it, retries included. Times are nanoseconds since the Unix epoch.
+ *
+ * @param error null if the call succeeded. After a retryable error a change may or may not apply.
+ */
+public record Operation(
+    String caller, long invokeNanos, long completeNanos, Call call, @Nullable ErrorCode error) {
+
+  /** What was asked and, on success, what was returned. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  public sealed interface Call {}
+
+  /**
+   * A read of vectors, or a failed attempt to open a manifest.
+   *
+   * @param rows for each vector, one row for each view binding, in the manifest's order
+   */
+  public record Read(String deployment, String manifestId, long epoch, List<RowRead> rows)
+      implements Call {}
+
+  /**
+   * One returned row.
+   *
+   * @param status NOT_FOUND, STALE, or PRESENT for a row whose features have their own statuses
+   * @param digest the hash of a PRESENT row's statuses and values, as {@link ValueOracle} defines
+   */
+  public record RowRead(
+      String view,
+      int generation,
+      long key,
+      FeatureStatus status,
+      long eventTimeMicros,
+      long digest) {}
+
+  /** A write to one source generation. */
+  public record Write(GenerationName source, List<RowWrite> rows) implements Call {}
+
+  /** A row or tombstone. Its key and its two times determine its content. */
+  public record RowWrite(long key, long eventTimeMicros, long createdTimeMicros, boolean deleted) {}
+
+  /**
+   * An administrative call.
+   *
+   * @param epoch the reply's epoch, or 0 if it has none
+   * @param generations the view generations that the reply names. For a manifest these are the
+   *     accepted ones, by binding, the trained one first.
+   * @param manifestId the id of a returned manifest
+   */
+  public record Admin(
+      AdminRequest<?> request,
+      long epoch,
+      List<Generation> generations,
+      @Nullable String manifestId)
+      implements Call {}
+
+  /** A numbered view generation. */
+  public record Generation(String view, int number, String fingerprint) {}
+
+  /** Marks an interval, after recovery from the last fault, in which calls must succeed. */
+  public record QuietPeriod() implements Call {}
+
+  public boolean succeeded() {
+    return error == null;
+  }
+
+  /** Returns whether the call failed in a way that leaves its effect unknown. */
+  public boolean hasUnknownOutcome() {
+    return error != null && (error.isRetryable() || error == ErrorCode.INTERNAL);
+  }
+}

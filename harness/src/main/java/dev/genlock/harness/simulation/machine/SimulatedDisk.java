@@ -1,0 +1,251 @@
+package dev.genlock.harness.simulation.machine;
+
+import dev.genlock.store.disk.ShardDisk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The durable contents of one disk, which outlive processes. A change becomes durable after a
+ * random delay, and a crash keeps a random prefix of each shard's changes that were not yet
+ * durable. Logs are kept short, so that checkpoints and snapshots are frequent.
+ */
+public final class SimulatedDisk {
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final String diskId;
+  private final long maxSyncNanos;
+  private final int maxLogLength;
+  private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
+  private @Nullable String clusterId;
+  private long stalledUntilNanos;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Checkpoint(long index, byte[] header, List<byte[]> chunks) {}
+
+  private record ShardState(@Nullable Checkpoint checkpoint, PSortedMap<Long, byte[]> entries) {
+    static final ShardState EMPTY = new ShardState(null, TreePMap.empty());
+
+    long getLastIndex() {
+      return entries.isEmpty() ? (checkpoint == null ? 0 : checkpoint.index) : entries.lastKey();
+    }
+  }
+
+  private record Change(Runnable persist, Runnable onDurable) {}
+
+  /** Creates an empty disk. */
+  public SimulatedDisk(Scheduler scheduler, String diskId, long maxSyncNanos, int maxLogLength) {
+    this.scheduler = scheduler;
+    this.random = scheduler.splitRandom();
+    this.diskId = diskId;
+    this.maxSyncNanos = maxSyncNanos;
+    this.maxLogLength = maxLogLength;
+  }
+
+  /** Returns a disk with the same id and the current durable contents, like a restored backup. */
+  public SimulatedDisk copy() {
+    SimulatedDisk copy = new SimulatedDisk(scheduler, diskId, maxSyncNanos, maxLogLength);
+    copy.shards.putAll(shards);
+    copy.clusterId = clusterId;
+    return copy;
+  }
+
+  /** Delays every sync until {@code durationNanos} from now. */
+  public void stall(long durationNanos) {
+    stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + durationNanos);
+  }
+
+  /** Opens the disk for the process of {@code loop}, until that process stops. */
+  public ShardDisk open(SimulatedLoop loop) {
+    Handle handle = new Handle(loop);
+    loop.process.addStopAction(handle::crash);
+    return handle;
+  }
+
+  private ShardState getShard(int shardId) {
+    return shards.getOrDefault(shardId, ShardState.EMPTY);
+  }
+
+  private long drawDelayNanos() {
+    return Math.max(0, stalledUntilNanos - scheduler.getNowNanos())
+        + random.nextLong(maxSyncNanos / 10, maxSyncNanos);
+  }
+
+  private final class Handle implements ShardDisk {
+    private final SimulatedLoop loop;
+    private final SortedMap<Integer, ArrayDeque<Change>> unsyncedChanges = new TreeMap<>();
+    private final Map<Integer, Writer> writers = new HashMap<>();
+
+    Handle(SimulatedLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public String getDiskId() {
+      return diskId;
+    }
+
+    @Override
+    public @Nullable String getClusterId() {
+      return clusterId;
+    }
+
+    @Override
+    public void saveClusterId(String newClusterId) {
+      if (loop.process.isRunning()) {
+        clusterId = newClusterId;
+      }
+    }
+
+    @Override
+    public void recover(RecoveryVisitor visitor) {
+      shards.forEach(
+          (shardId, shard) -> {
+            Checkpoint checkpoint = shard.checkpoint;
+            if (checkpoint != null) {
+              scheduler.incrementCounter("disk.checkpoint_recovered");
+              visitor.onCheckpoint(shardId, checkpoint.index, checkpoint.header);
+              checkpoint.chunks.forEach(chunk -> visitor.onChunk(shardId, chunk));
+            }
+            shard.entries.forEach((index, entry) -> visitor.onEntry(shardId, index, entry));
+          });
+    }
+
+    @Override
+    public void append(int shardId, long index, byte[] entry, Runnable onDurable) {
+      submitChange(shardId, new Change(() -> persistEntry(shardId, index, entry), onDurable));
+    }
+
+    private void persistEntry(int shardId, long index, byte[] entry) {
+      ShardState shard = getShard(shardId);
+      long checkpointIndex = shard.checkpoint == null ? 0 : shard.checkpoint.index;
+      if (index <= checkpointIndex || index > shard.getLastIndex() + 1) {
+        throw new IllegalStateException(
+            "%s: shard %d appends index %d, but its checkpoint is at %d and its log ends at %d"
+                .formatted(diskId, shardId, index, checkpointIndex, shard.getLastIndex()));
+      }
+      PSortedMap<Long, byte[]> entries = shard.entries;
+      if (index <= shard.getLastIndex()) {
+        scheduler.incrementCounter("disk.log_truncated");
+        entries = entries.headMap(index);
+      }
+      shards.put(shardId, new ShardState(shard.checkpoint, entries.plus(index, entry)));
+    }
+
+    @Override
+    public void readEntries(
+        int shardId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<byte[]>> onRead) {
+      scheduler.incrementCounter("disk.log_read");
+      scheduler.schedule(
+          drawDelayNanos(),
+          () -> {
+            List<byte[]> entries = new ArrayList<>();
+            int remainingBytes = maxBytes;
+            for (long index = firstIndex; index <= lastIndex; index++) {
+              byte[] entry = getShard(shardId).entries.get(index);
+              if (entry == null || (entry.length > remainingBytes && !entries.isEmpty())) {
+                break;
+              }
+              entries.add(entry);
+              remainingBytes -= entry.length;
+            }
+            loop.execute(() -> onRead.accept(entries));
+          });
+    }
+
+    @Override
+    public CheckpointWriter beginCheckpoint(int shardId, long index, byte[] header) {
+      Writer writer = new Writer(shardId, new Checkpoint(index, header, new ArrayList<>()));
+      if (writers.put(shardId, writer) != null) {
+        throw new IllegalStateException(diskId + ": shard " + shardId + " has two checkpoints");
+      }
+      return writer;
+    }
+
+    @Override
+    public List<Integer> listShardsToCheckpoint() {
+      return shards.keySet().stream()
+          .filter(shardId -> getShard(shardId).entries.size() > maxLogLength)
+          .toList();
+    }
+
+    @Override
+    public void deleteShard(int shardId) {
+      scheduler.incrementCounter("disk.shard_deleted");
+      writers.remove(shardId);
+      submitChange(shardId, new Change(() -> shards.remove(shardId), () -> {}));
+    }
+
+    private void submitChange(int shardId, Change change) {
+      if (!loop.process.isRunning()) {
+        return;
+      }
+      ArrayDeque<Change> queue = unsyncedChanges.computeIfAbsent(shardId, _ -> new ArrayDeque<>());
+      queue.add(change);
+      scheduler.schedule(
+          drawDelayNanos(),
+          () -> {
+            Change oldest = queue.poll();
+            if (oldest != null) {
+              oldest.persist.run();
+              loop.execute(oldest.onDurable);
+            }
+          });
+    }
+
+    private void crash() {
+      for (ArrayDeque<Change> queue : unsyncedChanges.values()) {
+        while (!queue.isEmpty() && random.nextInt(3) == 0) {
+          queue.remove().persist.run();
+        }
+        queue.forEach(_ -> scheduler.incrementCounter("disk.unsynced_change_lost"));
+        queue.clear();
+      }
+    }
+
+    private final class Writer implements CheckpointWriter {
+      private final int shardId;
+      private final Checkpoint checkpoint;
+
+      Writer(int shardId, Checkpoint checkpoint) {
+        this.shardId = shardId;
+        this.checkpoint = checkpoint;
+      }
+
+      @Override
+      public void write(byte[] chunk, Runnable onWritten) {
+        checkpoint.chunks.add(chunk);
+        scheduler.schedule(drawDelayNanos(), () -> loop.execute(onWritten));
+      }
+
+      @Override
+      public void finish(Runnable onDurable) {
+        if (writers.remove(shardId, this)) {
+          submitChange(shardId, new Change(this::persist, onDurable));
+        }
+      }
+
+      @Override
+      public void abort() {
+        writers.remove(shardId, this);
+      }
+
+      private void persist() {
+        ShardState shard = getShard(shardId);
+        boolean isSnapshot = checkpoint.index > shard.getLastIndex();
+        scheduler.incrementCounter(isSnapshot ? "disk.snapshot_installed" : "disk.checkpoint");
+        shards.put(
+            shardId, new ShardState(checkpoint, shard.entries.tailMap(checkpoint.index + 1)));
+      }
+    }
+  }
+}

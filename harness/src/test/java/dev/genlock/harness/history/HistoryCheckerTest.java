@@ -1,0 +1,342 @@
+package dev.genlock.harness.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.harness.history.Operation.Admin;
+import dev.genlock.harness.history.Operation.Call;
+import dev.genlock.harness.history.Operation.Generation;
+import dev.genlock.harness.history.Operation.QuietPeriod;
+import dev.genlock.harness.history.Operation.Read;
+import dev.genlock.harness.history.Operation.RowRead;
+import dev.genlock.harness.history.Operation.RowWrite;
+import dev.genlock.harness.history.Operation.Write;
+import dev.genlock.harness.history.Violation.Promise;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test extends a correct history in which manifest "old" is active. Times are in seconds. */
+class HistoryCheckerTest {
+  private static final String VIEW = "orders";
+  private static final List<String> DEPLOYMENTS = List.of("eta");
+  private static final long MAX_STALENESS_SECONDS = 100;
+  private static final ValueOracle ORACLE =
+      new ValueOracle() {
+        @Override
+        public GenerationName getSource(String view, int generation) {
+          return new GenerationName("stats", generation == 3 ? 2 : 1);
+        }
+
+        @Override
+        public long getMaxStalenessMicros(String view, int generation) {
+          return MAX_STALENESS_SECONDS * 1_000_000;
+        }
+
+        @Override
+        public long computeDigest(String view, int generation, RowWrite row) {
+          return row.eventTimeMicros() + row.createdTimeMicros() * 10 + generation;
+        }
+      };
+
+  private final List<Operation> operations = new ArrayList<>();
+  private long clockUncertaintyNanos;
+
+  @BeforeEach
+  void addCorrectHistory() {
+    addManifest("old", 1);
+    addManifest("new", 2);
+    addManifest("either", 1, 2);
+    addManifest("revised", 3);
+    promote(1, 10, "old");
+    add(2, 3, new Write(ORACLE.getSource(VIEW, 1), List.of(new RowWrite(9, 0, 0, true))), null);
+    read(2, 3, "old", 10, missing());
+    add(2, 3, new QuietPeriod(), null);
+  }
+
+  @Test
+  void acceptsEitherValueDuringWrite() {
+    write(4, 5, row(1));
+    write(6, 9, row(2));
+    read(7, 8, present(1, row(1)));
+    read(7, 8, present(1, row(2)));
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void reportsLostAcknowledgedWrite() {
+    write(4, 5, row(1));
+    write(6, 7, row(2));
+    read(8, 9, present(1, row(1)));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsReadOlderThanEarlierRead() {
+    write(4, 5, row(1));
+    add(6, 7, new Write(ORACLE.getSource(VIEW, 1), List.of(row(2))), ErrorCode.TIMEOUT);
+    read(8, 9, present(1, row(1)));
+    read(10, 11, present(1, row(2)));
+    assertThat(check()).isEmpty();
+    read(12, 13, present(1, row(1)));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsLateRowThatReplacedNewerRow() {
+    write(5, 6, row(2));
+    write(7, 8, row(1));
+    read(4, 9, present(1, row(1)));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void ordersEqualEventTimesByCreatedTime() {
+    RowWrite corrected = new RowWrite(1, row(1).eventTimeMicros(), 5, false);
+    write(4, 5, corrected);
+    write(4, 5, row(1));
+    read(6, 7, present(1, corrected));
+    assertThat(check()).isEmpty();
+    read(6, 7, present(1, row(1)));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void allowsForClockUncertainty() {
+    write(4, 5, row(1));
+    read(6, 7, missing());
+    assertThat(check()).containsExactly(Promise.P4);
+    clockUncertaintyNanos = 600_000_000;
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void reportsRightTagOnAnotherGenerationsValue() {
+    write(4, 5, row(1));
+    RowRead other = present(2, row(1));
+    read(6, 7, new RowRead(VIEW, 1, 1, other.status(), other.eventTimeMicros(), other.digest()));
+    assertThat(check()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void reportsGenerationOutsideManifest() {
+    write(4, 5, row(1));
+    read(6, 7, present(2, row(1)));
+    assertThat(check()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void reportsValueThatWasRefusedOrNotYetSent() {
+    add(4, 5, new Write(ORACLE.getSource(VIEW, 1), List.of(row(1))), ErrorCode.INVALID_ARGUMENT);
+    read(6, 7, present(1, row(1)));
+    read(6, 7, present(1, row(2)));
+    write(8, 9, row(2));
+    assertThat(check()).containsExactly(Promise.P2, Promise.P2);
+  }
+
+  @Test
+  void acceptsMissingRowOnlyWhileTombstoneIsNewest() {
+    write(4, 5, row(1));
+    write(6, 9, new RowWrite(1, row(2).eventTimeMicros(), 0, true));
+    read(7, 8, missing());
+    assertThat(check()).isEmpty();
+    write(10, 11, row(3));
+    read(12, 13, missing());
+    assertThat(check()).containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsWrongStalenessInBothDirections() {
+    RowRead stale = new RowRead(VIEW, 1, 1, FeatureStatus.STALE, row(1).eventTimeMicros(), 0);
+    write(4, 5, row(1));
+    read(99, 100, present(1, row(1)));
+    read(102, 103, stale);
+    assertThat(check()).isEmpty();
+    read(99, 100, stale);
+    read(102, 103, present(1, row(1)));
+    assertThat(check()).containsExactly(Promise.P4, Promise.P4);
+  }
+
+  @Test
+  void reportsSavedRowFromTheFuture() {
+    write(4, 5, row(3600));
+    assertThat(check()).containsExactly(Promise.P4);
+  }
+
+  @Test
+  void reportsOldEpochOnlyAfterFence() {
+    promote(4, 20, "new");
+    read(8, 9, "old", 10, missing());
+    read(11, 12, "old", 20, missing());
+    assertThat(check()).isEmpty();
+    read(11, 12, "old", 19, missing());
+    assertThat(check()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void reportsOldRouteUnderNewEpoch() {
+    promote(4, 20, "either");
+    change(6, 30, new AdminRequest.PromoteView(VIEW, 2, null, null));
+    read(8, 9, "either", 29, missing());
+    read(8, 9, "old", 30, missing());
+    assertThat(check()).isEmpty();
+    read(8, 9, "either", 30, missing());
+    assertThat(check()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void reportsRevokedManifestThatIsServed() {
+    promote(4, 20, "either");
+    change(6, 30, new AdminRequest.Rollback(DEPLOYMENTS, null, null, true));
+    add(8, 9, new Read("eta", "either", 0, List.of()), ErrorCode.MANIFEST_NOT_ADMITTED);
+    assertThat(check()).isEmpty();
+    read(8, 9, "either", 30, missing());
+    assertThat(check()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void reportsRollbackToStoppedGeneration() {
+    promote(4, 20, "new");
+    change(6, 30, new AdminRequest.StopView(VIEW, 1, true));
+    change(10, 50, new AdminRequest.Rollback(DEPLOYMENTS, null, null, false));
+    assertThat(check()).containsExactly(Promise.P6);
+    change(8, 40, new AdminRequest.BackfillView(VIEW, 1, false));
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void reportsRollbackToGenerationWhoseSourceFellBehind() {
+    promote(4, 20, "revised");
+    add(20, 21, new Write(ORACLE.getSource(VIEW, 3), List.of(row(20))), null);
+    change(22, 30, new AdminRequest.Rollback(DEPLOYMENTS, null, null, false));
+    assertThat(check()).containsExactly(Promise.P6);
+    write(20, 21, row(16));
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void reportsOldModelThatIsRefused() {
+    promote(4, 20, "new");
+    add(50, 51, new Read("eta", "old", 0, List.of()), ErrorCode.UNAVAILABLE);
+    assertThat(check()).isEmpty();
+    add(50, 51, new Read("eta", "old", 0, List.of()), ErrorCode.MANIFEST_NOT_ADMITTED);
+    assertThat(check()).containsExactly(Promise.P7);
+  }
+
+  @Test
+  void reportsServedGenerationStoppedWithoutForce() {
+    change(4, 20, new AdminRequest.StopView(VIEW, 1, false));
+    assertThat(check()).containsExactly(Promise.P7);
+  }
+
+  @Test
+  void reportsLostChangedAndRenumberedGenerations() {
+    AdminRequest.GetView query = new AdminRequest.GetView(VIEW, 1);
+    add(4, 5, new Admin(query, 0, List.of(), null), ErrorCode.NOT_FOUND);
+    add(4, 5, new Admin(query, 0, List.of(new Generation(VIEW, 1, "other")), null), null);
+    add(4, 5, new Admin(query, 0, List.of(new Generation(VIEW, 7, "print-2")), null), null);
+    assertThat(check()).containsExactly(Promise.P1, Promise.P1, Promise.P1);
+  }
+
+  @Test
+  void reportsStoreThatRefusesEverything() {
+    add(20, 30, new QuietPeriod(), null);
+    add(21, 22, new Write(ORACLE.getSource(VIEW, 1), List.of(row(1))), ErrorCode.UNAVAILABLE);
+    add(21, 22, new Read("eta", "old", 0, List.of()), ErrorCode.UNAVAILABLE);
+    assertThat(check()).hasSize(4).containsOnly(Promise.LIVENESS);
+  }
+
+  @Test
+  void reportsHistoryWithoutQuietPeriod() {
+    operations.removeLast();
+    assertThat(check()).containsExactly(Promise.LIVENESS);
+  }
+
+  @Test
+  void findsViolationAcrossMergedFiles(@TempDir Path directory) throws IOException {
+    write(4, 5, row(1));
+    read(6, 7, missing());
+    Path readerPath = directory.resolve("reader.jsonl");
+    Path otherPath = directory.resolve("other.jsonl");
+    try (HistoryFile reader = new HistoryFile(readerPath, 5);
+        HistoryFile other = new HistoryFile(otherPath, 7)) {
+      operations.forEach(each -> (each.call() instanceof Read ? reader : other).accept(each));
+    }
+    History merged =
+        History.merge(List.of(HistoryFile.read(readerPath), HistoryFile.read(otherPath)));
+    assertThat(merged.clockUncertaintyNanos()).isEqualTo(7);
+    assertThat(merged.operations()).containsExactlyInAnyOrderElementsOf(operations);
+    assertThat(HistoryChecker.check(merged, ORACLE))
+        .extracting(Violation::promise)
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void refusesTruncatedFile(@TempDir Path directory) throws IOException {
+    Path path = directory.resolve("history.jsonl");
+    Files.writeString(path, "{\"formatVersion\":1,\"clockUncertaintyNanos\":0}\n");
+    assertThatThrownBy(() -> HistoryFile.read(path))
+        .hasMessageContaining("history.jsonl:2: the history is truncated");
+  }
+
+  private List<Promise> check() {
+    return HistoryChecker.check(new History(clockUncertaintyNanos, operations), ORACLE).stream()
+        .map(Violation::promise)
+        .toList();
+  }
+
+  private static RowWrite row(long eventSeconds) {
+    return new RowWrite(1, eventSeconds * 1_000_000, 0, false);
+  }
+
+  private static RowRead present(int generation, RowWrite row) {
+    long digest = ORACLE.computeDigest(VIEW, generation, row);
+    return new RowRead(VIEW, generation, 1, FeatureStatus.PRESENT, row.eventTimeMicros(), digest);
+  }
+
+  private static RowRead missing() {
+    return new RowRead(VIEW, 1, 1, FeatureStatus.NOT_FOUND, Long.MIN_VALUE, 0);
+  }
+
+  private void write(long invoke, long complete, RowWrite row) {
+    add(invoke, complete, new Write(ORACLE.getSource(VIEW, 1), List.of(row)), null);
+  }
+
+  private void read(long invoke, long complete, RowRead row) {
+    read(invoke, complete, "old", 10, row);
+  }
+
+  private void read(long invoke, long complete, String manifestId, long epoch, RowRead row) {
+    add(invoke, complete, new Read("eta", manifestId, epoch, List.of(row)), null);
+  }
+
+  private void promote(long invoke, long epoch, String manifestId) {
+    change(invoke, epoch, new AdminRequest.PromoteDeployments(Map.of("eta", manifestId), null));
+  }
+
+  private void change(long invoke, long epoch, AdminRequest<?> request) {
+    add(invoke, invoke + 1, new Admin(request, epoch, List.of(), null), null);
+  }
+
+  private void addManifest(String id, int... numbers) {
+    List<Generation> generations =
+        IntStream.of(numbers).mapToObj(n -> new Generation(VIEW, n, "print-" + n)).toList();
+    add(0, 1, new Admin(new AdminRequest.GetManifest(id), 0, generations, id), null);
+  }
+
+  private void add(long invoke, long complete, Call call, ErrorCode error) {
+    operations.add(
+        new Operation("caller", invoke * 1_000_000_000, complete * 1_000_000_000, call, error));
+  }
+}
