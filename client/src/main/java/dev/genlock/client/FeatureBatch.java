@@ -92,7 +92,7 @@ public final class FeatureBatch {
         int rowIndex = lookup.firstRowIndex;
         for (ViewDecoder decoder : plan.decoders[group]) {
           if (rowStatuses[rowIndex] == PRESENT) {
-            decoder.copyNumbers(
+            decoder.numbers.copyNumbers(
                 reply, rowOffsets[rowIndex], doubles, floats, valid, i * getFeatureCount());
           }
           rowIndex++;

@@ -2,6 +2,7 @@ package dev.genlock.client;
 
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.NumberDecoder;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import java.util.LinkedHashMap;
@@ -67,8 +68,9 @@ public final class FeatureVector {
 
   /** Returns a feature of any numeric type, or a bool as 0 or 1. */
   public double getDouble(int featureIndex) {
-    checkReadable(featureIndex, ViewDecoder.isNumeric(getType(featureIndex)), "a number");
+    checkReadable(featureIndex, NumberDecoder.isNumeric(getType(featureIndex)), "a number");
     return getDecoder(featureIndex)
+        .numbers
         .getNumber(getReply(featureIndex), getRowOffset(featureIndex), getColumn(featureIndex));
   }
 

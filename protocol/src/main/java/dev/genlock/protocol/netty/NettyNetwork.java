@@ -90,17 +90,21 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return connection;
   }
 
+  /** Returns a bootstrap of sockets on {@code loop}, for any protocol. */
+  public Bootstrap createBootstrap(EventLoop loop) {
+    ChannelFactory<Channel> factory =
+        () -> configureChannel(useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
+    return new Bootstrap().group(((NettyEventLoop) loop).getExecutor()).channelFactory(factory);
+  }
+
   private void openChannel(NettyConnection connection, InetSocketAddress address) {
     if (address.isUnresolved()) {
       connection.closeWithReason("cannot resolve host name " + address.getHostString());
       return;
     }
-    ChannelFactory<Channel> factory =
-        () -> configureChannel(useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
+
     ChannelFuture unused =
-        new Bootstrap()
-            .group(connection.getLoop().getExecutor())
-            .channelFactory(factory)
+        createBootstrap(connection.getLoop())
             .handler(connection)
             .connect(address)
             .addListener(
