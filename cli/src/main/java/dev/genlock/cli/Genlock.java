@@ -1,5 +1,7 @@
 package dev.genlock.cli;
 
+import dev.genlock.cli.bench.BenchCommand;
+import dev.genlock.cli.bench.DemoCommand;
 import dev.genlock.cli.cluster.ClusterCommand;
 import dev.genlock.cli.cluster.NodeCommand;
 import dev.genlock.cli.cluster.ShardCommand;
@@ -68,6 +70,8 @@ import tools.jackson.databind.node.ObjectNode;
       GarbageCollectionCommand.class,
       NodeCommand.class,
       ShardCommand.class,
+      BenchCommand.class,
+      DemoCommand.class,
     })
 public final class Genlock {
   @Option(

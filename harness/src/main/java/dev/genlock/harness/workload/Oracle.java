@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * every covered key, and streams write no other. Generation {@code g} adds {@code g} to each
  * transformed number, appends it to each transformed string, and negates each transformed bool if
  * it is odd. Generation 0 stands for the source row. Numbers have few enough significant bits that
- * the addition is exact in float32.
+ * the addition is exact, also after a conversion to float64.
  *
  * <p>Hot paths hash a row once with {@link #hashRow} and each column once with {@link #hashColumn}.
  */
@@ -103,16 +103,21 @@ public final class Oracle {
     return (hash & (NULL_SCALE - 1)) < view.nullThreshold;
   }
 
-  static float getFloat(long hash, int offset) {
-    return (hash >> 43) * 0.125f + offset;
+  /** Has no branch on {@code kind}, which a processor could not predict. */
+  static double getNumber(ColumnKind kind, long hash, int offset) {
+    return (hash >> kind.hashShift) * kind.scale + offset;
   }
 
-  static double getDouble(long hash, int offset) {
-    return (hash >> 16) * 0x1p-16 + offset;
+  private static float getFloat(long hash, int offset) {
+    return (float) getNumber(ColumnKind.FLOAT32, hash, offset);
   }
 
-  static long getLong(long hash, int offset) {
-    return (hash >> 2) + offset;
+  private static double getDouble(long hash, int offset) {
+    return getNumber(ColumnKind.FLOAT64, hash, offset);
+  }
+
+  private static long getLong(long hash, int offset) {
+    return (long) getNumber(ColumnKind.INT64, hash, offset);
   }
 
   static boolean getBoolean(long hash, int offset) {

@@ -1,0 +1,172 @@
+package dev.genlock.cli.bench;
+
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.Output;
+import dev.genlock.core.image.Address;
+import dev.genlock.harness.bench.BenchOptions;
+import dev.genlock.harness.bench.BenchReport;
+import dev.genlock.harness.bench.Benchmark;
+import dev.genlock.harness.bench.ClusterSetup;
+import dev.genlock.harness.bench.DistributedBench;
+import dev.genlock.harness.bench.StoreFault;
+import dev.genlock.harness.bench.WorkerShare;
+import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.harness.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code genlock bench}, and the subcommands that spread it over many machines. */
+@Command(
+    name = "bench",
+    description = {
+      "Measure latency and capacity under a workload, and check every answer.",
+      "Exits with 1 if an answer was wrong."
+    },
+    sortOptions = false,
+    subcommands = {BenchCommand.Setup.class, BenchCommand.Worker.class, BenchCommand.Merge.class})
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin private WorkloadOptions workloadOptions;
+
+  @Option(
+      names = "--find-capacity",
+      description = "Search for the highest rate at which every window meets the limits.")
+  private boolean findCapacity;
+
+  @Option(
+      names = "--stores",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "Use this cluster instead of a temporary local one. The workload's definitions stay in"
+              + " it.")
+  private List<Address> stores = new ArrayList<>();
+
+  @Option(
+      names = "--fault",
+      paramLabel = "kill|pause",
+      description = "Kill or pause one store node after a third of each run.")
+  private @Nullable StoreFault fault;
+
+  @Option(
+      names = "--server-jvm-option",
+      paramLabel = "OPTION",
+      description = "Add a JVM option to the local cluster's nodes. Repeatable.")
+  private List<String> serverJvmOptions = new ArrayList<>();
+
+  @Mixin private PeerOptions peerOptions;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() {
+    Workload workload = workloadOptions.readWorkload();
+    BenchOptions options =
+        new BenchOptions(
+            stores,
+            workloadOptions.getRates(workload),
+            findCapacity,
+            fault,
+            peerOptions.createPeer(),
+            peerOptions.isPeerOnly(),
+            ClusterOptions.DEFAULT.withFreeBasePort().withJvmOptions(serverJvmOptions));
+    return printReport(new Benchmark(workload, options, output::printMessage).run(), output);
+  }
+
+  private static int printReport(BenchReport report, Output output) {
+    output.printResult(report, report::format);
+    return report.wrongAnswerCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.REFUSED;
+  }
+
+  @Command(name = "setup", description = "Register, load and promote a workload for 'worker'.")
+  static final class Setup implements Runnable {
+    @Mixin private WorkloadOptions workloadOptions;
+    @Mixin private Output output;
+
+    @Option(
+        names = "--stores",
+        paramLabel = "HOST:PORT",
+        split = ",",
+        required = true,
+        description = "Some of the cluster's store nodes.")
+    private List<Address> stores;
+
+    @Override
+    public void run() {
+      Workload workload = workloadOptions.readWorkload();
+      ClusterSetup.run(workload, stores, output::printMessage);
+      int count = workload.getDeployments().size();
+      output.printResult(Map.of("deployment_count", count), () -> count + " deployments are ready");
+    }
+  }
+
+  @Command(name = "worker", description = "Run one of several load processes, after 'setup'.")
+  static final class Worker implements Callable<Integer> {
+    @Mixin private WorkloadOptions workloadOptions;
+    @Mixin private Output output;
+
+    @Option(
+        names = "--stores",
+        paramLabel = "HOST:PORT",
+        split = ",",
+        required = true,
+        description = "Some of the cluster's store nodes.")
+    private List<Address> stores;
+
+    @Option(names = "--index", required = true, description = "This worker's index, from 0.")
+    private int index;
+
+    @Option(names = "--count", required = true, description = "The number of workers.")
+    private int count;
+
+    @Option(
+        names = "--start-time",
+        paramLabel = "TIME",
+        required = true,
+        description = "When all workers begin the warm-up, for example 2030-01-01T12:00:00Z.")
+    private Instant startTime;
+
+    @Option(
+        names = {"-o", "--output"},
+        paramLabel = "FILE",
+        required = true,
+        description = "The result file, for 'merge'.")
+    private Path resultFile;
+
+    @Override
+    public Integer call() throws IOException {
+      Workload workload = workloadOptions.readWorkload();
+      DistributedBench.runWorker(
+          workload,
+          stores,
+          new WorkerShare(index, count),
+          startTime,
+          workloadOptions.getRates(workload),
+          resultFile,
+          output::printMessage);
+      output.printResult(Map.of("result_file", resultFile.toString()), () -> "wrote " + resultFile);
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  @Command(name = "merge", description = "Combine the result files of all workers.")
+  static final class Merge implements Callable<Integer> {
+    @Mixin private Output output;
+
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "One file for each worker.")
+    private List<Path> resultFiles;
+
+    @Override
+    public Integer call() throws IOException {
+      return printReport(DistributedBench.merge(resultFiles), output);
+    }
+  }
+}

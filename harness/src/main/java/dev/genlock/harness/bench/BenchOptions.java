@@ -1,0 +1,38 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.harness.cluster.ClusterOptions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one invocation of the benchmark measures.
+ *
+ * @param addresses the store nodes of a running cluster; empty to start a local one
+ * @param rates the vectors per second of each run; the capacity search starts at the first
+ * @param peer a system to measure afterwards on the same CPUs
+ * @param clusterOptions the ports and JVM options of the local cluster
+ */
+public record BenchOptions(
+    List<Address> addresses,
+    List<Double> rates,
+    boolean findCapacity,
+    @Nullable StoreFault fault,
+    @Nullable Peer peer,
+    boolean peerOnly,
+    ClusterOptions clusterOptions) {
+
+  public BenchOptions {
+    if (!addresses.isEmpty() && (fault != null || peer != null)) {
+      throw GenlockException.invalidArgument(
+          "a fault or a peer needs the local cluster, but addresses were given: " + addresses);
+    }
+    if (fault != null && findCapacity) {
+      throw GenlockException.invalidArgument("a fault cannot be combined with a capacity search");
+    }
+    if (peerOnly && peer == null) {
+      throw GenlockException.invalidArgument("only the peer is to be measured, but none is named");
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.genlock.harness.bench;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of the benchmark. A capacity is the highest rate of a full run that passed: 0 if none
+ * did, and null if that system was not measured. Without a capacity search it is a lower bound.
+ *
+ * @param wrongAnswerCount over all runs of both systems, probes and warm-ups included
+ * @param runs the full runs, in order
+ */
+public record BenchReport(
+    @Nullable Double capacityVectorsPerSecond,
+    @Nullable Double peerCapacityVectorsPerSecond,
+    long wrongAnswerCount,
+    List<RunSummary> runs,
+    List<RunSummary> probes,
+    List<RunSummary> peerRuns,
+    List<RunSummary> peerProbes) {
+
+  /** The runs of one system. */
+  record Series(List<RunSummary> runs, List<RunSummary> probes) {
+    static final Series EMPTY = new Series(List.of(), List.of());
+  }
+
+  static BenchReport of(Series genlock, Series peer) {
+    return new BenchReport(
+        getCapacity(genlock),
+        getCapacity(peer),
+        Stream.of(genlock.runs, genlock.probes, peer.runs, peer.probes)
+            .flatMap(List::stream)
+            .mapToLong(RunSummary::wrongAnswerCount)
+            .sum(),
+        genlock.runs,
+        genlock.probes,
+        peer.runs,
+        peer.probes);
+  }
+
+  /** Returns a line for each full run, and a last line with the headline figures. */
+  public String format() {
+    List<String> lines = new ArrayList<>();
+    runs.forEach(run -> lines.add("genlock: " + run.format()));
+    peerRuns.forEach(run -> lines.add("peer:    " + run.format()));
+    StringBuilder headline = new StringBuilder();
+    if (capacityVectorsPerSecond != null) {
+      headline.append(formatHeadline("held", capacityVectorsPerSecond, runs));
+    }
+    if (peerCapacityVectorsPerSecond != null) {
+      headline.append(formatHeadline("peer held", peerCapacityVectorsPerSecond, peerRuns));
+    }
+    lines.add(headline + "wrong answers: " + wrongAnswerCount);
+    return String.join("\n", lines);
+  }
+
+  private static String formatHeadline(String label, double capacity, List<RunSummary> runs) {
+    if (runs.isEmpty()) {
+      return label + " 0 vectors/s (no probe passed); ";
+    }
+    RunSummary run = findBestRun(runs).orElse(runs.getLast());
+    return String.format(
+        Locale.ROOT,
+        "%s %.0f vectors/s (at %.0f offered: worst-window p99 %s, %.0f rows/s written); ",
+        label,
+        capacity,
+        run.offeredVectorsPerSecond(),
+        RunSummary.formatMillis(run.worstWindowP99Millis()),
+        run.writes().rowsPerSecond());
+  }
+
+  private static @Nullable Double getCapacity(Series series) {
+    return series.equals(Series.EMPTY)
+        ? null
+        : findBestRun(series.runs).map(RunSummary::offeredVectorsPerSecond).orElse(0.0);
+  }
+
+  private static Optional<RunSummary> findBestRun(List<RunSummary> runs) {
+    return runs.stream()
+        .filter(RunSummary::passed)
+        .max(Comparator.comparingDouble(RunSummary::offeredVectorsPerSecond));
+  }
+}

@@ -1,0 +1,101 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.harness.cluster.LocalCluster;
+import dev.genlock.harness.cluster.LocalNode;
+import dev.genlock.harness.cluster.NodeRole;
+import dev.genlock.harness.workload.Workload;
+import dev.genlock.harness.workload.WorkloadSpec;
+import dev.genlock.protocol.netty.NettyNetwork;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the benchmark from one process: on Genlock, and then on the peer, never on both at once. */
+public final class Benchmark {
+  private final Workload workload;
+  private final BenchOptions options;
+  private final Consumer<String> progress;
+
+  public Benchmark(Workload workload, BenchOptions options, Consumer<String> progress) {
+    this.workload = workload;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  public BenchReport run() {
+    if (!options.addresses().isEmpty()) {
+      return BenchReport.of(measureGenlock(options.addresses(), null), BenchReport.Series.EMPTY);
+    }
+    try (CpuPinning pinning = new CpuPinning(workload.getSpec().cluster().serverCoreFraction())) {
+      Peer peer = options.peer();
+      return BenchReport.of(
+          options.peerOnly() ? BenchReport.Series.EMPTY : measureLocalCluster(pinning),
+          peer == null ? BenchReport.Series.EMPTY : measurePeer(peer, pinning));
+    }
+  }
+
+  private BenchReport.Series measureLocalCluster(CpuPinning pinning) {
+    WorkloadSpec.Cluster size = workload.getSpec().cluster();
+    ClusterOptions clusterOptions =
+        options
+            .clusterOptions()
+            .withRegistryNodeCount(size.registryNodeCount())
+            .withStoreNodeCount(size.storeNodeCount());
+    if (!pinning.getServerCpus().isEmpty()) {
+      for (NodeRole role : NodeRole.values()) {
+        clusterOptions = clusterOptions.withCpus(role, pinning.getServerCpus());
+      }
+    }
+    progress.accept(
+        "Starting %d registry and %d store nodes; %s"
+            .formatted(size.registryNodeCount(), size.storeNodeCount(), pinning.describe()));
+    try (LocalCluster cluster = LocalCluster.startTemporary(clusterOptions)) {
+      progress.accept("  data and logs are in " + cluster.getDirectory() + " until the run ends");
+      return measureGenlock(cluster.getStoreAddresses(), cluster);
+    }
+  }
+
+  private BenchReport.Series measureGenlock(
+      List<Address> addresses, @Nullable LocalCluster cluster) {
+    ClusterSetup.run(workload, addresses, progress);
+    List<LocalNode> nodes = cluster == null ? List.of() : cluster.getNodes();
+    CpuMeter serverCpu =
+        new CpuMeter(() -> nodes.stream().flatMap(node -> node.findProcess().stream()).toList());
+    EventLog events = new EventLog(progress);
+    try (NettyNetwork network = new NettyNetwork();
+        GenlockTarget target = new GenlockTarget(workload, addresses, network, events)) {
+      LoadRunner runner = createRunner(target, network, serverCpu, events);
+      try (RolloutDriver rollouts = target.startRollouts()) {
+        StoreFault fault = options.fault();
+        return measure(
+            runner,
+            fault == null || cluster == null
+                ? rollouts
+                : new FaultInjector(fault, cluster, rollouts, serverCpu, events));
+      }
+    }
+  }
+
+  private BenchReport.Series measurePeer(Peer peer, CpuPinning pinning) {
+    progress.accept("Starting " + peer.getName() + "; " + pinning.describe());
+    try (NettyNetwork network = new NettyNetwork();
+        Peer.Instance target = peer.start(workload, pinning.getServerCpus(), network, progress)) {
+      LoadRunner runner =
+          createRunner(target, network, new CpuMeter(target::getProcesses), new EventLog(progress));
+      return measure(runner, Disturbances.NONE);
+    }
+  }
+
+  private LoadRunner createRunner(
+      Target target, NettyNetwork network, CpuMeter serverCpu, EventLog events) {
+    progress.accept("Opening " + workload.getSpec().reads().clientCount() + " clients");
+    return new LoadRunner(workload, target, network, WorkerShare.ALL, serverCpu, events, progress);
+  }
+
+  private BenchReport.Series measure(LoadRunner runner, Disturbances disturbances) {
+    return new RunSeries(workload.getSpec(), runner, disturbances, progress)
+        .measure(options.rates(), options.findCapacity());
+  }
+}

@@ -1,0 +1,121 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.client.ClientOptions;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.harness.workload.Oracle;
+import dev.genlock.harness.workload.RowEncoder;
+import dev.genlock.harness.workload.Workload;
+import dev.genlock.harness.workload.WorkloadDeployment;
+import dev.genlock.harness.workload.WorkloadView;
+import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A Genlock cluster that {@link ClusterSetup} has prepared, reached through the Java client. */
+final class GenlockTarget implements Target {
+  private final Workload workload;
+  private final List<Address> addresses;
+  private final NettyNetwork network;
+  private final EventLog events;
+  private final GenlockClient adminClient;
+  private final ManifestCache manifests;
+  private final List<GenlockClient> clients = new CopyOnWriteArrayList<>();
+
+  GenlockTarget(Workload workload, List<Address> addresses, NettyNetwork network, EventLog events) {
+    this.workload = workload;
+    this.addresses = addresses;
+    this.network = network;
+    this.events = events;
+    adminClient = GenlockClient.connect(addresses, ClientOptions.DEFAULT);
+    manifests = new ManifestCache(adminClient);
+  }
+
+  RolloutDriver startRollouts() {
+    return new RolloutDriver(workload, new AdminCalls(adminClient), manifests, events);
+  }
+
+  @Override
+  public CompletableFuture<ReadClient> openReadClient(
+      EventLoop loop, int clientIndex, List<WorkloadDeployment> deployments) {
+    Map<String, Manifest> active = manifests.fetchActive(deployments);
+    GenlockClient client = createClient(loop);
+    ModelServer server = new ModelServer(workload, client, loop, manifests, events);
+    return client
+        .whenConnected()
+        .thenComposeAsync(
+            connected ->
+                CompletableFuture.allOf(
+                    deployments.stream()
+                        .map(
+                            d ->
+                                server.openModel(
+                                    d, Objects.requireNonNull(active.get(d.name())).id()))
+                        .toArray(CompletableFuture<?>[]::new)),
+            loop::execute)
+        .thenApply(opened -> server);
+  }
+
+  @Override
+  public CompletableFuture<WriteClient> openWriteClient(EventLoop loop) {
+    Map<WorkloadView, Source> sources = new HashMap<>();
+    for (WorkloadView view : workload.getViews()) {
+      if (view.isStreaming()) {
+        SourceGeneration source = adminClient.getSource(view.getSourceName(), 1);
+        sources.put(
+            view,
+            new Source(source.keyspaceId(), new RowEncoder(view, Oracle.SOURCE, source.id())));
+      }
+    }
+    GenlockClient client = createClient(loop);
+    RowBlockWriter block = new RowBlockWriter();
+    WriteClient writer =
+        (view, keys, eventTimesMicros) -> {
+          Source source = Objects.requireNonNull(sources.get(view));
+          block.clear();
+          for (int i = 0; i < keys.length; i++) {
+            source.encoder.appendRow(block, keys[i], eventTimesMicros[i]);
+          }
+          return client.writeBlockAsync(
+              source.keyspaceId, block.toByteArray(), ClientRequest.WriteKind.PUSH, null);
+        };
+    return client.whenConnected().thenApply(connected -> writer);
+  }
+
+  @Override
+  public boolean promisesReadAfterWrite() {
+    return true;
+  }
+
+  @Override
+  public long getReadMessageCount() {
+    return clients.stream().mapToLong(client -> client.getCounters().readMessageCount()).sum();
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(GenlockClient::close);
+    adminClient.close();
+  }
+
+  private GenlockClient createClient(EventLoop loop) {
+    ClientOptions options =
+        ClientOptions.DEFAULT
+            .withReadTimeout(workload.getSpec().reads().toTimeout())
+            .withWriteTimeout(WriteLoad.TIMEOUT);
+    GenlockClient client = GenlockClient.create(addresses, options, network, loop);
+    clients.add(client);
+    return client;
+  }
+
+  private record Source(int keyspaceId, RowEncoder encoder) {}
+}

@@ -1,0 +1,123 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.harness.load.CallStatistics;
+import dev.genlock.harness.load.PoissonDriver;
+import dev.genlock.harness.load.RunSchedule;
+import dev.genlock.harness.workload.StreamSampler;
+import dev.genlock.harness.workload.Workload;
+import dev.genlock.harness.workload.WorkloadSpec;
+import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The clients of one load process on one target, and the runs that they make. */
+final class LoadRunner {
+  private final Workload workload;
+  private final Target target;
+  private final CpuMeter clientCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
+  private final CpuMeter serverCpu;
+  private final EventLog events;
+  private final Consumer<String> progress;
+  private final List<ReadLoad> readLoads = new ArrayList<>();
+  private final List<WriteLoad> writeLoads = new ArrayList<>();
+
+  /** Opens the clients, on as many loops of {@code network} as this process has CPUs for. */
+  LoadRunner(
+      Workload workload,
+      Target target,
+      NettyNetwork network,
+      WorkerShare share,
+      CpuMeter serverCpu,
+      EventLog events,
+      Consumer<String> progress) {
+    this.workload = workload;
+    this.target = target;
+    this.serverCpu = serverCpu;
+    this.events = events;
+    this.progress = progress;
+    WorkloadSpec spec = workload.getSpec();
+    SplittableRandom random = new SplittableRandom(spec.seed() * 1_000_003 + share.index());
+    AcknowledgedVersions versions =
+        new AcknowledgedVersions(workload, target.promisesReadAfterWrite());
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    int writeClientCount = StreamSampler.hasStreams(workload) ? spec.writes().clientCount() : 0;
+    for (int[] clients : share.assignClients(writeClientCount, Math.ceilDiv(cpuCount, 4))) {
+      EventLoop loop = network.createLoop("bench-write-" + writeLoads.size());
+      writeLoads.add(
+          new WriteLoad(workload, target, loop, clients.length, versions, random.split()));
+    }
+    int maxLoopCount = Math.max(1, cpuCount - writeLoads.size());
+    for (int[] clients : share.assignClients(spec.reads().clientCount(), maxLoopCount)) {
+      EventLoop loop = network.createLoop("bench-read-" + readLoads.size());
+      readLoads.add(new ReadLoad(workload, target, loop, clients, versions, random.split()));
+    }
+    writeLoads.forEach(WriteLoad::waitUntilOpen);
+    readLoads.forEach(ReadLoad::waitUntilOpen);
+  }
+
+  /** Makes one run, and returns when its calls have completed. */
+  RunRecord run(
+      double vectorsPerSecond,
+      RunSchedule schedule,
+      boolean endsAtFailedWindow,
+      Disturbances disturbances) {
+    disturbances.schedule(schedule);
+    List<PoissonDriver> readers =
+        readLoads.stream().map(load -> load.start(schedule, vectorsPerSecond)).toList();
+    List<PoissonDriver> writers = writeLoads.stream().map(load -> load.start(schedule)).toList();
+    List<CompletableFuture<RunRecord.Counters>> samples = new ArrayList<>();
+    List<CallStatistics> readWindows = new ArrayList<>();
+    for (int index = 0; index <= schedule.getWindowCount(); index++) {
+      samples.add(scheduleSample(schedule.getWindowEndNanos(index)));
+    }
+    for (int index = 0; index <= schedule.getWindowCount(); index++) {
+      RunSchedule.sleepUntil(schedule.getWindowEndNanos(index));
+      CallStatistics reads = PoissonDriver.collectWindow(readers, index);
+      readWindows.add(reads);
+      RunSummary.Window window = RunSummary.Window.of(reads, workload.getSpec().measurement());
+      if (index > 0 && schedule.getWindowCount() > 1) {
+        progress.accept("  window " + index + ": " + window.format());
+      }
+      if (index > 0 && endsAtFailedWindow && !window.passed()) {
+        break;
+      }
+    }
+    int lastIndex = readWindows.size() - 1;
+    RunRecord.Counters counters = samples.get(lastIndex).join().subtract(samples.getFirst().join());
+    readers.forEach(PoissonDriver::stop);
+    writers.forEach(PoissonDriver::stop);
+    CallStatistics writes = new CallStatistics();
+    for (int index = 1; index <= lastIndex; index++) {
+      writes.add(PoissonDriver.collectWindow(writers, index));
+    }
+    if (lastIndex < schedule.getWindowCount()) {
+      // The unfinished window is not reported, but its wrong answers count.
+      readWindows.getFirst().add(PoissonDriver.collectWindow(readers, lastIndex + 1));
+    }
+    disturbances.finish();
+    long originNanos = schedule.getWindowEndNanos(0);
+    return new RunRecord(
+        vectorsPerSecond,
+        (schedule.getWindowEndNanos(lastIndex) - originNanos) / 1e9,
+        readWindows,
+        writes,
+        counters,
+        events.takeEvents(originNanos));
+  }
+
+  private CompletableFuture<RunRecord.Counters> scheduleSample(long timeNanos) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new RunRecord.Counters(
+                target.getReadMessageCount(),
+                writeLoads.stream().mapToLong(WriteLoad::getAcknowledgedRowCount).sum(),
+                clientCpu.sampleCpuNanos(),
+                serverCpu.sampleCpuNanos()),
+        CompletableFuture.delayedExecutor(timeNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.KeyBatch;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.harness.workload.Workload;
+import dev.genlock.harness.workload.WorkloadDeployment;
+import dev.genlock.harness.workload.WorkloadEntity;
+import dev.genlock.harness.workload.WorkloadSpec;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One client instance, acting as a model server: it reads each of its deployments under the active
+ * manifest, and swaps readers after a promotion or rollback. Used only on its loop.
+ */
+final class ModelServer implements Target.ReadClient {
+  private final Workload workload;
+  private final GenlockClient client;
+  private final EventLoop loop;
+  private final ManifestCache manifests;
+  private final EventLog events;
+  private final Map<Integer, Model> modelsByDeployment = new HashMap<>();
+  private final Map<Integer, String> activeManifestIds = new HashMap<>();
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Model(
+      FeatureReader reader, KeyBatch keys, int[] entityIndexes, int[] generations) {}
+
+  ModelServer(
+      Workload workload,
+      GenlockClient client,
+      EventLoop loop,
+      ManifestCache manifests,
+      EventLog events) {
+    this.workload = workload;
+    this.client = client;
+    this.loop = loop;
+    this.manifests = manifests;
+    this.events = events;
+  }
+
+  /**
+   * Starts to serve {@code deployment} under a manifest, unless a later call overtakes this one.
+   */
+  CompletableFuture<Void> openModel(WorkloadDeployment deployment, String manifestId) {
+    if (manifestId.equals(activeManifestIds.put(deployment.index(), manifestId))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return manifests
+        .get(manifestId)
+        .thenCompose(manifest -> client.openReaderAsync(deployment.name(), manifest))
+        .thenAcceptAsync(reader -> installReader(deployment, reader), loop::execute);
+  }
+
+  @Override
+  public void read(CheckedRead call) {
+    Model model = Objects.requireNonNull(modelsByDeployment.get(call.getDeployment().index()));
+    for (int vectorIndex = 0; vectorIndex < call.getVectorCount(); vectorIndex++) {
+      for (int column = 0; column < model.entityIndexes.length; column++) {
+        model.keys.setLong(
+            vectorIndex, column, call.getKey(vectorIndex, model.entityIndexes[column]));
+      }
+    }
+    call.setGenerations(model.generations);
+    model.reader.read(model.keys, call);
+  }
+
+  private void installReader(WorkloadDeployment deployment, FeatureReader reader) {
+    Manifest manifest = reader.getManifest();
+    if (!manifest.id().equals(activeManifestIds.get(deployment.index()))) {
+      reader.close();
+      return;
+    }
+    WorkloadSpec spec = workload.getSpec();
+    List<String> keyFields =
+        workload.getEntities().stream().map(WorkloadEntity::getKeyField).toList();
+    int[] generations =
+        deployment.views().stream()
+            .mapToInt(v -> ManifestCache.getGeneration(manifest, v))
+            .toArray();
+    Model model =
+        new Model(
+            reader,
+            reader.createKeyBatch(spec.reads().vectorsPerCall()),
+            reader.getKeyColumns().stream().mapToInt(c -> keyFields.indexOf(c.name())).toArray(),
+            generations);
+    Model previous = modelsByDeployment.put(deployment.index(), model);
+    if (previous != null) {
+      loop.schedule(spec.reads().toTimeout().toNanos(), previous.reader::close);
+    }
+    reader.addActiveManifestListener(id -> loop.execute(() -> followActive(deployment, reader)));
+    followActive(deployment, reader);
+  }
+
+  private void followActive(WorkloadDeployment deployment, FeatureReader reader) {
+    String activeId = reader.getActiveManifestId();
+    if (activeId == null
+        || Objects.requireNonNull(modelsByDeployment.get(deployment.index())).reader != reader) {
+      return;
+    }
+    var _ =
+        openModel(deployment, activeId)
+            .whenComplete(
+                (result, error) -> {
+                  if (error != null) {
+                    events.recordFailure("swapping the model of " + deployment.name(), error);
+                  }
+                });
+  }
+}

@@ -1,0 +1,159 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.harness.load.RunSchedule;
+import dev.genlock.harness.workload.Workload;
+import dev.genlock.harness.workload.WorkloadDeployment;
+import dev.genlock.harness.workload.WorkloadView;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Changes definitions on its own thread while the load runs.
+ *
+ * <p>A periodic change picks a deployment by its traffic and one of its views, backfills the view's
+ * next generation, and promotes the view's busiest deployments to manifests that pin it. The mass
+ * promotion does that for every view of the smallest entity and all deployments, in one epoch, and
+ * then rolls that epoch back.
+ */
+final class RolloutDriver implements Disturbances, AutoCloseable {
+  private final Workload workload;
+  private final AdminCalls admin;
+  private final ManifestCache manifests;
+  private final EventLog events;
+  private final RandomGenerator random;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("bench-rollouts").daemon().factory());
+
+  private Future<?> massPromotion = CompletableFuture.completedFuture(null);
+
+  RolloutDriver(Workload workload, AdminCalls admin, ManifestCache manifests, EventLog events) {
+    this.workload = workload;
+    this.admin = admin;
+    this.manifests = manifests;
+    this.events = events;
+    random = new SplittableRandom(~workload.getSpec().seed());
+    long intervalNanos = (long) (workload.getSpec().rollouts().intervalSeconds() * 1e9);
+    if (intervalNanos > 0) {
+      var _ =
+          thread.scheduleAtFixedRate(
+              () -> events.runStep("a definition change", this::changeOneView),
+              intervalNanos / 3,
+              intervalNanos,
+              TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /**
+   * Prepares the mass promotion from a sixth of the measurement on. The rollback follows the
+   * promotion after a twelfth.
+   */
+  @Override
+  public void schedule(RunSchedule schedule) {
+    if (!workload.getSpec().rollouts().massPromotion()) {
+      return;
+    }
+    long startNanos = schedule.getWindowEndNanos(0) + schedule.durationNanos() / 6;
+    massPromotion =
+        thread.schedule(
+            () -> promoteAndRollBackAll(schedule.durationNanos() / 12),
+            startNanos - System.nanoTime(),
+            TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void finish() {
+    massPromotion.cancel(false);
+    CompletableFuture.runAsync(() -> {}, thread).join();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private String changeOneView() {
+    List<WorkloadDeployment> all = workload.getDeployments();
+    List<WorkloadView> views = all.get(workload.getDeploymentTraffic().sampleIndex(random)).views();
+    WorkloadView view = views.get(random.nextInt(views.size()));
+    List<WorkloadDeployment> deployments =
+        all.stream()
+            .filter(deployment -> deployment.views().contains(view))
+            .limit(workload.getSpec().rollouts().deploymentsPerChange())
+            .toList();
+    List<Manifest> created = prepareManifests(List.of(view), deployments);
+    admin.promote(deployments, created);
+    return "%s@%d backfilled and promoted in %d deployments"
+        .formatted(view, ManifestCache.getGeneration(created.getFirst(), view), deployments.size());
+  }
+
+  private void promoteAndRollBackAll(long holdNanos) {
+    List<WorkloadDeployment> deployments = workload.getDeployments();
+    List<WorkloadView> views =
+        workload.getViews(
+            Collections.min(
+                workload.getEntities(), Comparator.comparingInt(e -> e.spec().keyCount())));
+    List<Manifest> created = new ArrayList<>();
+    AtomicLong epoch = new AtomicLong();
+    Supplier<String> prepare =
+        () -> {
+          created.addAll(prepareManifests(views, deployments));
+          return "%d views backfilled and %d manifests created"
+              .formatted(views.size(), created.size());
+        };
+    Supplier<String> promote =
+        () -> {
+          epoch.set(admin.promote(deployments, created));
+          return "all %d deployments promoted".formatted(deployments.size());
+        };
+    Supplier<String> rollBack =
+        () -> {
+          admin.call(new AdminRequest.Rollback(null, epoch.get(), null, false));
+          return "all %d deployments rolled back".formatted(deployments.size());
+        };
+    if (events.runStep("preparing the mass promotion", prepare)
+        && events.runStep("the mass promotion", promote)) {
+      RunSchedule.sleepUntil(System.nanoTime() + holdNanos);
+      events.runStep("the mass rollback", rollBack);
+    }
+  }
+
+  /** Backfills the next generation of each view, and creates the manifests that move to them. */
+  private List<Manifest> prepareManifests(
+      List<WorkloadView> views, List<WorkloadDeployment> deployments) {
+    Map<WorkloadView, Integer> generations = new LinkedHashMap<>();
+    for (WorkloadView view : views) {
+      generations.put(
+          view, admin.call(new AdminRequest.GetView(view.getName(), 0)).generation() + 1);
+    }
+    admin.applyGenerations(generations);
+    admin.waitUntilReady(generations);
+    Map<String, Manifest> active = manifests.fetchActive(deployments);
+    List<Manifest> created =
+        admin.createManifests(
+            deployments,
+            (deployment, view) ->
+                generations.getOrDefault(
+                    view,
+                    ManifestCache.getGeneration(
+                        Objects.requireNonNull(active.get(deployment.name())), view)));
+    created.forEach(manifests::add);
+    return created;
+  }
+}

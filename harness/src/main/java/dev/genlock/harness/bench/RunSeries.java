@@ -1,0 +1,78 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.harness.load.RunSchedule;
+import dev.genlock.harness.workload.WorkloadSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Makes the runs of one system: one for each requested rate, or those of a capacity search. */
+final class RunSeries {
+  private static final int PROBE_SECONDS = 3;
+
+  /** The warm-up of every run but the first, in which queues reach their steady length. */
+  private static final int SHORT_WARMUP_SECONDS = 1;
+
+  private static final long START_DELAY_NANOS = 50_000_000;
+
+  private final WorkloadSpec spec;
+  private final LoadRunner runner;
+  private final Disturbances disturbances;
+  private final Consumer<String> progress;
+  private final List<RunSummary> runs = new ArrayList<>();
+  private final List<RunSummary> probes = new ArrayList<>();
+
+  RunSeries(
+      WorkloadSpec spec, LoadRunner runner, Disturbances disturbances, Consumer<String> progress) {
+    this.spec = spec;
+    this.runner = runner;
+    this.disturbances = disturbances;
+    this.progress = progress;
+  }
+
+  BenchReport.Series measure(List<Double> rates, boolean findCapacity) {
+    if (findCapacity) {
+      CapacitySearch.findCapacity(rates.getFirst(), this::runProbe, rate -> runFull(rate, true));
+    } else {
+      rates.forEach(rate -> runFull(rate, false));
+    }
+    return new BenchReport.Series(runs, probes);
+  }
+
+  private boolean runProbe(double rate) {
+    int seconds = Math.min(PROBE_SECONDS, spec.measurement().durationSeconds());
+    RunRecord run = runner.run(rate, createSchedule(seconds), false, Disturbances.NONE);
+    return report("probe: ", run, probes);
+  }
+
+  private boolean runFull(double rate, boolean endsAtFailedWindow) {
+    RunSchedule schedule = createSchedule(spec.measurement().durationSeconds());
+    progress.accept(
+        String.format(
+            Locale.ROOT,
+            "Offering %,.0f vectors/s for %d s after a warm-up of %d s",
+            rate,
+            spec.measurement().durationSeconds(),
+            TimeUnit.NANOSECONDS.toSeconds(schedule.warmupNanos())));
+    return report("", runner.run(rate, schedule, endsAtFailedWindow, disturbances), runs);
+  }
+
+  private boolean report(String prefix, RunRecord run, List<RunSummary> summaries) {
+    RunSummary summary = RunSummary.of(spec, run);
+    summaries.add(summary);
+    progress.accept("  " + prefix + summary.format());
+    summary.examples().forEach(example -> progress.accept("    " + example));
+    return summary.passed();
+  }
+
+  private RunSchedule createSchedule(int durationSeconds) {
+    WorkloadSpec.Measurement measurement = spec.measurement();
+    return RunSchedule.ofSeconds(
+        System.nanoTime() + START_DELAY_NANOS,
+        runs.isEmpty() && probes.isEmpty() ? measurement.warmupSeconds() : SHORT_WARMUP_SECONDS,
+        durationSeconds,
+        measurement.windowSeconds());
+  }
+}

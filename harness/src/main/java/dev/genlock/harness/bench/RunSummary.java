@@ -1,0 +1,147 @@
+package dev.genlock.harness.bench;
+
+import dev.genlock.harness.load.CallStatistics;
+import dev.genlock.harness.workload.WorkloadSpec;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reported figures of one run. A latency is null if it is infinite, because too many calls
+ * failed. A run passes if each window meets the limits, no answer was wrong, and no rollout failed.
+ *
+ * @param wrongAnswerCount includes the warm-up
+ * @param serverCpuMicrosPerVector null if the servers are not processes of this machine
+ */
+public record RunSummary(
+    boolean passed,
+    double offeredVectorsPerSecond,
+    double vectorsPerSecond,
+    double measuredSeconds,
+    @Nullable Double p50Millis,
+    @Nullable Double p99Millis,
+    @Nullable Double p999Millis,
+    @Nullable Double worstWindowP99Millis,
+    double successFraction,
+    long wrongAnswerCount,
+    double messagesPerVector,
+    @Nullable Double serverCpuMicrosPerVector,
+    double clientCpuMicrosPerVector,
+    Map<String, Long> failureCounts,
+    List<Window> windows,
+    Writes writes,
+    List<RunRecord.Event> events,
+    List<String> examples) {
+
+  /** The reads that were scheduled in one window. */
+  public record Window(
+      boolean passed,
+      @Nullable Double p50Millis,
+      @Nullable Double p99Millis,
+      @Nullable Double p999Millis,
+      double successFraction) {
+    static Window of(CallStatistics reads, WorkloadSpec.Measurement limits) {
+      return new Window(
+          reads.getPercentileMillis(99) < limits.maxP99Millis()
+              && reads.getSuccessFraction() >= limits.minSuccessFraction(),
+          getFiniteMillis(reads, 50),
+          getFiniteMillis(reads, 99),
+          getFiniteMillis(reads, 99.9),
+          reads.getSuccessFraction());
+    }
+
+    String format() {
+      return String.format(
+          Locale.ROOT,
+          "p50 %s, p99 %s, p99.9 %s, success %.4f%%",
+          formatMillis(p50Millis),
+          formatMillis(p99Millis),
+          formatMillis(p999Millis),
+          100 * successFraction);
+    }
+  }
+
+  /** The streaming writes. {@code rowsPerSecond} counts rows acknowledged during the run. */
+  public record Writes(
+      double offeredRowsPerSecond,
+      double rowsPerSecond,
+      @Nullable Double p50Millis,
+      @Nullable Double p99Millis,
+      @Nullable Double maxMillis,
+      Map<String, Long> failureCounts) {}
+
+  static RunSummary of(WorkloadSpec spec, RunRecord run) {
+    List<CallStatistics> measured = run.readWindows().subList(1, run.readWindows().size());
+    CallStatistics reads = CallStatistics.sum(measured);
+    CallStatistics allReads = CallStatistics.sum(run.readWindows());
+    List<Window> windows = measured.stream().map(w -> Window.of(w, spec.measurement())).toList();
+    double worstP99Millis =
+        measured.stream().mapToDouble(w -> w.getPercentileMillis(99)).max().orElseThrow();
+    double vectorCount = (double) reads.getSuccessCount() * spec.reads().vectorsPerCall();
+    double divisor = Math.max(1, vectorCount);
+    RunRecord.Counters counters = run.counters();
+    return new RunSummary(
+        windows.stream().allMatch(Window::passed)
+            && allReads.getWrongAnswerCount() == 0
+            && run.events().stream().allMatch(RunRecord.Event::succeeded),
+        run.offeredVectorsPerSecond(),
+        vectorCount / run.measuredSeconds(),
+        run.measuredSeconds(),
+        getFiniteMillis(reads, 50),
+        getFiniteMillis(reads, 99),
+        getFiniteMillis(reads, 99.9),
+        Double.isFinite(worstP99Millis) ? worstP99Millis : null,
+        reads.getSuccessFraction(),
+        allReads.getWrongAnswerCount(),
+        counters.readMessageCount() / divisor,
+        counters.serverCpuNanos() == 0 ? null : counters.serverCpuNanos() / 1e3 / divisor,
+        counters.clientCpuNanos() / 1e3 / divisor,
+        reads.getFailureCounts(),
+        windows,
+        new Writes(
+            spec.writes().rowsPerSecond(),
+            counters.writtenRowCount() / run.measuredSeconds(),
+            getFiniteMillis(run.writes(), 50),
+            getFiniteMillis(run.writes(), 99),
+            getFiniteMillis(run.writes(), 100),
+            run.writes().getFailureCounts()),
+        run.events(),
+        Stream.concat(allReads.getExamples().stream(), run.writes().getExamples().stream())
+            .toList());
+  }
+
+  /** Returns the headline figures on one line. */
+  public String format() {
+    return String.format(
+        Locale.ROOT,
+        "%s %.0f vectors/s (%.0f offered), p50 %s, worst-window p99 %s, p99.9 %s, success %.4f%%,"
+            + " %d wrong, %.2f messages/vector, CPU/vector %s server and %.1f us client,"
+            + " %.0f rows/s written at p99 %s",
+        passed ? "PASS" : "FAIL",
+        vectorsPerSecond,
+        offeredVectorsPerSecond,
+        formatMillis(p50Millis),
+        formatMillis(worstWindowP99Millis),
+        formatMillis(p999Millis),
+        100 * successFraction,
+        wrongAnswerCount,
+        messagesPerVector,
+        serverCpuMicrosPerVector == null
+            ? "unknown"
+            : String.format(Locale.ROOT, "%.1f us", serverCpuMicrosPerVector),
+        clientCpuMicrosPerVector,
+        writes.rowsPerSecond,
+        formatMillis(writes.p99Millis));
+  }
+
+  private static @Nullable Double getFiniteMillis(CallStatistics calls, double percentile) {
+    double millis = calls.getPercentileMillis(percentile);
+    return Double.isFinite(millis) ? millis : null;
+  }
+
+  static String formatMillis(@Nullable Double millis) {
+    return millis == null ? "infinite" : String.format(Locale.ROOT, "%.2f ms", millis);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.genlock.harness.workload;
+
+import dev.genlock.client.FeatureVector;
+import dev.genlock.core.row.FeatureStatus;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes served vectors as a model server does, in bulk, and compares every feature with the
+ * {@link Oracle}. One instance serves one thread: it holds the vector that was decoded last.
+ */
+public final class VectorChecker {
+  /** The minimum version of a row about which nothing is known. */
+  public static final long ANY_VERSION = Long.MIN_VALUE;
+
+  /** The difference from the cluster's clock within which STALE and PRESENT are both accepted. */
+  private static final long CLOCK_TOLERANCE_MICROS = 1_000_000;
+
+  private final long maxStalenessMicros;
+  private double[] values = new double[0];
+  private boolean[] valid = new boolean[0];
+
+  /** What a caller asked for, and what it knew then. Views are indexed as in the deployment. */
+  public interface Request {
+    WorkloadDeployment getDeployment();
+
+    long getKey(int vectorIndex, int entityIndex);
+
+    /** Returns the generation that the caller's manifest pins. */
+    int getGeneration(int viewIndex);
+
+    /** Returns the newest event time that was acknowledged for the row before the read began. */
+    long getMinVersion(int vectorIndex, int viewIndex);
+
+    /** Returns the wall time at which the read began. */
+    long getStartMicros();
+  }
+
+  public VectorChecker(WorkloadSpec spec) {
+    long boundSeconds = spec.views().maxStalenessSeconds();
+    maxStalenessMicros = boundSeconds == 0 ? Long.MAX_VALUE / 2 : boundSeconds * 1_000_000;
+  }
+
+  /**
+   * Returns what is wrong with a vector that arrived at {@code endMicros}, or null if nothing is.
+   */
+  public @Nullable String findDefect(
+      Request request, int vectorIndex, ServedVector vector, long endMicros) {
+    if (values.length < vector.getFeatureCount()) {
+      values = new double[vector.getFeatureCount()];
+      valid = new boolean[values.length];
+    }
+    vector.copyTo(values, valid);
+    List<WorkloadView> views = request.getDeployment().views();
+    int first = 0;
+    for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+      WorkloadView view = views.get(viewIndex);
+      long key = request.getKey(vectorIndex, view.getEntity().index());
+      int generation = request.getGeneration(viewIndex);
+      long version = vector.getEventTimeMicros(first);
+      long minVersion = request.getMinVersion(vectorIndex, viewIndex);
+      String defect;
+      if (vector.getGeneration(first) != generation) {
+        defect = describe("generation", generation, vector.getGeneration(first));
+      } else if (!Oracle.isCovered(view, key)) {
+        defect = findStatusDefect(vector, first, view, FeatureStatus.NOT_FOUND);
+      } else if (version == FeatureVector.NO_EVENT_TIME) {
+        defect = describe("status", "a row", FeatureStatus.NOT_FOUND);
+      } else if (version < minVersion) {
+        defect = describe("event time", "at least the acknowledged " + minVersion, version);
+      } else if (request.getStartMicros() - version > maxStalenessMicros + CLOCK_TOLERANCE_MICROS
+          || (endMicros - version > maxStalenessMicros - CLOCK_TOLERANCE_MICROS
+              && vector.getStatus(first) == FeatureStatus.STALE)) {
+        defect = findStatusDefect(vector, first, view, FeatureStatus.STALE);
+      } else {
+        defect = findValueDefect(vector, first, view, generation, key, version);
+      }
+      if (defect != null) {
+        return "%s@%d, key %d: %s".formatted(view.getName(), generation, key, defect);
+      }
+      first += view.getFeatureCount();
+    }
+    return first == vector.getFeatureCount()
+        ? null
+        : describe("feature count", first, vector.getFeatureCount());
+  }
+
+  private @Nullable String findStatusDefect(
+      ServedVector vector, int first, WorkloadView view, FeatureStatus expected) {
+    for (int index = first; index < first + view.getFeatureCount(); index++) {
+      if (valid[index] || vector.getStatus(index) != expected) {
+        return describe("status", expected, vector.getStatus(index));
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findValueDefect(
+      ServedVector vector, int first, WorkloadView view, int generation, long key, long version) {
+    long rowHash = Oracle.hashRow(view, key, version);
+    for (int column = 0; column < view.kinds.length; column++) {
+      int index = first + column;
+      long hash = Oracle.hashColumn(rowHash, column);
+      int offset = Oracle.getOffset(view, generation, column);
+      ColumnKind kind = view.kinds[column];
+      boolean correct;
+      if (Oracle.isNull(view, hash)) {
+        correct = !valid[index] && vector.getStatus(index) == FeatureStatus.NULL;
+      } else if (kind.isNumber()) {
+        correct = valid[index] && values[index] == Oracle.getNumber(kind, hash, offset);
+      } else if (kind == ColumnKind.BOOL) {
+        correct = valid[index] && values[index] == (Oracle.getBoolean(hash, offset) ? 1 : 0);
+      } else if (vector.getStatus(index) != FeatureStatus.PRESENT) {
+        correct = false;
+      } else if (kind == ColumnKind.STRING) {
+        correct = vector.getString(index).equals(Oracle.getString(hash, offset));
+      } else {
+        correct = Arrays.equals(vector.getFloats(index), Oracle.getEmbedding(view, hash));
+      }
+      if (!correct) {
+        return describe(
+            WorkloadView.getColumnName(column) + " at event time " + version,
+            Oracle.getValues(view, generation, key, version).get(column),
+            formatServedValue(vector, index, kind));
+      }
+    }
+    return null;
+  }
+
+  private Object formatServedValue(ServedVector vector, int index, ColumnKind kind) {
+    if (vector.getStatus(index) != FeatureStatus.PRESENT) {
+      return vector.getStatus(index);
+    }
+    return switch (kind) {
+      case STRING -> vector.getString(index);
+      case EMBEDDING -> Arrays.toString(vector.getFloats(index));
+      default -> values[index];
+    };
+  }
+
+  private static String describe(String subject, @Nullable Object expected, Object actual) {
+    return subject + ": expected " + expected + ", but got " + actual;
+  }
+}
