@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The leader's judgement of which store processes have failed or returned. A wrong judgement costs
@@ -24,10 +22,14 @@ import org.slf4j.LoggerFactory;
  * shrink onto replicas that are already dead.
  */
 public final class FailureDetector {
-  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
   /** Two missed heartbeats, after which a node is quiet: neither trusted nor failed. */
   private static final long QUIET_NANOS = 2 * LeaseTimes.RENEWAL_INTERVAL_NANOS;
+
+  /**
+   * One missed heartbeat. It is below every timeout, so nodes that fail together are all overdue.
+   */
+  private static final long OVERDUE_NANOS = LeaseTimes.RENEWAL_INTERVAL_NANOS + 100_000_000L;
 
   private static final long SILENCE_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long RECONNECT_TIMEOUT_NANOS = 400_000_000L;
@@ -48,6 +50,7 @@ public final class FailureDetector {
   private final Map<String, Observation> observations = new HashMap<>();
   private final Suspicions suspicions = new Suspicions();
   private long nowNanos;
+  private long widespreadEndNanos;
   private long failureDueNanos = NEVER;
 
   /** Advances the observation clock. */
@@ -92,6 +95,7 @@ public final class FailureDetector {
     List<ProcessRef> returned = new ArrayList<>();
     List<NodeInfo> quietNodes = new ArrayList<>();
     Set<String> responsiveIds = new HashSet<>();
+    boolean hasOverdueNode = false;
     for (NodeInfo node : image.nodes().values()) {
       Observation observation = getObservation(node);
       if (node.live()) {
@@ -100,6 +104,7 @@ public final class FailureDetector {
           quietNodes.add(node);
         } else {
           responsiveIds.add(node.id());
+          hasOverdueNode |= nowNanos - observation.heardNanos > OVERDUE_NANOS;
         }
       } else if (observation.failedNanos == NEVER) {
         observation.failedNanos = nowNanos;
@@ -109,15 +114,20 @@ public final class FailureDetector {
         returned.add(ProcessRef.of(node));
       }
     }
-    List<ProcessRef> failed = findTimedOut(quietNodes, responsiveIds.size());
+    List<ProcessRef> failed = findTimedOut(quietNodes, responsiveIds.size(), hasOverdueNode);
     for (String nodeId : suspicions.chooseExclusions(image, responsiveIds, nowNanos)) {
       failed.add(ProcessRef.of(Objects.requireNonNull(image.nodes().get(nodeId))));
     }
     return new Verdict(failed, returned);
   }
 
-  private List<ProcessRef> findTimedOut(List<NodeInfo> quietNodes, int responsiveCount) {
-    boolean widespread = quietNodes.size() > 1 && 2 * quietNodes.size() > responsiveCount;
+  private List<ProcessRef> findTimedOut(
+      List<NodeInfo> quietNodes, int responsiveCount, boolean hasOverdueNode) {
+    if (quietNodes.size() > 1 && 2 * quietNodes.size() > responsiveCount) {
+      // The nodes resume one by one, and the last must not be mistaken for a single failure.
+      widespreadEndNanos = nowNanos + QUIET_NANOS;
+    }
+    boolean widespread = nowNanos < widespreadEndNanos;
     long groupingDelayNanos = widespread ? LeaseTimes.LEASE_NANOS : GROUPING_DELAY_NANOS;
     List<ProcessRef> timedOut = new ArrayList<>();
     for (NodeInfo node : quietNodes) {
@@ -134,9 +144,8 @@ public final class FailureDetector {
     }
     if (failureDueNanos == NEVER) {
       failureDueNanos = nowNanos;
-      LOG.debug("Timed out: {}, with {} quiet nodes", timedOut, quietNodes.size());
     }
-    boolean othersMayFollow = timedOut.size() < quietNodes.size();
+    boolean othersMayFollow = hasOverdueNode || timedOut.size() < quietNodes.size();
     if (othersMayFollow && nowNanos - failureDueNanos < groupingDelayNanos) {
       timedOut.clear();
     }
@@ -151,11 +160,11 @@ public final class FailureDetector {
   }
 
   private boolean hasTimedOut(Observation observation, boolean widespread) {
-    if (observation.stopped || observation.hasSuccessor) {
+    if (observation.stopped || (observation.hasSuccessor && !observation.heard)) {
       return true;
     }
     long silentNanos = nowNanos - observation.heardNanos;
-    if (widespread) {
+    if (widespread && !observation.hasSuccessor) {
       return silentNanos >= LeaseTimes.LEASE_NANOS;
     }
     return silentNanos >= (observation.heard ? SILENCE_TIMEOUT_NANOS : FIRST_CONTACT_TIMEOUT_NANOS)

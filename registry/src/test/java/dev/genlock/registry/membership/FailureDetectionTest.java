@@ -1,0 +1,163 @@
+package dev.genlock.registry.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.testing.FakeStoreNode;
+import dev.genlock.registry.testing.TestRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectionTest {
+  private final TestRegistry registry = new TestRegistry(6);
+
+  @BeforeEach
+  void createKeyspace() {
+    registry.createKeyspace(1);
+    registry.loop.runForMillis(3000);
+  }
+
+  @Test
+  void killedNodeIsFencedWithinFourSecondsButNotBeforeTheFenceTime() {
+    registry.stores.get("n0").kill();
+
+    long detectionMillis = registry.loop.runUntil(600, () -> !registry.isLive("n0"));
+    long fenceMillis = registry.loop.runUntil(4000 - detectionMillis, this::hasNoDeparting);
+
+    assertThat(fenceMillis).isGreaterThanOrEqualTo(3090);
+  }
+
+  @Test
+  void silentNodeFailsAfterASecondAndIsLiveAgainWhenItReturns() {
+    registry.stores.get("n0").silent = true;
+    assertThat(registry.loop.runUntil(1200, () -> !registry.isLive("n0"))).isGreaterThan(700);
+
+    registry.stores.get("n0").silent = false;
+    registry.loop.runUntil(400, () -> registry.isLive("n0"));
+  }
+
+  @Test
+  void stoppedNodeFailsAtOnceAndDoesNotReturn() {
+    FakeStoreNode store = registry.stores.get("n0");
+
+    store.sendMessage(new NodeMessage.Stopped("n0", store.getIncarnation(), "disk failed"));
+    registry.loop.runUntil(100, () -> !registry.isLive("n0"));
+    registry.loop.runForMillis(2000);
+
+    assertThat(registry.isLive("n0")).isFalse();
+  }
+
+  @Test
+  void pausedLeaderEvictsNobody() {
+    long epoch = registry.getImage().epoch();
+
+    registry.loop.pauseForMillis(90_000);
+    registry.loop.runForMillis(5000);
+
+    assertThat(registry.getImage().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void leaderThatCannotCommitEvictsNobodyWhoGaveUpOnIt() {
+    long epoch = registry.getImage().epoch();
+    registry.holdCommits();
+    registry.loop.runForMillis(600);
+
+    registry.stores.get("n0").silent = true;
+    registry.loop.runForMillis(20_000);
+    registry.stores.get("n0").silent = false;
+    registry.releaseCommits();
+    registry.loop.runForMillis(2000);
+
+    assertThat(registry.getImage().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void newLeaderGivesNodesTimeToFindIt() {
+    long epoch = registry.getImage().epoch();
+    registry.node.onLeaderChanged(null);
+    registry.stores.get("n0").silent = true;
+    registry.loop.runForMillis(10_000);
+
+    registry.node.onLeaderChanged(TestRegistry.ADDRESS);
+    registry.loop.runForMillis(1500);
+    registry.stores.get("n0").silent = false;
+    registry.loop.runForMillis(2000);
+
+    assertThat(registry.getImage().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void sharedStallOfTwoSecondsEvictsNobody() {
+    long epoch = registry.getImage().epoch();
+
+    List.of("n0", "n1", "n2", "n3").forEach(id -> registry.stores.get(id).silent = true);
+    registry.loop.runForMillis(2000);
+    registry.stores.values().forEach(store -> store.silent = false);
+    registry.loop.runForMillis(2000);
+
+    assertThat(registry.getImage().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void lossOfAZoneIsFencedWithinFiveSeconds() {
+    List.of("n0", "n3").forEach(id -> registry.stores.get(id).silent = true);
+
+    registry.loop.runUntil(4600, () -> getFailedIds().size() == 2 && hasNoDeparting());
+  }
+
+  @Test
+  void primaryThatReachesNobodyIsExcludedInsteadOfItsPeers() {
+    registry.stores.get("n0").suspects = List.of("n1", "n2");
+    registry.loop.runForMillis(1000);
+
+    assertThat(getFailedIds()).containsExactly("n0");
+  }
+
+  @Test
+  void oneCutLinkExcludesOneEnd() {
+    registry.stores.get("n0").suspects = List.of("n1");
+    registry.stores.get("n1").suspects = List.of("n0");
+    registry.loop.runForMillis(1500);
+
+    assertThat(getFailedIds()).hasSize(1).isSubsetOf("n0", "n1");
+  }
+
+  @Test
+  void repeatedExclusionLastsLonger() {
+    registry.stores.values().forEach(store -> store.followsTargets = true);
+    registry.stores.get("n0").suspects = List.of("n1");
+    List<Long> exclusionMillis = new ArrayList<>();
+
+    for (int round = 0; round < 3; round++) {
+      registry.loop.runUntil(3000, () -> !registry.isLive("n1"));
+      exclusionMillis.add(registry.loop.runUntil(20_000, () -> registry.isLive("n1")) / 500 * 500);
+    }
+
+    assertThat(exclusionMillis.get(0)).isBetween(1500L, 2500L);
+    assertThat(exclusionMillis.get(2)).isBetween(7500L, 8500L);
+  }
+
+  @Test
+  void suspectThatCompletesTheMajorityIsKept() {
+    registry.stores.get("n2").kill();
+    registry.loop.runUntil(1000, () -> !registry.isLive("n2"));
+
+    registry.stores.get("n0").suspects = List.of("n1");
+    registry.loop.runForMillis(10_000);
+
+    assertThat(getFailedIds()).containsExactly("n2");
+  }
+
+  private List<String> getFailedIds() {
+    return registry.getImage().nodes().keySet().stream()
+        .filter(id -> !registry.isLive(id))
+        .toList();
+  }
+
+  private boolean hasNoDeparting() {
+    return registry.getRosters().stream().allMatch(roster -> roster.departing().isEmpty());
+  }
+}

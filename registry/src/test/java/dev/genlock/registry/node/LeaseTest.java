@@ -1,0 +1,210 @@
+package dev.genlock.registry.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.testing.FakeStoreNode;
+import dev.genlock.registry.testing.TestRegistry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+  private final TestRegistry registry = new TestRegistry(3);
+  private final FakeStoreNode store = registry.stores.get("n0");
+
+  @Test
+  void grantsOnlyBehindABarrierThatBeganAfterTheRequest() {
+    registry.stores.values().forEach(node -> node.silent = true);
+    registry.loop.runForMillis(200);
+    registry.holdCommits();
+    long earlyRequestId = store.requestLease();
+    registry.loop.runForMillis(110);
+    long lateRequestId = store.requestLease();
+    assertThat(getGrantedIds()).doesNotContain(earlyRequestId);
+
+    registry.commitOldestHeldEntry();
+    registry.loop.runForMillis(110);
+    assertThat(getGrantedIds()).contains(earlyRequestId).doesNotContain(lateRequestId);
+
+    registry.commitOldestHeldEntry();
+    registry.loop.runForMillis(1);
+    assertThat(getGrantedIds()).contains(lateRequestId);
+  }
+
+  @Test
+  void replayedBarrierGrantsNothing() {
+    byte[] oldBarrier = registry.committedEntries.getLast();
+    registry.holdCommits();
+    long requestId = store.requestLease();
+    registry.loop.runForMillis(200);
+
+    registry.node.apply(oldBarrier);
+    registry.loop.runForMillis(10);
+
+    assertThat(getGrantedIds()).doesNotContain(requestId);
+  }
+
+  @Test
+  void sixHundredNodesShareTenBarriersASecond() {
+    TestRegistry large = new TestRegistry(600);
+    large.loop.runForMillis(1000);
+    int entryCount = large.committedEntries.size();
+    FakeStoreNode node = large.stores.get("n599");
+    node.received.clear();
+
+    large.loop.runForMillis(2000);
+
+    assertThat(large.committedEntries.size() - entryCount).isBetween(10, 21);
+    assertThat(node.getReceived(RegistryMessage.LeaseGrant.class)).hasSizeBetween(7, 9);
+    assertThat(large.getImage().nodes().values()).hasSize(600).allMatch(NodeInfo::live);
+  }
+
+  @Test
+  void announcesAChangeAndSendsOnlyItsDelta() {
+    long oldEpoch = store.getImage().epoch();
+    store.received.clear();
+
+    registry.createKeyspace(1);
+    registry.loop.runForMillis(400);
+
+    assertThat(store.received).contains(new RegistryMessage.EpochNotice(oldEpoch + 1));
+    assertThat(store.getReceived(RegistryMessage.LeaseGrant.class))
+        .flatMap(RegistryMessage.LeaseGrant::deltas)
+        .map(ImageDelta::fromEpoch)
+        .containsExactly(oldEpoch);
+    assertThat(store.getImage()).isEqualTo(registry.getImage());
+  }
+
+  @Test
+  void sendsAWholeImageToANodeThatIsFarBehind() {
+    store.silent = true;
+    for (int index = 0; index < 300; index++) {
+      Deployment deployment = new Deployment("d" + index, null, List.of());
+      registry.runCommand(editor -> editor.deployments.put(deployment));
+    }
+    store.received.clear();
+
+    store.requestLease();
+    registry.loop.runForMillis(20);
+
+    assertThat(store.getReceived(RegistryMessage.LeaseGrant.class))
+        .flatMap(RegistryMessage.LeaseGrant::deltas)
+        .map(ImageDelta::fromEpoch)
+        .containsExactly(0L);
+    assertThat(store.getImage().deployments()).hasSize(300);
+  }
+
+  @Test
+  void sharedFrameCarriesAnyRequestIdAndTime() {
+    GrantFrame frame = new GrantFrame(7, List.of());
+    for (long value : new long[] {0, 1, -1, 255, Long.MIN_VALUE, Long.MAX_VALUE}) {
+      byte[] bytes = frame.getFrame(value, ~value);
+      assertThat(MessageCodec.decodeFrame(bytes, 0, bytes.length, RegistryMessage.class))
+          .isEqualTo(new RegistryMessage.LeaseGrant(value, 7, ~value, List.of()));
+    }
+  }
+
+  @Test
+  void redirectsStoreNodesWhenAnotherNodeLeads() {
+    Address other = new Address("other", 1);
+
+    registry.node.onLeaderChanged(other);
+    registry.loop.runForMillis(10);
+    assertThat(store.received).contains(new RegistryMessage.NotLeader(other));
+
+    store.received.clear();
+    registry.loop.runForMillis(500);
+    assertThat(store.received).containsOnly(new RegistryMessage.NotLeader(other));
+  }
+
+  @Test
+  void repeatedRegistrationReturnsTheSameIncarnation() {
+    long epoch = registry.getImage().epoch();
+
+    store.sendMessage(store.getRegistration());
+    registry.loop.runForMillis(100);
+
+    assertThat(store.getReceived(RegistryMessage.Registered.class))
+        .hasSizeGreaterThan(1)
+        .allMatch(registered -> registered.incarnation() == store.getIncarnation());
+    assertThat(registry.getImage().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void secondProcessWaitsForTheFirstToFallSilentAndThenSupersedesIt() {
+    FakeStoreNode second = registry.startStore("n0", "zone0");
+    registry.loop.runForMillis(5000);
+    assertThat(second.getIncarnation()).isZero();
+
+    store.silent = true;
+    registry.loop.runUntil(2000, () -> second.getIncarnation() > store.getIncarnation());
+    store.received.clear();
+    store.requestLease();
+    store.sendMessage(store.getRegistration());
+    registry.loop.runForMillis(200);
+
+    assertThat(store.received).hasSize(2).hasOnlyElementsOfType(RegistryMessage.Rejected.class);
+  }
+
+  @Test
+  void rejectsTheDiskOfAnotherCluster() {
+    Address address = new Address("n9", 1);
+
+    store.sendMessage(new NodeMessage.Register("n9", 9, "other", "disk", "z", address, address, 1));
+    registry.loop.runForMillis(100);
+
+    assertThat(store.getReceived(RegistryMessage.Rejected.class).getFirst().reason())
+        .contains("belongs to cluster other");
+    assertThat(registry.getImage().nodes()).doesNotContainKey("n9");
+  }
+
+  @Test
+  void refusedCommandChangesNothing() {
+    ClusterImage before = registry.getImage();
+
+    assertThatThrownBy(
+            () ->
+                registry.runCommand(
+                    editor -> {
+                      editor.deployments.put(new Deployment("d", null, List.of()));
+                      throw GenlockException.invalidArgument("refused");
+                    }))
+        .hasMessage("refused");
+
+    assertThat(registry.getImage()).isEqualTo(before);
+  }
+
+  @Test
+  void snapshotAndLateDuplicatesOfEveryCommandLeadToTheSameState() {
+    registry.createKeyspace(1);
+    int firstEntryIndex = registry.committedEntries.size();
+    RegistryNode follower = registry.createNode(_ -> {});
+    follower.restoreSnapshot(registry.node.takeSnapshot());
+    registry.stores.values().forEach(node -> node.followsTargets = true);
+    registry.restartStore("n1", "new disk").followsTargets = true;
+    registry.loop.runForMillis(10_000);
+    List<byte[]> entries =
+        registry.committedEntries.subList(firstEntryIndex, registry.committedEntries.size());
+
+    entries.forEach(follower::apply);
+    entries.forEach(follower::apply);
+
+    assertThat(follower.getImage().epoch()).isGreaterThan(5);
+    assertThat(follower.takeSnapshot()).isEqualTo(registry.node.takeSnapshot());
+  }
+
+  private List<Long> getGrantedIds() {
+    return store.getReceived(RegistryMessage.LeaseGrant.class).stream()
+        .map(RegistryMessage.LeaseGrant::requestId)
+        .toList();
+  }
+}

@@ -1,0 +1,266 @@
+package dev.genlock.registry.ratis;
+
+import static dev.genlock.registry.ratis.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.genlock.registry.consensus.ConsensusLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class RatisLogTest {
+  private static final int NO_SNAPSHOTS = RatisLog.DEFAULT_SNAPSHOT_INTERVAL;
+
+  /** Several election timeouts, in which an election that is possible would succeed. */
+  private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
+
+  @TempDir Path root;
+
+  @Test
+  void keepsEntriesThroughLeaderLossAndARestartOfAllMembers() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      int leader = group.waitForLeader();
+      group.stop(leader);
+      group.commit("second");
+      group.stop((leader + 1) % 3);
+      group.stop((leader + 2) % 3);
+
+      for (int index = 0; index < 3; index++) {
+        group.start(index, false);
+      }
+      group.commit("third");
+      group.waitUntilAllApplied("third");
+
+      assertThat(group.getNode(leader).values).containsSubsequence("first", "second", "third");
+    }
+  }
+
+  @Test
+  void neverAppliesAnEntryOfALeaderWithoutAMajority() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      int leader = group.waitForLeader();
+      group.stop((leader + 1) % 3);
+      group.stop((leader + 2) % 3);
+
+      AtomicBoolean failed = group.getNode(leader).append("barrier");
+
+      waitUntil(() -> failed.get() && !group.getNode(leader).isLeading());
+      assertThat(group.getNode(leader).values).doesNotContain("barrier");
+    }
+  }
+
+  @Test
+  void oldDiskCannotElectALeaderThatLacksACommittedEntry() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      group.waitUntilAllApplied("first");
+      int holder = group.waitForLeader();
+      int restored = (holder + 1) % 3;
+      int lagging = (holder + 2) % 3;
+      group.stop(lagging);
+      copyDirectory(group.getDirectory(restored), root.resolve("copy"));
+      group.commit("acknowledged");
+      group.stop(restored);
+      group.stop(holder);
+      FileUtils.deleteFully(group.getDirectory(restored));
+      Files.move(root.resolve("copy"), group.getDirectory(restored));
+
+      // The two form a majority, and neither has the entry. The lagging disk really is current.
+      group.start(lagging, true);
+      group.start(restored, false);
+      await().during(ELECTION_WINDOW).until(() -> group.findLeaderIndex() < 0);
+
+      group.start(holder, false);
+      group.commit("later");
+      group.waitUntilAllApplied("later");
+      assertThat(group.getNode(restored).values)
+          .containsSubsequence("first", "acknowledged", "later");
+    }
+  }
+
+  @Test
+  void oldDiskCatchesUpUnderALeaderThatRemembersItsNewerLog() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      int follower = (group.waitForLeader() + 1) % 3;
+      copyDirectory(group.getDirectory(follower), root.resolve("copy"));
+      IntStream.range(0, 20).forEach(number -> group.commit("entry " + number));
+      group.waitUntilAllApplied("entry 19");
+      group.stop(follower);
+      FileUtils.deleteFully(group.getDirectory(follower));
+      Files.move(root.resolve("copy"), group.getDirectory(follower));
+
+      group.start(follower, false);
+      group.commit("last");
+
+      group.waitUntilAllApplied("last");
+      assertThat(group.getNode(follower).values).contains("first", "entry 0", "entry 19");
+    }
+  }
+
+  @Test
+  void operatorCanVouchForDisksWhenAVoterIsGone() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      group.waitUntilAllApplied("first");
+      for (int index = 0; index < 3; index++) {
+        group.stop(index);
+      }
+
+      group.start(0, true);
+      group.start(1, true);
+      group.commit("second");
+
+      group.waitUntilAllApplied("second");
+      assertThat(group.getNode(0).values).containsSubsequence("first", "second");
+    }
+  }
+
+  @Test
+  void lostDiskRejoinsUnderANewIdFromASnapshotAndCountsInTheMajority() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, 16)) {
+      IntStream.range(0, 60).forEach(number -> group.commit("entry " + number));
+      int leader = group.waitForLeader();
+      int replaced = (leader + 1) % 3;
+      byte[] oldIdentity = Files.readAllBytes(group.getDirectory(replaced).resolve("identity"));
+      group.stop(replaced);
+      FileUtils.deleteFully(group.getDirectory(replaced));
+
+      TestGroup.Node replacement = group.start(replaced, false);
+      group.waitUntilAllVote();
+      group.commit("after the replacement");
+      group.stop(leader);
+      group.commit("with the new voter");
+
+      group.waitUntilAllApplied("with the new voter");
+      assertThat(replacement.values).contains("entry 0", "entry 59");
+      assertThat(replacement.restoreCount).isPositive();
+      assertThat(Files.readAllBytes(group.getDirectory(replaced).resolve("identity")))
+          .isNotEqualTo(oldIdentity);
+    }
+  }
+
+  @Test
+  void restartsAfterOneDiskWasLostWhileAllMembersWereDown() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      int leader = group.waitForLeader();
+      for (int index = 0; index < 3; index++) {
+        group.stop(index);
+      }
+      FileUtils.deleteFully(group.getDirectory(leader));
+
+      for (int index = 0; index < 3; index++) {
+        group.start(index, false);
+      }
+
+      group.waitUntilAllVote();
+      group.waitUntilAllApplied("first");
+      assertThat(group.getNode(leader).values).startsWith("first");
+    }
+  }
+
+  @Test
+  void purgesTheLogWhileAFollowerIsDownAndSendsItASnapshot() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, 16)) {
+      int follower = (group.waitForLeader() + 1) % 3;
+      group.stop(follower);
+      IntStream.range(0, 120).forEach(number -> group.commit("entry " + number));
+      Path leaderDirectory = group.getDirectory(group.waitForLeader());
+      waitUntil(() -> findFiles(leaderDirectory, "log_(inprogress_0|0-.*)").isEmpty());
+      waitUntil(() -> findFiles(leaderDirectory, "snapshot\\.[0-9_]+").size() <= 2);
+
+      TestGroup.Node restarted = group.start(follower, false);
+
+      group.waitUntilAllApplied("entry 119");
+      assertThat(restarted.restoreCount).isPositive();
+      assertThat(restarted.values).contains("entry 0");
+
+      group.stop(follower);
+      group.start(follower, false);
+      group.commit("last");
+      group.waitUntilAllApplied("last");
+      assertThat(group.getNode(follower).values).contains("entry 0", "entry 119");
+    }
+  }
+
+  @Test
+  void growsFromOneMemberToThree() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
+      group.commit("first");
+      int second = group.addAddress();
+      int third = group.addAddress();
+
+      group.start(second, false);
+      group.start(third, false);
+      group.waitUntilAllVote();
+      group.commit("second");
+      group.waitUntilAllApplied("second");
+      group.stop(0);
+      group.commit("third");
+
+      group.waitUntilAllApplied("third");
+      assertThat(group.getNode(third).values).containsSubsequence("first", "second", "third");
+    }
+  }
+
+  @Test
+  void stopsOnACorruptSnapshot() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, 16)) {
+      IntStream.range(0, 20).forEach(number -> group.commit("entry " + number));
+      group.stop(0);
+      for (Path file : findFiles(group.getDirectory(0), "snapshot\\.[0-9_]+")) {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+      }
+
+      TestGroup.Node restarted = group.start(0, false);
+
+      waitUntil(restarted.fatalError::isDone);
+      assertThat(restarted.fatalError.join()).hasStackTraceContaining("is corrupt");
+    }
+  }
+
+  @Test
+  void commitsAnEntryOfTheMaximumLength() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      String large = "x".repeat(ConsensusLog.MAX_ENTRY_BYTES);
+
+      group.commit(large);
+      group.commit("next");
+
+      group.waitUntilAllApplied("next");
+      assertThat(group.getNode(0).values.getFirst().length()).isEqualTo(large.length());
+    }
+  }
+
+  private static List<Path> findFiles(Path directory, String namePattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
+    } catch (UncheckedIOException deletedMeanwhile) {
+      return findFiles(directory, namePattern);
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    for (Path path : findFiles(source, "(?!in_use.lock).*")) {
+      Files.copy(path, target.resolve(source.relativize(path)));
+    }
+  }
+}

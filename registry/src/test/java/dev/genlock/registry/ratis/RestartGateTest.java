@@ -1,0 +1,70 @@
+package dev.genlock.registry.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RestartGateTest {
+  private static final LogPosition ANY_CANDIDATE = new LogPosition(99, 99, 99);
+
+  private final RestartGate gate = new RestartGate();
+
+  @Test
+  void oneOfThreeMustHearFromBothOthers() {
+    gate.tryOpen(createAddresses(2), List.of(createReport(0, LogPosition.EMPTY)), Long.MAX_VALUE);
+
+    assertThat(gate.isOpen()).isFalse();
+    assertThat(gate.permitsVote(ANY_CANDIDATE, true)).isFalse();
+  }
+
+  @Test
+  void oneOfFiveMustHearFromThreeIntactDisksAfterTheSettlingTime() {
+    List<MemberReport> reports = new ArrayList<>();
+    reports.add(createReport(0, LogPosition.EMPTY));
+    reports.add(createReport(1, LogPosition.EMPTY));
+    Member newDisk = new Member(new Address("peer", 2), 1, "new");
+    reports.add(
+        new MemberReport(newDisk, List.of(), List.of(), List.of(), LogPosition.EMPTY, false));
+    gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
+    assertThat(gate.isOpen()).isFalse();
+
+    reports.set(2, createReport(2, LogPosition.EMPTY));
+    gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS - 1);
+    assertThat(gate.isOpen()).isFalse();
+
+    gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
+    assertThat(gate.isOpen()).isTrue();
+  }
+
+  @Test
+  void supportsOnlyLaterTermsAndLogsAsNewAsTheNewestReported() {
+    gate.tryOpen(
+        createAddresses(2),
+        List.of(
+            createReport(0, new LogPosition(7, 4, 90)), createReport(1, new LogPosition(5, 5, 40))),
+        0);
+
+    assertThat(gate.permitsVote(new LogPosition(8, 5, 40), false)).isTrue();
+    assertThat(gate.permitsVote(new LogPosition(7, 5, 40), false)).isFalse();
+    assertThat(gate.permitsVote(new LogPosition(7, 5, 40), true)).isTrue();
+    assertThat(gate.permitsVote(new LogPosition(8, 5, 39), false)).isFalse();
+    assertThat(gate.permitsVote(new LogPosition(8, 4, 90), true)).isFalse();
+  }
+
+  private static Set<Address> createAddresses(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(port -> new Address("peer", port))
+        .collect(Collectors.toSet());
+  }
+
+  private static MemberReport createReport(int port, LogPosition position) {
+    List<Member> self = List.of(new Member(new Address("peer", port), 1, "disk"));
+    return new MemberReport(self.getFirst(), List.of(), self, self, position, false);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.genlock.registry.testing;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.MessageCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A store process that speaks the control protocol and holds no data. */
+public final class FakeStoreNode implements Connection {
+  public static final long MEMORY_LIMIT_BYTES = 8L << 30;
+
+  /** The load of a whole shard. */
+  public record ShardLoad(long viewByteCount, long readRate, long writeRate) {}
+
+  public final List<RegistryMessage> received = new ArrayList<>();
+  public List<String> suspects = List.of();
+  public long memoryUsedBytes;
+
+  /** True to stop sending, with the connection left open. */
+  public boolean silent;
+
+  /** True to move the shards that it leads to their targets, as if copying took no time. */
+  public boolean followsTargets;
+
+  public Function<Roster, ShardLoad> getShardLoad = _ -> new ShardLoad(0, 0, 0);
+
+  private final TestRegistry registry;
+  private final NodeMessage.Register registration;
+  private final FrameHandler handler;
+  private final Map<Integer, Long> readKeyCounts = new HashMap<>();
+  private ClusterImage image = ClusterImage.EMPTY;
+  private long incarnation;
+  private long nextRequestId;
+  private long reportedNanos;
+  private boolean killed;
+
+  FakeStoreNode(TestRegistry registry, String nodeId, String zone, String diskId) {
+    this.registry = registry;
+    registration =
+        new NodeMessage.Register(
+            nodeId,
+            registry.loop.getRandom().nextLong(),
+            null,
+            diskId,
+            zone,
+            new Address(nodeId, 1),
+            new Address(nodeId, 2),
+            MEMORY_LIMIT_BYTES);
+    handler = registry.node.accept(this);
+    registry.loop.schedule(
+        registry.loop.getRandom().nextLong(LeaseTimes.RENEWAL_INTERVAL_NANOS), this::sendHeartbeat);
+  }
+
+  public NodeMessage.Register getRegistration() {
+    return registration;
+  }
+
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  public ClusterImage getImage() {
+    return image;
+  }
+
+  public <T> List<T> getReceived(Class<T> type) {
+    return received.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  public void kill() {
+    if (!killed) {
+      killed = true;
+      handler.onClosed();
+    }
+  }
+
+  public void sendMessage(NodeMessage message) {
+    byte[] frame = MessageCodec.encodeFrame(message);
+    handler.onFrame(frame, 0, frame.length);
+  }
+
+  /** Returns the id of the request. */
+  public long requestLease() {
+    sendMessage(
+        new NodeMessage.LeaseRequest(
+            nextRequestId,
+            registration.nodeId(),
+            incarnation,
+            image.epoch(),
+            memoryUsedBytes,
+            suspects,
+            List.of()));
+    return nextRequestId++;
+  }
+
+  /** Proposes the current processes and disks of the named nodes. */
+  public void propose(
+      Roster roster,
+      String primary,
+      List<String> voters,
+      List<String> durable,
+      List<String> readers) {
+    Map<String, NodeInfo> nodes = registry.getImage().nodes();
+    sendMessage(
+        new NodeMessage.ProposeRoster(
+            roster.shardId(),
+            roster.version(),
+            primary,
+            voters.stream().map(id -> new Roster.Voter(id, nodes.get(id).diskId())).toList(),
+            durable,
+            readers.stream()
+                .map(id -> new Roster.Reader(id, nodes.get(id).incarnation()))
+                .toList()));
+  }
+
+  private void sendHeartbeat() {
+    if (killed) {
+      return;
+    }
+    registry.loop.schedule(LeaseTimes.RENEWAL_INTERVAL_NANOS, this::sendHeartbeat);
+    if (silent) {
+      return;
+    }
+    if (incarnation == 0) {
+      sendMessage(registration);
+      return;
+    }
+    requestLease();
+    if (followsTargets) {
+      image.rosters().values().stream()
+          .filter(roster -> roster.primary().equals(registration.nodeId()))
+          .forEach(this::proposeTarget);
+    }
+  }
+
+  private void proposeTarget(Roster roster) {
+    Roster.Target target = roster.target();
+    List<String> readers =
+        Stream.concat(target.voters().stream(), target.caches().stream()).sorted().toList();
+    boolean reached =
+        roster.primary().equals(target.primary())
+            && roster.durable().equals(target.voters())
+            && roster.readers().stream().map(Roster.Reader::nodeId).toList().equals(readers);
+    if (!reached && readers.stream().allMatch(registry::isLive)) {
+      propose(roster, target.primary(), target.voters(), target.voters(), readers);
+    }
+  }
+
+  private void handleMessage(RegistryMessage message) {
+    received.add(message);
+    switch (message) {
+      case RegistryMessage.Registered registered -> incarnation = registered.incarnation();
+      case RegistryMessage.LeaseGrant grant -> {
+        for (ImageDelta delta : grant.deltas()) {
+          image = delta.epoch() > image.epoch() ? image.apply(delta) : image;
+        }
+      }
+      case RegistryMessage.StatusRequest request when !silent ->
+          sendMessage(new NodeMessage.StatusReply(request.requestId(), createStatus()));
+      default -> {}
+    }
+  }
+
+  private NodeStatus createStatus() {
+    long nowNanos = registry.loop.getNanoTime();
+    List<NodeStatus.Shard> shards = new ArrayList<>();
+    for (Roster roster : image.rosters().values()) {
+      if (roster.hasReader(registration.nodeId(), incarnation)) {
+        ShardLoad load = getShardLoad.apply(roster);
+        long readCount =
+            load.readRate * (nowNanos - reportedNanos) / 1_000_000_000 / roster.readers().size();
+        shards.add(
+            new NodeStatus.Shard(
+                roster.shardId(),
+                roster.term(),
+                roster.primary().equals(registration.nodeId()),
+                2 * load.viewByteCount,
+                load.viewByteCount,
+                readKeyCounts.merge(roster.shardId(), readCount, Long::sum),
+                load.writeRate * nowNanos / 1_000_000_000));
+      }
+    }
+    reportedNanos = nowNanos;
+    return new NodeStatus(image.epoch(), shards, List.of(), List.of(), List.of());
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return registry.loop;
+  }
+
+  @Override
+  public void send(byte[] frame, int offset, int length) {
+    RegistryMessage message =
+        MessageCodec.decodeFrame(frame, offset, length, RegistryMessage.class);
+    registry.loop.execute(
+        () -> {
+          if (!killed) {
+            handleMessage(message);
+          }
+        });
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !killed;
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+}

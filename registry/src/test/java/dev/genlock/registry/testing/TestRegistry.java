@@ -1,0 +1,176 @@
+package dev.genlock.registry.testing;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.host.Catalog;
+import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.node.RegistryNode;
+import dev.genlock.registry.node.RegistryNodeSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One {@link RegistryNode} on virtual time and an in-memory log, with scripted store nodes. */
+public final class TestRegistry {
+  public static final Address ADDRESS = new Address("registry", 1);
+  private static final long COMMIT_NANOS = 3_000_000;
+
+  public final ManualLoop loop = new ManualLoop();
+  public final Map<String, FakeStoreNode> stores = new TreeMap<>();
+  public final List<byte[]> committedEntries = new ArrayList<>();
+  public final RegistryNode node;
+  private final List<Consumer<ImageEditor>> catalogCommands = new ArrayList<>();
+  private final ArrayDeque<byte[]> heldEntries = new ArrayDeque<>();
+  private boolean holdingCommits;
+  private CatalogHost host;
+
+  /** Starts the store nodes n0, n1, ... in rotation over three zones. */
+  public TestRegistry(int storeCount) {
+    node = createNode(entry -> loop.schedule(COMMIT_NANOS, () -> commit(entry)));
+    node.start();
+    node.onLeaderChanged(ADDRESS);
+    for (int index = 0; index < storeCount; index++) {
+      startStore("n" + index, "zone" + index % 3);
+    }
+    loop.runForMillis(600);
+  }
+
+  /** Creates a node with the same catalog, which passes its entries to {@code append}. */
+  public RegistryNode createNode(Consumer<byte[]> append) {
+    return new RegistryNode(
+        new RegistryNodeSettings(ADDRESS, List.of(ADDRESS)),
+        loop,
+        null, // A single registry node opens no connections.
+        (entry, _) -> append.accept(entry),
+        this::createCatalog);
+  }
+
+  public ClusterImage getImage() {
+    return node.getImage();
+  }
+
+  public CatalogHost getHost() {
+    return host;
+  }
+
+  public Collection<Roster> getRosters() {
+    return getImage().rosters().values();
+  }
+
+  public Roster getRoster(int shardId) {
+    return getImage().rosters().get(shardId);
+  }
+
+  public boolean isLive(String nodeId) {
+    return getImage().nodes().get(nodeId).live();
+  }
+
+  public FakeStoreNode startStore(String nodeId, String zone) {
+    return startStore(nodeId, zone, "disk-" + nodeId);
+  }
+
+  public FakeStoreNode startStore(String nodeId, String zone, String diskId) {
+    FakeStoreNode store = new FakeStoreNode(this, nodeId, zone, diskId);
+    stores.put(nodeId, store);
+    return store;
+  }
+
+  public FakeStoreNode restartStore(String nodeId, String diskId) {
+    stores.get(nodeId).kill();
+    return startStore(nodeId, getImage().nodes().get(nodeId).zone(), diskId);
+  }
+
+  public void createKeyspace(int keyspaceId) {
+    runCommand(
+        editor ->
+            editor.keyspaces.put(
+                new Keyspace(keyspaceId, List.of(), host.createShards(editor, keyspaceId))));
+  }
+
+  /** Commits a catalog command, and throws its refusal. */
+  public void runCommand(Consumer<ImageEditor> command) {
+    catalogCommands.add(command);
+    CompletableFuture<GenlockException> outcome = new CompletableFuture<>();
+    host.submit(
+        MessageCodec.encode(catalogCommands.size() - 1),
+        _ -> outcome.complete(null),
+        outcome::complete);
+    loop.runUntil(10_000, outcome::isDone);
+    if (outcome.join() != null) {
+      throw outcome.join();
+    }
+  }
+
+  /** Stops committing, as if the other voters were unreachable. */
+  public void holdCommits() {
+    holdingCommits = true;
+  }
+
+  public void commitOldestHeldEntry() {
+    apply(heldEntries.removeFirst());
+  }
+
+  public void releaseCommits() {
+    holdingCommits = false;
+    while (!heldEntries.isEmpty()) {
+      commitOldestHeldEntry();
+    }
+  }
+
+  private void commit(byte[] entry) {
+    if (holdingCommits) {
+      heldEntries.addLast(entry);
+    } else {
+      apply(entry);
+    }
+  }
+
+  private void apply(byte[] entry) {
+    committedEntries.add(entry);
+    node.apply(entry);
+  }
+
+  private Catalog createCatalog(CatalogHost newHost) {
+    if (host == null) {
+      host = newHost;
+    }
+    return new Catalog() {
+      @Override
+      public byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros) {
+        catalogCommands.get(MessageCodec.decode(command, Integer.class)).accept(editor);
+        return command;
+      }
+
+      @Override
+      public byte[] takeSnapshot() {
+        return new byte[0];
+      }
+
+      @Override
+      public void restoreSnapshot(byte[] snapshot) {}
+
+      @Override
+      public void onLeadershipChanged(boolean leading) {}
+
+      @Override
+      public void handleAdminRequest(byte[] request, Consumer<byte[]> sendReply) {
+        sendReply.accept(request);
+      }
+
+      @Override
+      public void onBackfillsCompleted(
+          String nodeId, List<NodeMessage.CompletedBackfill> reports) {}
+    };
+  }
+}

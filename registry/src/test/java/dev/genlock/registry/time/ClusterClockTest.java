@@ -1,0 +1,113 @@
+package dev.genlock.registry.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.registry.testing.ManualLoop;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ClusterClockTest {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final ClusterClock clock = new ClusterClock(loop, 3);
+
+  @Test
+  void ownWrongClockDoesNotSetTheTime() {
+    loop.setWallErrorMicros(HOUR_MICROS);
+
+    exchange(0L);
+    assertThat(clock.isKnown()).isFalse();
+
+    exchange(0L, 0L);
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  @Test
+  void twoClocksSufficeIfTheyAgreeOrOneNodeKnowsTheTime() {
+    exchange(20_000L);
+    assertThat(getErrorMicros()).isEqualTo(10_000);
+
+    ClusterClock restarted = new ClusterClock(loop, 3);
+    long trueMicros = loop.getTrueTimeMicros();
+    restarted.recordReading(
+        new Address("peer", 0), loop.getNanoTime(), trueMicros + HOUR_MICROS, trueMicros);
+    restarted.adjust();
+    assertThat(restarted.getTimeMicros()).isEqualTo(trueMicros);
+  }
+
+  @Test
+  void oneRandomlySteppingClockNeverMovesTheTimeWhilePeersComeAndGo() {
+    Random random = new Random(5);
+    exchange(0L, 0L);
+    for (int wrongIndex = 0; wrongIndex < 2; wrongIndex++) {
+      for (int round = 0; round < 200; round++) {
+        long errorMicros = random.nextLong(-HOUR_MICROS, HOUR_MICROS);
+        loop.setWallErrorMicros(wrongIndex == 0 ? errorMicros : 0);
+        Long[] peerErrors = {wrongIndex == 1 ? errorMicros : 0L, 0L};
+        Long[] reachable = Arrays.copyOf(peerErrors, random.nextInt(3));
+        for (int step = random.nextInt(40); step >= 0; step--) {
+          exchange(reachable);
+          assertThat(getErrorMicros()).isZero();
+        }
+      }
+    }
+  }
+
+  @Test
+  void followsAMajorityBackwardsWithoutDecreasing() {
+    exchange(0L, 0L);
+    loop.setWallErrorMicros(-2_000_000);
+    long previousMicros = clock.getTimeMicros();
+
+    for (int step = 0; step < 20; step++) {
+      exchange(-2_000_000L, 0L);
+      assertThat(clock.getTimeMicros()).isGreaterThan(previousMicros);
+      previousMicros = clock.getTimeMicros();
+    }
+
+    assertThat(getErrorMicros()).isEqualTo(-2_000_000);
+  }
+
+  @Test
+  void staysAtOrAfterTheTimeOfCommittedEntries() {
+    clock.observeCommittedTime(loop.getTrueTimeMicros() + HOUR_MICROS);
+
+    exchange(0L, 0L);
+
+    assertThat(clock.getTimeMicros()).isGreaterThanOrEqualTo(ManualLoop.START_MICROS + HOUR_MICROS);
+  }
+
+  @Test
+  void ignoresAnAnswerThatWasDelayed() {
+    loop.setWallErrorMicros(-HOUR_MICROS);
+    exchange(0L, 0L);
+    long sentNanos = loop.getNanoTime();
+    loop.pauseForMillis(10_000);
+
+    for (int port = 0; port < 2; port++) {
+      clock.recordReading(
+          new Address("peer", port), sentNanos, loop.getTrueTimeMicros(), ClusterClock.UNKNOWN);
+    }
+    clock.adjust();
+
+    assertThat(getErrorMicros()).isZero();
+  }
+
+  /** Lets one polling interval pass, and reads peers whose wall clocks have these errors. */
+  private void exchange(Long... peerErrorsMicros) {
+    loop.pauseForMillis(250);
+    for (int port = 0; port < peerErrorsMicros.length; port++) {
+      long wallMicros = loop.getTrueTimeMicros() + peerErrorsMicros[port];
+      clock.recordReading(
+          new Address("peer", port), loop.getNanoTime(), wallMicros, ClusterClock.UNKNOWN);
+    }
+    clock.adjust();
+  }
+
+  private long getErrorMicros() {
+    return clock.getTimeMicros() - loop.getTrueTimeMicros();
+  }
+}
