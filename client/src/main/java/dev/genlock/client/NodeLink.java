@@ -47,6 +47,7 @@ final class NodeLink {
   private static final long RELAPSE_NANOS = 100_000_000L;
   private static final long MIN_RECONNECT_NANOS = 20_000_000L;
   private static final long MAX_RECONNECT_NANOS = 500_000_000L;
+  private static final long MIN_PROBE_INTERVAL_NANOS = 100_000_000L;
   private static final long PROBE_TIMEOUT_NANOS = 3_000_000_000L;
   private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
 
@@ -87,7 +88,7 @@ final class NodeLink {
   private int baseCost;
   private boolean live = true;
   private boolean suspect;
-  private boolean probing;
+  private long probedAtNanos;
   private int closeCount;
   private long reconnectAtNanos;
   private long holdNanos = MIN_HOLD_NANOS;
@@ -105,6 +106,7 @@ final class NodeLink {
     reconnectAtNanos = context.loop.getNanoTime() - MAX_HOLD_NANOS;
     heldUntilNanos = reconnectAtNanos;
     lastReceivedNanos = reconnectAtNanos;
+    probedAtNanos = reconnectAtNanos;
   }
 
   void applyNodeInfo(NodeInfo node) {
@@ -145,14 +147,14 @@ final class NodeLink {
   }
 
   void markSuspect(long nowNanos) {
-    if (suspect) {
-      return;
+    boolean probeDue = !suspect || nowNanos - probedAtNanos >= MIN_PROBE_INTERVAL_NANOS;
+    if (!suspect) {
+      suspect = true;
+      boolean relapsed = nowNanos - heldUntilNanos < RELAPSE_NANOS;
+      holdNanos = relapsed ? Math.min(MAX_HOLD_NANOS, 2 * holdNanos) : MIN_HOLD_NANOS;
     }
-    suspect = true;
-    boolean relapsed = nowNanos - heldUntilNanos < RELAPSE_NANOS;
-    holdNanos = relapsed ? Math.min(MAX_HOLD_NANOS, 2 * holdNanos) : MIN_HOLD_NANOS;
-    if (connection != null) {
-      sendProbe();
+    if (probeDue && connection != null) {
+      sendProbe(nowNanos);
     }
   }
 
@@ -169,7 +171,7 @@ final class NodeLink {
   /** Probes a suspect node and closes an idle connection. Returns whether the link is in use. */
   boolean maintain(long nowNanos) {
     if (suspect && live) {
-      sendProbe();
+      sendProbe(nowNanos);
     } else if (connection != null
         && pendingRequests.isEmpty()
         && inFlightReadCount == 0
@@ -179,19 +181,15 @@ final class NodeLink {
     return connection != null;
   }
 
-  private void sendProbe() {
-    if (probing) {
-      return;
-    }
-    probing = true;
+  private void sendProbe(long nowNanos) {
+    probedAtNanos = nowNanos;
     sendRequest(
         new ClientRequest.Ping(),
         PROBE_TIMEOUT_NANOS,
         reply -> {
-          probing = false;
-          if (reply instanceof ClientReply.Pong) {
-            markServing();
-          } else if (reply instanceof ClientReply.Failure failure
+
+          // The handler has already counted a Pong as a sign of health.
+          if (reply instanceof ClientReply.Failure failure
               && failure.code() == ErrorCode.TIMEOUT
               && context.loop.getNanoTime() - lastReceivedNanos >= PROBE_TIMEOUT_NANOS) {
             close(failure.message());

@@ -452,7 +452,7 @@ final class ReadDispatcher {
     if (ageNanos < delayNanos || missing.length == 0) {
       return;
     }
-    if (nowNanos - link.getLastReceivedNanos() >= delayNanos) {
+    if (link.getLastReceivedNanos() - attempt.sentNanos <= 0) {
       link.markSuspect(nowNanos);
     }
     // One token pays for all the reads that a silent node holds: it is sent no more.

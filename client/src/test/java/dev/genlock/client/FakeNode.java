@@ -1,0 +1,221 @@
+package dev.genlock.client;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.protocol.transport.MessageCodec;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One store node of a {@link FakeCluster}, whose fields script its behavior. */
+final class FakeNode {
+  private static final long ONE_WAY_NANOS = 100_000;
+
+  final String id;
+  final List<FakeConnection> connections = new ArrayList<>();
+  final List<ClientRequest.Write> savedWrites = new ArrayList<>();
+
+  /** A silent node drops every frame, as one that is paused or cut off appears to. */
+  boolean silent;
+
+  boolean dead;
+  boolean dropUpdates;
+  ErrorCode readRefusal;
+  int leaseMillis = 3000;
+  long epochLag;
+  long replyDelayMillis;
+  int readCount;
+  int keyCount;
+
+  private final FakeCluster cluster;
+
+  FakeNode(String id, FakeCluster cluster) {
+    this.id = id;
+    this.cluster = cluster;
+  }
+
+  Address getAddress() {
+    return new Address(id, 1);
+  }
+
+  NodeInfo describe() {
+    return new NodeInfo(id, 1, id, "zone-" + id, getAddress(), getAddress(), 0, true, false);
+  }
+
+  Connection accept(FrameHandler handler) {
+    FakeConnection connection = new FakeConnection(handler);
+    connections.add(connection);
+    if (dead) {
+      connection.close();
+    }
+    return connection;
+  }
+
+  void kill() {
+    dead = true;
+    List.copyOf(connections).forEach(FakeConnection::close);
+  }
+
+  boolean isHome() {
+    return connections.stream().anyMatch(connection -> connection.updateEpoch > 0);
+  }
+
+  void publish() {
+    for (FakeConnection connection : connections) {
+      if (connection.updateEpoch > 0) {
+        if (!dropUpdates && !silent) {
+          connection.reply(0, cluster.createUpdate(connection.updateEpoch, connection.routeKeys));
+        }
+        connection.updateEpoch = cluster.epoch;
+      }
+    }
+  }
+
+  private long getClusterTimeMicros() {
+    return cluster.loop.getTrueTimeMicros() + cluster.clockErrorMicros;
+  }
+
+  private byte[] answerRead(byte[] frame) {
+    ByteBuffer request = ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN);
+    long routeId = request.getLong(ReadFrames.REQUEST_ROUTE_OFFSET);
+    List<Integer> viewIds =
+        routeId > 0 ? List.of((int) routeId) : cluster.servedRoutes.get(routeId);
+    ErrorCode refusal = viewIds == null ? ErrorCode.ROUTE_UNKNOWN : readRefusal;
+    ByteArrayOutputStream reply = new ByteArrayOutputStream();
+    reply.writeBytes(
+        allocateBuffer(ReadFrames.REPLY_HEADER_BYTES)
+            .put(FrameType.READ_REPLY)
+            .putInt(request.getInt(ReadFrames.REQUEST_ID_OFFSET))
+            .put((byte) (refusal == null ? 0 : refusal.getWireNumber()))
+            .putLong(cluster.epoch - epochLag)
+            .putInt(leaseMillis * 1000)
+            .putLong(getClusterTimeMicros())
+            .array());
+    request.position(ReadFrames.REQUEST_HEADER_BYTES);
+    while (refusal == null && request.hasRemaining()) {
+      int[] viewIndexes = new int[request.getChar()];
+      int groupKeyCount = request.getChar();
+      Arrays.setAll(viewIndexes, i -> request.getChar());
+      keyCount += groupKeyCount;
+      for (int i = 0; i < groupKeyCount; i++) {
+        byte[] key = new byte[request.getChar()];
+        request.get(key);
+        for (int viewIndex : viewIndexes) {
+          List<?> rowKey = List.of(viewIds.get(viewIndex), ByteBuffer.wrap(key));
+          byte[] row = cluster.rows.getOrDefault(rowKey, new byte[0]);
+          reply.writeBytes(allocateBuffer(Integer.BYTES).putInt(row.length).array());
+          reply.writeBytes(row);
+        }
+      }
+    }
+    return reply.toByteArray();
+  }
+
+  private static ByteBuffer allocateBuffer(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  final class FakeConnection implements Connection {
+    final Set<RouteKey> routeKeys = new LinkedHashSet<>();
+    private final FrameHandler handler;
+    private long updateEpoch;
+
+    private FakeConnection(FrameHandler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public EventLoop getLoop() {
+      return cluster.loop;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return connections.contains(this);
+    }
+
+    @Override
+    public void close() {
+      if (connections.remove(this)) {
+        cluster.loop.schedule(ONE_WAY_NANOS, handler::onClosed);
+      }
+    }
+
+    @Override
+    public void send(byte[] frame, int offset, int length) {
+      byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
+      cluster.loop.schedule(ONE_WAY_NANOS, () -> receive(copy));
+    }
+
+    private void receive(byte[] frame) {
+      boolean read = frame[0] == FrameType.READ_REQUEST;
+      readCount += read ? 1 : 0;
+      if (silent || !isWritable()) {
+        return;
+      }
+      if (read) {
+        deliver(answerRead(frame), replyDelayMillis);
+        return;
+      }
+      ClientRequest request = MessageCodec.decodeFrame(frame, 0, frame.length, ClientRequest.class);
+      cluster.requests.add(request.body());
+      ClientReply.Body scripted = cluster.script.apply(request.body());
+      reply(request.requestId(), scripted != null ? scripted : answer(request.body()));
+    }
+
+    private ClientReply.Body answer(ClientRequest.Body body) {
+      if (body instanceof ClientRequest.Subscribe) {
+        updateEpoch = cluster.epoch;
+        return cluster.createUpdate(0, routeKeys);
+      } else if (body instanceof ClientRequest.Ping) {
+        return new ClientReply.Pong(cluster.epoch, updateEpoch, getClusterTimeMicros());
+      } else if (body instanceof ClientRequest.ResolveRoutes resolve) {
+        routeKeys.addAll(resolve.keys());
+        return new ClientReply.Routes(resolve.keys().stream().map(cluster::describeRoute).toList());
+      } else if (body instanceof ClientRequest.ReleaseRoutes release) {
+        release.keys().forEach(routeKeys::remove);
+        return new ClientReply.Done();
+      } else if (body instanceof ClientRequest.ResolveSource resolve) {
+        return new ClientReply.Source(cluster.sources.get(resolve.name()), cluster.epoch);
+      } else if (body instanceof ClientRequest.ResolveView resolve) {
+        return new ClientReply.View(
+            cluster.getView(resolve.name() + "@" + resolve.number()), cluster.epoch);
+      }
+      ClientRequest.Write write = (ClientRequest.Write) body;
+      if (!cluster.shards.get(write.shardId()).primary().equals(id)) {
+        return new ClientReply.Failure(ErrorCode.NOT_PRIMARY, "not the primary", cluster.epoch);
+      }
+      savedWrites.add(write);
+      return new ClientReply.Done();
+    }
+
+    private void reply(long requestId, ClientReply.Body body) {
+      deliver(MessageCodec.encodeFrame(new ClientReply(requestId, body)), 0);
+    }
+
+    private void deliver(byte[] frame, long delayMillis) {
+      cluster.loop.schedule(
+          ONE_WAY_NANOS + delayMillis * 1_000_000,
+          () -> {
+            if (isWritable()) {
+              handler.onFrame(frame, 0, frame.length);
+              handler.onBatchEnd();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.genlock.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Durations in these tests are virtual time. */
+class ReadRoutingTest extends ClientFixture {
+  private List<CompletableFuture<FeatureVector>> startReads(FeatureReader reader, int count) {
+    return IntStream.range(0, count).mapToObj(i -> reader.getVectorAsync(KEYS)).toList();
+  }
+
+  /** Starts reads for {@code millis}, and returns how many took longer than {@code boundMillis}. */
+  private int countSlowReads(FeatureReader reader, int millis, int readsPerMilli, int boundMillis) {
+    AtomicInteger slowCount = new AtomicInteger();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < millis; i++) {
+      long endNanos = loop.getNanoTime() + boundMillis * 1_000_000L;
+      for (CompletableFuture<FeatureVector> read : startReads(reader, readsPerMilli)) {
+        reads.add(read.thenRun(() -> slowCount.addAndGet(loop.getNanoTime() > endNanos ? 1 : 0)));
+      }
+      loop.runForMillis(1);
+    }
+    reads.forEach(this::awaitResult);
+    return slowCount.get();
+  }
+
+  @Test
+  void sendsOneFrameToTheNodeThatCoversAllKeys() {
+    readVector(openReader());
+
+    assertThat(cluster.drainReadNodeIds()).containsExactly("c");
+    assertThat(client.getCounters().readMessageCount()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsToOneNodeWhenIdleAndSpreadsWhenBusy() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    countSlowReads(reader, 50, 1, 1);
+    assertThat(cluster.drainReadNodeIds()).hasSize(1);
+
+    startReads(reader, 100).forEach(this::awaitResult);
+    assertThat(cluster.drainReadNodeIds()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void prefersItsOwnZone() {
+    for (String id : List.of("a", "b", "c")) {
+      connect(ClientOptions.DEFAULT.withZone("zone-" + id));
+      readVector(openReader().select(List.of("prep:*")));
+      assertThat(cluster.drainReadNodeIds()).containsExactly(id);
+    }
+  }
+
+  @Test
+  void hedgesEveryReadOfASilentNodeAndThenAvoidsIt() {
+    FeatureReader reader = openReader();
+    countSlowReads(reader, 10, 1, 1);
+    getNode("c").silent = true;
+
+    assertThat(countSlowReads(reader, 10, 200, 5)).isZero();
+    cluster.drainReadNodeIds();
+    assertThat(countSlowReads(reader, 8000, 1, 1)).isZero();
+    assertThat(cluster.drainReadNodeIds()).doesNotContain("c");
+  }
+
+  @Test
+  void returnsToANodeThatAnswersAProbe() {
+    FeatureReader reader = openReader();
+    getNode("c").silent = true;
+    readVector(reader);
+    getNode("c").silent = false;
+    loop.runForMillis(5000);
+    cluster.drainReadNodeIds();
+
+    readVector(reader);
+
+    assertThat(cluster.drainReadNodeIds()).containsExactly("c");
+  }
+
+  @Test
+  void sendsLittleToANodeThatIsConsistentlySlow() {
+    FeatureReader reader = openReader();
+    getNode("c").replyDelayMillis = 20;
+
+    assertThat(countSlowReads(reader, 5000, 1, 5)).isZero();
+    assertThat(getNode("c").readCount).isLessThan(100);
+  }
+
+  @Test
+  void retriesAtOnceWhenTheConnectionCloses() {
+    FeatureReader reader = openReader();
+    readVector(reader);
+    getNode("c").kill();
+
+    assertThat(countSlowReads(reader, 2000, 1, 1)).isZero();
+    assertThat(client.getCounters().hedgeCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_READER", "LEASE_EXPIRED", "OVERLOADED", "UNAVAILABLE"})
+  void triesAnotherReaderAfterARetryableRefusal(ErrorCode refusal) {
+    FeatureReader reader = openReader();
+    getNode("c").readRefusal = refusal;
+
+    assertThat(countSlowReads(reader, 1, 1, 1)).isZero();
+    assertThat(client.getCounters().readRetryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsAReadThatItsOnlyReaderLost() {
+    cluster.setReaders(3, "d");
+    FeatureReader reader = openReader();
+    getNode("d").silent = true;
+    CompletableFuture<FeatureVector> read = reader.getVectorAsync(KEYS);
+    loop.runForMillis(1);
+    getNode("d").silent = false;
+
+    assertThat(awaitResult(read).getDouble(2)).isEqualTo(50);
+  }
+
+  @Test
+  void failsAtTheDeadlineInsteadOfReportingAnUnreachableRowAsMissing() {
+    FeatureReader reader = openReader();
+    getNode("c").silent = true;
+    getNode("d").silent = true;
+    long startNanos = loop.getNanoTime();
+
+    awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.TIMEOUT);
+
+    assertThat(loop.getNanoTime() - startNanos).isBetween(1_000_000_000L, 1_002_000_000L);
+  }
+
+  @Test
+  void stopsHedgingWhenEveryNodeIsSlow() {
+    FeatureReader reader = openReader();
+    cluster.nodes.values().forEach(node -> node.replyDelayMillis = 30);
+    countSlowReads(reader, 500, 1, 0);
+    long earlierHedgeCount = client.getCounters().hedgeCount();
+
+    countSlowReads(reader, 1000, 1, 0);
+
+    assertThat(client.getCounters().hedgeCount()).isEqualTo(earlierHedgeCount);
+  }
+
+  @Test
+  void doesNotMultiplyTheLoadOnOverloadedNodes() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    cluster.nodes.values().forEach(node -> node.readRefusal = ErrorCode.OVERLOADED);
+
+    startReads(reader, 5000).forEach(loop::runUntilDone);
+
+    assertThat(client.getCounters().readFailureCount()).isEqualTo(5000);
+    assertThat(client.getCounters().readMessageCount()).isLessThan(5750);
+  }
+
+  @Test
+  void triesEachReaderOnceAndThenBacksOffWhileARowIsUnavailable() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    cluster.nodes.values().forEach(node -> node.readRefusal = ErrorCode.UNAVAILABLE);
+
+    startReads(reader, 2000).forEach(read -> awaitFailure(read, ErrorCode.UNAVAILABLE));
+
+    assertThat(client.getCounters().readMessageCount()).isLessThan(4 * 2000);
+  }
+
+  @Test
+  void refusesReadsAboveTheLimitAtOnce() {
+    connect(ClientOptions.DEFAULT.withMaxReadsInFlight(2));
+    FeatureReader reader = openReader();
+
+    List<CompletableFuture<FeatureVector>> reads = startReads(reader, 3);
+
+    assertThat(reads.get(2)).isDone();
+    awaitFailure(reads.get(2), ErrorCode.OVERLOADED);
+    awaitResult(reads.get(1));
+    assertThat(readVector(reader).getDouble(0)).isEqualTo(1);
+  }
+
+  @Test
+  void waitsForAShardToGetAReader() {
+    cluster.setReaders(3, "d");
+    FeatureReader reader = openReader();
+    getNode("d").kill();
+    CompletableFuture<FeatureVector> read = reader.getVectorAsync(KEYS);
+    loop.runForMillis(300);
+
+    cluster.setReaders(3, "b");
+    cluster.publish();
+
+    assertThat(awaitResult(read).getDouble(2)).isEqualTo(50);
+  }
+}
