@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +32,6 @@ final class ReadDispatcher {
   /** Bounds a reply's size and the time for which one frame occupies a node's loop. */
   private static final int MAX_ROWS_PER_FRAME = 2048;
 
-  private static final long TIMER_RESOLUTION_NANOS = 500_000L;
   private static final long MIN_FORCED_HEDGE_NANOS = 50_000_000L;
   private static final long MIN_BACKOFF_NANOS = 2_000_000L;
   private static final long MAX_BACKOFF_NANOS = 200_000_000L;
@@ -43,6 +41,7 @@ final class ReadDispatcher {
   private final Topology topology;
   private final RouteTable routes;
   private final HedgePolicy hedgePolicy;
+  private final EarliestTimer timer;
   private final long timeoutNanos;
   private final int maxCallCount;
   private final GenlockException overloadError;
@@ -51,8 +50,6 @@ final class ReadDispatcher {
   private final ReadFrameCodec codec = new ReadFrameCodec();
   private final ReaderSelector selector = new ReaderSelector(this::sendLookups);
   private List<ReadCall> waitingCalls = new ArrayList<>();
-  private EventLoop.@Nullable Timer timer;
-  private long timerNanos;
 
   long readCount;
   long vectorCount;
@@ -69,6 +66,7 @@ final class ReadDispatcher {
     timeoutNanos = context.options.readTimeout().toNanos();
     maxCallCount = context.options.maxReadsInFlight();
     hedgePolicy = new HedgePolicy(timeoutNanos, loop.getNanoTime());
+    timer = new EarliestTimer(loop, this::handleTimer);
     overloadError =
         new GenlockException(
             ErrorCode.OVERLOADED,
@@ -353,7 +351,7 @@ final class ReadDispatcher {
       waitingCalls.add(call);
     }
     call.resumeAtNanos = resumeAtNanos;
-    scheduleTimer(resumeAtNanos);
+    timer.requestFiring(resumeAtNanos);
   }
 
   /** Continues the calls whose route has been resolved or whose backoff has ended. */
@@ -397,30 +395,16 @@ final class ReadDispatcher {
 
   private void scheduleCheck(ReadAttempt attempt, long delayNanos, long nowNanos) {
     attempt.checkAtNanos = nowNanos + Math.min(delayNanos, attempt.call.deadlineNanos - nowNanos);
-    scheduleTimer(attempt.checkAtNanos);
+    timer.requestFiring(attempt.checkAtNanos);
   }
 
-  private void scheduleTimer(long atNanos) {
-    if (timer != null) {
-      if (timerNanos - atNanos <= TIMER_RESOLUTION_NANOS) {
-        return;
-      }
-      timer.cancel();
-    }
-    long nowNanos = loop.getNanoTime();
-    long delayNanos = Math.max(TIMER_RESOLUTION_NANOS, atNanos - nowNanos);
-    timerNanos = nowNanos + delayNanos;
-    timer = loop.schedule(delayNanos, this::handleTimer);
-  }
-
-  private void handleTimer() {
-    timer = null;
+  private void handleTimer(long dueNanos) {
     if (attempts.size() == 0) {
       attempts.shrinkIfEmpty();
     } else {
-      // The loop polled its sockets after this instant, but perhaps long before now. Judging by it
-      // keeps a pause of this process from looking like silent nodes.
-      long dueNanos = timerNanos;
+      // Attempts that fell due while the timer was late wait for the next firing. The loop reads
+      // its
+      // sockets first, so a pause of this process does not look like silent nodes.
       long nowNanos = loop.getNanoTime();
       long nextNanos = nowNanos + timeoutNanos;
       for (ReadAttempt attempt : attempts.listMatching(unused -> true)) {
@@ -430,7 +414,7 @@ final class ReadDispatcher {
           nextNanos = attempt.checkAtNanos;
         }
       }
-      scheduleTimer(nextNanos);
+      timer.requestFiring(nextNanos);
     }
     resumeWaitingCalls();
   }

@@ -74,16 +74,19 @@ public final class WriterSession implements AutoCloseable {
   }
 
   /**
-   * Starts a write. If the future has already failed on return, because a row is invalid or the
-   * client is OVERLOADED, no row was accepted: repeat or report them before the next checkpoint.
+   * Starts a write, whose result the next checkpoint also reports.
+   *
+   * @throws GenlockException if no row was accepted, because one is invalid or the client is
+   *     OVERLOADED. It is thrown so that it cannot be overlooked: a checkpoint would move past the
+   *     rows.
    */
   public CompletableFuture<Void> writeAsync(List<? extends Map<String, ?>> rows) {
-    return ClientContext.catchFailure(() -> submitBlock(sourceWriter.encodeRows(rows), false));
+    return submitBlock(sourceWriter.encodeRows(rows), false);
   }
 
   /** Like {@link #writeAsync}, for a row block. */
   public CompletableFuture<Void> writeBlockAsync(byte[] rowBlock) {
-    return ClientContext.catchFailure(() -> submitBlock(rowBlock, false));
+    return submitBlock(rowBlock, false);
   }
 
   private CompletableFuture<Void> submitBlock(byte[] block, boolean waitForSpace) {
