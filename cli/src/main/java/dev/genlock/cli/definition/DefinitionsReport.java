@@ -1,8 +1,8 @@
 package dev.genlock.cli.definition;
 
 import dev.genlock.cli.command.ByteSizes;
+import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.protocol.admin.DefinitionsReply;
-import dev.genlock.protocol.admin.DiffReply;
 import java.util.List;
 import java.util.Objects;
 
@@ -54,14 +54,14 @@ final class DefinitionsReport {
             .formatted(created ? "+" : "=", kind, name, generation, created ? "new" : "unchanged"));
   }
 
-  private static void appendChanges(StringBuilder text, List<DiffReply.Difference> changes) {
-    for (DiffReply.Difference change : changes) {
+  private static void appendChanges(StringBuilder text, List<DefinitionChange> changes) {
+    for (DefinitionChange change : changes) {
       text.append(
           "    %s: %s -> %s\n"
               .formatted(
                   change.field(),
-                  Objects.toString(change.left(), "(absent)"),
-                  Objects.toString(change.right(), "(absent)")));
+                  Objects.toString(change.before(), "(absent)"),
+                  Objects.toString(change.after(), "(absent)")));
     }
   }
 

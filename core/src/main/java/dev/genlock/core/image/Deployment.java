@@ -17,4 +17,8 @@ public record Deployment(String name, @Nullable String activeManifestId, List<Ro
     }
     return null;
   }
+
+  public @Nullable Route findActiveRoute() {
+    return activeManifestId == null ? null : findRoute(activeManifestId);
+  }
 }

@@ -13,6 +13,7 @@ import org.pcollections.PSortedMap;
 /** Collects the changes of one registry command. Discarding the editor discards them. */
 public final class ImageEditor {
   private final long fromEpoch;
+  private boolean newEpochRequired;
   public final Table<Integer, Keyspace> keyspaces;
   public final Table<Integer, SourceGeneration> sources;
   public final Table<Integer, ViewGeneration> views;
@@ -35,9 +36,15 @@ public final class ImageEditor {
     return fromEpoch + 1;
   }
 
+  /** Makes the command raise the epoch even if it changes no table. */
+  public void requireNewEpoch() {
+    newEpochRequired = true;
+  }
+
   public boolean hasChanges() {
-    return Stream.<Table<?, ?>>of(keyspaces, sources, views, deployments, nodes, rosters)
-        .anyMatch(table -> !table.changedKeys.isEmpty());
+    return newEpochRequired
+        || Stream.<Table<?, ?>>of(keyspaces, sources, views, deployments, nodes, rosters)
+            .anyMatch(table -> !table.changedKeys.isEmpty());
   }
 
   public ImageDelta toDelta() {

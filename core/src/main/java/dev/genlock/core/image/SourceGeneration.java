@@ -26,4 +26,19 @@ public record SourceGeneration(
     Duration maxLag = definition.maxLag();
     return maxLag == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(maxLag);
   }
+
+  public SourceGeneration withDefinition(SourceDefinition newDefinition) {
+    return new SourceGeneration(
+        id, number, fingerprint, newDefinition, keyspaceId, projectionIds, writerTokens);
+  }
+
+  public SourceGeneration withProjectionIds(List<Integer> newProjectionIds) {
+    return new SourceGeneration(
+        id, number, fingerprint, definition, keyspaceId, newProjectionIds, writerTokens);
+  }
+
+  public SourceGeneration withWriterTokens(Map<String, Long> newWriterTokens) {
+    return new SourceGeneration(
+        id, number, fingerprint, definition, keyspaceId, projectionIds, newWriterTokens);
+  }
 }

@@ -3,8 +3,6 @@ package dev.genlock.protocol.admin;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.transport.MessageCodec;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Converts administrative requests and replies to and from the bytes that store nodes relay. */
 public final class AdminCodec {
@@ -17,19 +15,19 @@ public final class AdminCodec {
   private AdminCodec() {}
 
   public static byte[] encodeRequest(AdminRequest<?> request, AdminOptions options) {
-    return encode(REQUEST_V1, new AdminEnvelope(request, options));
+    return MessageCodec.encodeVersioned(REQUEST_V1, new AdminEnvelope(request, options));
   }
 
   public static AdminEnvelope decodeRequest(byte[] bytes) {
-    return decode(REQUEST_V1, bytes, AdminEnvelope.class);
+    return MessageCodec.decodeVersioned(REQUEST_V1, bytes, AdminEnvelope.class);
   }
 
   public static byte[] encodeReply(Object reply) {
-    return encode(REPLY_V1, reply);
+    return MessageCodec.encodeVersioned(REPLY_V1, reply);
   }
 
   public static byte[] encodeFailure(ErrorCode code, String message) {
-    return encode(FAILURE_V1, new Failure(code, message));
+    return MessageCodec.encodeVersioned(FAILURE_V1, new Failure(code, message));
   }
 
   /**
@@ -39,24 +37,9 @@ public final class AdminCodec {
    */
   public static <R> R decodeReply(AdminRequest<R> request, byte[] bytes) {
     if (bytes.length > 0 && bytes[0] == FAILURE_V1) {
-      Failure failure = decode(FAILURE_V1, bytes, Failure.class);
+      Failure failure = MessageCodec.decodeVersioned(FAILURE_V1, bytes, Failure.class);
       throw new GenlockException(failure.code(), failure.message());
     }
-    return decode(REPLY_V1, bytes, request.getReplyType());
-  }
-
-  private static byte[] encode(byte format, Object value) {
-    byte[] body = MessageCodec.encode(value);
-    return ByteBuffer.allocate(body.length + 1).put(format).put(body).array();
-  }
-
-  private static <T> T decode(byte expectedFormat, byte[] bytes, Class<T> type) {
-    if (bytes.length == 0 || bytes[0] != expectedFormat) {
-      throw new GenlockException(
-          ErrorCode.INVALID_ARGUMENT,
-          "administrative message has format %s, expected %d"
-              .formatted(bytes.length == 0 ? "none" : bytes[0], expectedFormat));
-    }
-    return MessageCodec.decode(Arrays.copyOfRange(bytes, 1, bytes.length), type);
+    return MessageCodec.decodeVersioned(REPLY_V1, bytes, request.getReplyType());
   }
 }

@@ -3,8 +3,10 @@ package dev.genlock.protocol.admin;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.manifest.Manifest;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AdminRequest<R> {
 
   Class<R> getReplyType();
+
+  /** Gives equal requests equal encodings, by which the registry recognizes a retry. */
+  private static Map<String, String> sortByName(@Nullable Map<String, String> deployments) {
+    return deployments == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(deployments));
+  }
 
   /** A request that changes nothing, so it can be retried without an idempotency key. */
   sealed interface Query<R> extends AdminRequest<R> {}
@@ -131,13 +138,24 @@ public sealed interface AdminRequest<R> {
    * Lets processes use manifests without making them active.
    *
    * @param deployments the manifest id for each deployment name
-   * @param minCoverage the lowest accepted ratio of fresh rows, new to replaced; null for 0.9
+   * @param minCoverage the lowest accepted ratio of fresh rows, new to replaced; null for no limit
    */
-  record Admit(Map<String, String> deployments, @Nullable Double minCoverage) implements Rollout {}
+  record Admit(Map<String, String> deployments, @Nullable Double minCoverage) implements Rollout {
+    public Admit {
+      deployments = sortByName(deployments);
+    }
+  }
 
-  /** Makes manifests active, and creates missing deployments. Parameters as in {@link Admit}. */
+  /**
+   * Makes manifests active, and creates missing deployments. As {@link Admit}, but a null {@code
+   * minCoverage} means 0.9.
+   */
   record PromoteDeployments(Map<String, String> deployments, @Nullable Double minCoverage)
-      implements Rollout {}
+      implements Rollout {
+    public PromoteDeployments {
+      deployments = sortByName(deployments);
+    }
+  }
 
   /**
    * Moves the routes whose manifests accept a view generation.
@@ -159,7 +177,9 @@ public sealed interface AdminRequest<R> {
       @Nullable List<String> deployments, @Nullable Long epoch, @Nullable String to, boolean revoke)
       implements Rollout {}
 
-  /** Removes a deployment and its routes. Refused while processes read it, unless forced. */
+  /**
+   * Removes a deployment and its routes. Refused if it was read in the last minute, unless forced.
+   */
   record DeleteDeployment(String deployment, boolean force) implements Change {}
 
   /**
@@ -289,7 +309,10 @@ public sealed interface AdminRequest<R> {
   /** The positions of a partition from {@code from}, inclusive, to {@code to}, exclusive. */
   record SkippedPositions(String partition, long from, long to) {}
 
-  /** Ends a writer session and fences its token. The positions are kept for the next session. */
+  /**
+   * Ends a writer session and fences its token; token 0 ends any. The positions are kept for the
+   * next session.
+   */
   record CloseWriter(String source, int generation, String writer, long token) implements Change {}
 
   /** Moves every replica off a store node, or with {@code cancel} lets it hold replicas again. */
@@ -300,10 +323,4 @@ public sealed interface AdminRequest<R> {
 
   /** Recovers a shard from the disks that remain, although acknowledged writes may be lost. */
   record RecoverShard(int shardId) implements MembershipChange {}
-
-  /** Adds a running registry node to the voters. {@code address} is its {@code host:port}. */
-  record AddRegistryVoter(String nodeId, String address) implements MembershipChange {}
-
-  /** Removes a registry node from the voters. */
-  record RemoveRegistryVoter(String nodeId) implements MembershipChange {}
 }

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.core.image.GenerationState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public record DefinitionsReply(
       int generation,
       String fingerprint,
       boolean created,
-      List<DiffReply.Difference> changes,
+      List<DefinitionChange> changes,
       List<String> affectedWriters) {}
 
   /**
@@ -43,7 +44,7 @@ public record DefinitionsReply(
       GenerationState state,
       String source,
       @Nullable String neededLoad,
-      List<DiffReply.Difference> changes,
+      List<DefinitionChange> changes,
       List<String> affectedDeployments,
       long requiredBytes) {}
 }

@@ -23,6 +23,7 @@ public record StatusReply(
   /**
    * A source generation.
    *
+   * @param lastProgress null before the first write
    * @param lagSeconds the age of {@code lastProgress}
    * @param problems why it is incomplete or lagging; empty if it is neither
    */
@@ -31,7 +32,7 @@ public record StatusReply(
       int generation,
       boolean complete,
       boolean lagging,
-      Instant lastProgress,
+      @Nullable Instant lastProgress,
       double lagSeconds,
       @Nullable Instant newestEventTime,
       long rowCount,
@@ -60,7 +61,7 @@ public record StatusReply(
    * @param backfillProgress from 0 to 1
    * @param neededLoad the source generation whose initial load is not sealed, or null
    * @param refusals why it could not be promoted now; coverage is not sampled
-   * @param pinnedBy the deployments that admit it or would roll back to it
+   * @param pinnedBy why it cannot be stopped
    */
   public record View(
       String name,

@@ -38,13 +38,29 @@ public final class MessageCodec {
     }
   }
 
+  /** Encodes {@code value} after a byte that identifies its format. */
+  public static byte[] encodeVersioned(byte format, Object value) {
+    byte[] body = encode(value);
+    byte[] bytes = new byte[body.length + 1];
+    bytes[0] = format;
+    System.arraycopy(body, 0, bytes, 1, body.length);
+    return bytes;
+  }
+
+  /** Decodes the output of {@link #encodeVersioned}, and refuses any other format. */
+  public static <T> T decodeVersioned(byte expectedFormat, byte[] bytes, Class<T> type) {
+    if (bytes.length == 0 || bytes[0] != expectedFormat) {
+      throw GenlockException.invalidArgument(
+          "%s has format %s; expected %d"
+              .formatted(
+                  type.getSimpleName(), bytes.length == 0 ? "none" : bytes[0], expectedFormat));
+    }
+    return decode(bytes, 1, bytes.length - 1, type);
+  }
+
   /** Returns a {@link FrameType#MESSAGE} frame. */
   public static byte[] encodeFrame(Object message) {
-    byte[] body = encode(message);
-    byte[] frame = new byte[body.length + 1];
-    frame[0] = FrameType.MESSAGE;
-    System.arraycopy(body, 0, frame, 1, body.length);
-    return frame;
+    return encodeVersioned(FrameType.MESSAGE, message);
   }
 
   public static <T> T decodeFrame(byte[] buffer, int offset, int length, Class<T> type) {

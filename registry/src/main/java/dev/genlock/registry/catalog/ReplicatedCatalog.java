@@ -1,0 +1,76 @@
+package dev.genlock.registry.catalog;
+
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.coordinator.Coordinator;
+import dev.genlock.registry.catalog.machine.CatalogStateMachine;
+import dev.genlock.registry.catalog.machine.Command;
+import dev.genlock.registry.host.Catalog;
+import dev.genlock.registry.host.CatalogHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the two halves of the catalog: the state machine, which runs on every registry node and
+ * makes every decision, and the coordinator, which exists only while this node leads.
+ */
+public final class ReplicatedCatalog implements Catalog {
+  public static final Duration DEFAULT_ROLLBACK_WINDOW = Duration.ofDays(7);
+
+  private final CatalogHost host;
+  private final Duration rollbackWindow;
+  private final CatalogStateMachine stateMachine;
+  private @Nullable Coordinator coordinator;
+
+  public ReplicatedCatalog(CatalogHost host) {
+    this(host, DEFAULT_ROLLBACK_WINDOW);
+  }
+
+  /**
+   * Creates an empty catalog.
+   *
+   * @param rollbackWindow how long a rollback target stays pinned. Commands carry the leader's
+   *     value, so nodes with different values still agree.
+   */
+  public ReplicatedCatalog(CatalogHost host, Duration rollbackWindow) {
+    this.host = host;
+    this.rollbackWindow = rollbackWindow;
+    stateMachine = new CatalogStateMachine(host);
+  }
+
+  @Override
+  public byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros) {
+    return stateMachine.applyCommand(Command.decode(command), editor, clusterTimeMicros);
+  }
+
+  @Override
+  public byte[] takeSnapshot() {
+    return stateMachine.takeSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    stateMachine.restoreSnapshot(snapshot);
+  }
+
+  @Override
+  public void onLeadershipChanged(boolean leading) {
+    if (coordinator != null) {
+      coordinator.close();
+    }
+    coordinator = leading ? new Coordinator(host, stateMachine, rollbackWindow) : null;
+  }
+
+  @Override
+  public void handleAdminRequest(byte[] request, Consumer<byte[]> sendReply) {
+    Objects.requireNonNull(coordinator).handleRequest(request, sendReply);
+  }
+
+  @Override
+  public void onBackfillsCompleted(String nodeId, List<NodeMessage.CompletedBackfill> backfills) {
+    Objects.requireNonNull(coordinator).onBackfillsCompleted(backfills);
+  }
+}

@@ -1,0 +1,311 @@
+package dev.genlock.registry.catalog.continuity;
+
+import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
+import dev.genlock.protocol.admin.AdminRequest.SealLoad;
+import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.protocol.control.NodeStatus.Interval;
+import dev.genlock.registry.catalog.continuity.SourceProgress.Arrival;
+import dev.genlock.registry.catalog.continuity.SourceProgress.Successor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the rules by which pushes, checkpoints and loads change a {@link SourceProgress}. */
+public final class ProgressEditor {
+  /** A generation is behind if a newer one holds rows dated more than this after its newest. */
+  static final long SUCCESSOR_TOLERANCE_MICROS = 5_000_000;
+
+  /** A load is current if its data is at most this late, even under a shorter max_lag. */
+  private static final long MIN_LOAD_TOLERANCE_MICROS = 30_000_000;
+
+  private static final int MAX_INTERVAL_COUNT = 32;
+  private static final int MAX_REPORTED_GAP_COUNT = 16;
+
+  /** What a checkpoint proves. The projections of its source generation inherit it. */
+  public record Proof(Interval interval, List<Gap> gaps) {}
+
+  private final long maxLagMicros;
+  private final long nowMicros;
+  private final List<Gap> reportedGaps;
+  private final SortedMap<String, WriterState> writers;
+  private boolean complete;
+  private List<Interval> covered;
+  private long snapshotMicros;
+  private long fullLoadMicros;
+  private long streamMicros;
+  private long newestEventMicros;
+  private long observedProgressMicros;
+  private @Nullable Arrival provenEventTime;
+  private @Nullable Arrival lastAsOf;
+  private @Nullable Successor successor;
+
+  public ProgressEditor(SourceProgress progress, long maxLagMicros, long nowMicros) {
+    this.maxLagMicros = maxLagMicros;
+    this.nowMicros = nowMicros;
+    complete = progress.complete();
+    covered = Interval.merge(progress.covered(), maxLagMicros);
+    reportedGaps = new ArrayList<>(progress.reportedGaps());
+    snapshotMicros = progress.snapshotMicros();
+    fullLoadMicros = progress.fullLoadMicros();
+    streamMicros = progress.streamMicros();
+    newestEventMicros = progress.newestEventMicros();
+    observedProgressMicros = progress.observedProgressMicros();
+    provenEventTime = progress.provenEventTime();
+    lastAsOf = progress.lastAsOf();
+    successor = progress.successor();
+    writers = new TreeMap<>(progress.writers());
+  }
+
+  public SourceProgress toProgress() {
+    return new SourceProgress(
+        complete,
+        covered,
+        List.copyOf(reportedGaps),
+        snapshotMicros,
+        fullLoadMicros,
+        streamMicros,
+        newestEventMicros,
+        observedProgressMicros,
+        provenEventTime,
+        lastAsOf,
+        successor,
+        writers);
+  }
+
+  public void markComplete() {
+    complete = true;
+  }
+
+  public void putWriter(WriterState writer) {
+    writers.put(writer.name(), writer);
+  }
+
+  public void removeWriter(String name) {
+    writers.remove(name);
+  }
+
+  /** Records periods in which pushes or checkpoints proved progress. */
+  public void addStreamProgress(List<Interval> intervals) {
+    cover(intervals);
+    for (Interval interval : intervals) {
+      streamMicros = Math.max(streamMicros, interval.endMicros());
+    }
+  }
+
+  public void addProof(Proof proof) {
+    addStreamProgress(List.of(proof.interval()));
+    proof.gaps().forEach(this::addGap);
+  }
+
+  /**
+   * Records the newest event time on the shards. It counts as proven only if there was progress
+   * since the last report; otherwise it comes from a load that is not sealed yet.
+   */
+  public void observeEventTime(long eventMicros) {
+    newestEventMicros = Math.max(newestEventMicros, eventMicros);
+    long lastProgressMicros = getLastProgressMicros();
+    if (lastProgressMicros > observedProgressMicros) {
+      proveEventTime(newestEventMicros, lastProgressMicros);
+      observedProgressMicros = lastProgressMicros;
+    }
+  }
+
+  /** Records the newest event time of a newer generation of the source. */
+  public void observeSuccessor(int number, long eventMicros) {
+    if (isBehind(eventMicros)
+        && (successor == null || eventMicros > successor.newestEventMicros())) {
+      successor =
+          new Successor(
+              number, eventMicros, successor == null ? nowMicros : successor.sinceMicros());
+    }
+  }
+
+  /**
+   * Ends the lag behind a newer generation if this one has caught up. A long lag that heartbeats or
+   * late rows hid from {@code covered} becomes a gap, unless positions vouch for the period.
+   */
+  public void checkSuccessor() {
+    if (successor == null || isBehind(successor.newestEventMicros())) {
+      return;
+    }
+    long sinceMicros = successor.sinceMicros();
+    boolean hidden = !covered.isEmpty() && covered.getLast().startMicros() <= sinceMicros;
+    boolean hasPositions =
+        writers.values().stream()
+            .anyMatch(writer -> writer.open() && !writer.getPositions().isEmpty());
+    if (hidden && !hasPositions && isLate(sinceMicros, streamMicros)) {
+      addGap(
+          new Gap(
+              sinceMicros,
+              streamMicros,
+              "its producer wrote to generation " + successor.number() + " instead"));
+    }
+    successor = null;
+  }
+
+  /** Records a checkpoint of {@code writer}, whose token the caller has checked. */
+  public Proof addCheckpoint(WriterState writer, CheckpointWriter request) {
+    WriterState updated = writer.withCheckpoint(request, nowMicros);
+    WriterState.Checkpoint previous = writer.checkpoint();
+    long endMicros = Objects.requireNonNull(updated.checkpoint()).provenMicros();
+    long startMicros = endMicros;
+    List<Gap> gaps = new ArrayList<>();
+    if (previous == null) {
+      // The first stream after loads starts wherever its operator chose; nothing was resumed.
+      if (streamMicros == NONE && !covered.isEmpty() && !request.positions().isEmpty()) {
+        startMicros = Math.min(endMicros, getLastProgressMicros());
+      }
+    } else if (!Collections.disjoint(previous.positions().keySet(), request.positions().keySet())
+        || (previous.token() == writer.token() && !isLate(previous.timeMicros(), nowMicros))) {
+      startMicros = previous.provenMicros();
+    } else {
+      long silentMicros = writer.getLagStartMicros(fullLoadMicros);
+      if (isLate(silentMicros, endMicros) && !isLate(getLastProgressMicros(), endMicros)) {
+        String reason = "writer " + writer.name() + " stopped and resumed without positions";
+        gaps.add(new Gap(silentMicros, endMicros, reason));
+      }
+    }
+    if (!request.skipped().isEmpty()) {
+      gaps.add(new Gap(startMicros, nowMicros, describeSkip(writer, request.skipped())));
+    }
+    if (!covered.isEmpty()) {
+      // A replay of history from before the first proof opens no gap.
+      long firstMicros = covered.getFirst().startMicros();
+      startMicros = Math.max(startMicros, firstMicros);
+      endMicros = Math.max(endMicros, firstMicros);
+    }
+    Proof proof = new Proof(new Interval(startMicros, endMicros), gaps);
+    addProof(proof);
+    putWriter(updated);
+    return proof;
+  }
+
+  /**
+   * Records a sealed load, and returns whether it counts as progress now.
+   *
+   * <p>Data normally reaches a source with a delay, and event times may be historical, so a load is
+   * dated relative to the previous progress: it is current if its data has advanced by as much as
+   * the cluster time has, within {@code max_lag}.
+   */
+  public boolean addLoad(SealLoad load) {
+    long asOfMicros = load.asOf() == null ? NONE : Timestamps.toMicros(load.asOf());
+    long eventMicros =
+        load.newestEventTime() == null ? NONE : Timestamps.toMicros(load.newestEventTime());
+    boolean first = !complete || covered.isEmpty();
+    boolean advanced;
+    long currentAtMicros;
+    if (asOfMicros != NONE) {
+      advanced =
+          asOfMicros > streamMicros && (lastAsOf == null || asOfMicros > lastAsOf.dataMicros());
+      currentAtMicros =
+          advanced && lastAsOf != null && lastAsOf.clusterMicros() > streamMicros
+              ? lastAsOf.estimateClusterMicros(asOfMicros)
+              : asOfMicros;
+    } else if (provenEventTime == null) {
+      advanced = eventMicros != NONE;
+      currentAtMicros = eventMicros;
+    } else {
+      advanced = eventMicros > provenEventTime.dataMicros();
+      currentAtMicros =
+          eventMicros >= provenEventTime.dataMicros()
+              ? provenEventTime.estimateClusterMicros(eventMicros)
+              : eventMicros;
+    }
+    currentAtMicros = Math.min(currentAtMicros, nowMicros);
+    long toleranceMicros = Math.max(maxLagMicros, MIN_LOAD_TOLERANCE_MICROS);
+    boolean current = first || (advanced && nowMicros - currentAtMicros <= toleranceMicros);
+    long progressMicros = current ? nowMicros : currentAtMicros;
+    long startMicros = progressMicros;
+
+    if (load.full() || !complete) {
+      long takenMicros =
+          asOfMicros != NONE
+              ? Math.min(asOfMicros, nowMicros)
+              : first ? nowMicros : currentAtMicros;
+      snapshotMicros = Math.max(snapshotMicros, takenMicros);
+      if (current) {
+        fullLoadMicros = nowMicros;
+        if (!covered.isEmpty()) {
+          startMicros = Math.min(nowMicros, Math.max(takenMicros, streamMicros));
+        }
+      }
+    }
+    if (current || (advanced && progressMicros > getLastProgressMicros())) {
+      cover(List.of(new Interval(startMicros, progressMicros)));
+      proveEventTime(eventMicros, progressMicros);
+      if (asOfMicros != NONE) {
+        lastAsOf = new Arrival(asOfMicros, progressMicros);
+      }
+      observedProgressMicros = getLastProgressMicros();
+    }
+    newestEventMicros = Math.max(newestEventMicros, eventMicros);
+    reportedGaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
+    complete = true;
+    return current;
+  }
+
+  private void cover(List<Interval> intervals) {
+    List<Interval> all = new ArrayList<>(covered);
+    all.addAll(intervals);
+    covered = Interval.merge(all, maxLagMicros);
+    // Dropping an interval joins two old gaps into a longer one, so no gap is forgotten.
+    while (covered.size() > MAX_INTERVAL_COUNT) {
+      covered.remove(1);
+    }
+  }
+
+  /** Adds a gap. Whatever ends the newest also ends the older ones, so only a few are kept. */
+  public void addGap(Gap gap) {
+    boolean repeated =
+        reportedGaps.stream()
+            .anyMatch(
+                known ->
+                    known.reason().equals(gap.reason()) && known.endMicros() >= gap.startMicros());
+    if (!repeated) {
+      reportedGaps.add(gap);
+      reportedGaps.sort(Comparator.comparingLong(Gap::endMicros));
+    }
+    if (reportedGaps.size() > MAX_REPORTED_GAP_COUNT) {
+      reportedGaps.removeFirst();
+    }
+  }
+
+  private void proveEventTime(long eventMicros, long clusterMicros) {
+    if (eventMicros > (provenEventTime == null ? NONE : provenEventTime.dataMicros())) {
+      provenEventTime = new Arrival(eventMicros, clusterMicros);
+    }
+  }
+
+  private boolean isBehind(long successorEventMicros) {
+    return successorEventMicros != NONE
+        && successorEventMicros - SUCCESSOR_TOLERANCE_MICROS > newestEventMicros;
+  }
+
+  private boolean isLate(long fromMicros, long toMicros) {
+    return fromMicros != NONE && toMicros > fromMicros && toMicros - fromMicros > maxLagMicros;
+  }
+
+  private long getLastProgressMicros() {
+    return covered.isEmpty() ? NONE : covered.getLast().endMicros();
+  }
+
+  private static String describeSkip(WriterState writer, List<SkippedPositions> skipped) {
+    SkippedPositions first = skipped.getFirst();
+    return "writer %s skipped positions %d to %d of partition %s%s"
+        .formatted(
+            writer.name(),
+            first.from(),
+            first.to(),
+            GenlockException.formatValue(first.partition()),
+            skipped.size() == 1 ? "" : " and " + (skipped.size() - 1) + " more ranges");
+  }
+}

@@ -1,0 +1,102 @@
+package dev.genlock.registry.catalog.continuity;
+
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.protocol.control.NodeStatus.Interval;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the writers of one source generation have proved.
+ *
+ * <p>Every proof adds an interval of cluster time to {@code covered}. Intervals at most {@code
+ * max_lag} apart are joined, so the spaces that remain are gaps, and the time since the last
+ * interval is the lag. A union does not depend on order, so pushes that the registry learns of late
+ * give the same result as if it had known at once.
+ *
+ * @param complete whether the initial load is sealed or not required
+ * @param reportedGaps the gaps that {@code covered} does not show, such as skipped positions
+ * @param snapshotMicros the time of the newest full snapshot, which ends every earlier gap
+ * @param fullLoadMicros when the last current, full snapshot was sealed
+ * @param streamMicros the last progress by a push or a checkpoint
+ * @param newestEventMicros the newest event time that the shards have reported
+ * @param observedProgressMicros the last progress when the shards last reported
+ * @param provenEventTime the newest event time that came with progress; a load must exceed it
+ * @param lastAsOf the newest stated snapshot time; a load that states one must exceed it
+ * @param successor set while a newer generation holds rows that this one lacks
+ */
+public record SourceProgress(
+    boolean complete,
+    List<Interval> covered,
+    List<Gap> reportedGaps,
+    long snapshotMicros,
+    long fullLoadMicros,
+    long streamMicros,
+    long newestEventMicros,
+    long observedProgressMicros,
+    @Nullable Arrival provenEventTime,
+    @Nullable Arrival lastAsOf,
+    @Nullable Successor successor,
+    SortedMap<String, WriterState> writers) {
+
+  /** The value of a time that does not exist yet. */
+  public static final long NONE = Long.MIN_VALUE;
+
+  /** Data dated {@code dataMicros} was current at the cluster time {@code clusterMicros}. */
+  public record Arrival(long dataMicros, long clusterMicros) {
+    /** Returns when data dated {@code otherDataMicros} is current, given the same delay. */
+    long estimateClusterMicros(long otherDataMicros) {
+      return Math.max(otherDataMicros, clusterMicros + (otherDataMicros - dataMicros));
+    }
+  }
+
+  /** A newer generation of the source, ahead of this one since {@code sinceMicros}. */
+  public record Successor(int number, long newestEventMicros, long sinceMicros) {}
+
+  public static SourceProgress create(boolean complete) {
+    return new SourceProgress(
+        complete,
+        List.of(),
+        List.of(),
+        NONE,
+        NONE,
+        NONE,
+        NONE,
+        NONE,
+        null,
+        null,
+        null,
+        new TreeMap<>());
+  }
+
+  /** Returns the {@code max_lag} of {@code definition}, or {@code Long.MAX_VALUE} for never. */
+  public static long getMaxLagMicros(SourceDefinition definition) {
+    Duration maxLag = definition.maxLag();
+    return maxLag == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(maxLag);
+  }
+
+  /** Returns the end of the last proof, or {@link #NONE} before the first write. */
+  public long getLastProgressMicros() {
+    return covered.isEmpty() ? NONE : covered.getLast().endMicros();
+  }
+
+  /** Returns the gaps that no full snapshot has ended, ordered by their ends. */
+  public List<Gap> getGaps() {
+    List<Gap> gaps = new ArrayList<>(reportedGaps);
+    for (int i = 1; i < covered.size(); i++) {
+      gaps.add(
+          new Gap(
+              covered.get(i - 1).endMicros(),
+              covered.get(i).startMicros(),
+              "writes stopped for longer than max_lag and resumed without positions"));
+    }
+    gaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
+    gaps.sort(Comparator.comparingLong(Gap::endMicros));
+    return gaps;
+  }
+}

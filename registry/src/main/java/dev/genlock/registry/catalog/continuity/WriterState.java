@@ -1,0 +1,80 @@
+package dev.genlock.registry.catalog.continuity;
+
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
+import java.time.Instant;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named writer of one source generation, over all its sessions.
+ *
+ * @param openedMicros when it last changed from closed to open; a restart does not count
+ * @param earlierRejectedCount the rejected records of the sessions before the last checkpoint's
+ */
+public record WriterState(
+    String name,
+    long token,
+    boolean open,
+    long openedMicros,
+    @Nullable Checkpoint checkpoint,
+    long earlierRejectedCount) {
+
+  /**
+   * The writer's last checkpoint.
+   *
+   * @param provenMicros the time up to which every record is saved
+   */
+  public record Checkpoint(
+      long token,
+      long timeMicros,
+      long provenMicros,
+      @Nullable Instant watermark,
+      SortedMap<String, Long> positions,
+      long rejectedRecordCount,
+      @Nullable String lastRejection) {}
+
+  public SortedMap<String, Long> getPositions() {
+    return checkpoint == null ? new TreeMap<>() : checkpoint.positions();
+  }
+
+  public long getRejectedRecordCount() {
+    return earlierRejectedCount + (checkpoint == null ? 0 : checkpoint.rejectedRecordCount());
+  }
+
+  /** Returns the time from which this writer's lag is measured. */
+  long getLagStartMicros(long fullLoadMicros) {
+    long start = Math.max(openedMicros, fullLoadMicros);
+    return checkpoint == null ? start : Math.max(start, checkpoint.provenMicros());
+  }
+
+  public WriterState withSession(long newToken, boolean newOpen, long nowMicros) {
+    return new WriterState(
+        name, newToken, newOpen, open ? openedMicros : nowMicros, checkpoint, earlierRejectedCount);
+  }
+
+  WriterState withCheckpoint(CheckpointWriter request, long nowMicros) {
+    SortedMap<String, Long> positions = new TreeMap<>(getPositions());
+    positions.putAll(request.positions());
+    Instant watermark = request.watermark();
+    long provenMicros =
+        watermark == null ? nowMicros : Math.min(nowMicros, Timestamps.toMicros(watermark));
+    long earlierCount = earlierRejectedCount;
+    long sessionCount = request.rejectedRecordCount();
+    String lastRejection = request.lastRejection();
+    if (checkpoint != null) {
+      provenMicros = Math.max(provenMicros, checkpoint.provenMicros());
+      lastRejection = lastRejection == null ? checkpoint.lastRejection() : lastRejection;
+      if (checkpoint.token() == token) {
+        sessionCount = Math.max(sessionCount, checkpoint.rejectedRecordCount());
+      } else {
+        earlierCount += checkpoint.rejectedRecordCount();
+      }
+    }
+    Checkpoint next =
+        new Checkpoint(
+            token, nowMicros, provenMicros, watermark, positions, sessionCount, lastRejection);
+    return new WriterState(name, token, open, openedMicros, next, earlierCount);
+  }
+}

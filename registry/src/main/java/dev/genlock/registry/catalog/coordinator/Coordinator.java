@@ -1,0 +1,304 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminEnvelope;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.catalog.generation.CheckedDefinitions;
+import dev.genlock.registry.catalog.generation.ManifestManager;
+import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.machine.CatalogStateMachine;
+import dev.genlock.registry.catalog.machine.Command;
+import dev.genlock.registry.catalog.rollout.RoutePlan;
+import dev.genlock.registry.catalog.rollout.RoutePlanner;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import dev.genlock.registry.host.CatalogHost;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves administrative requests during one term of leadership. It does what the state machine
+ * cannot: slow parsing, and asking store nodes. It decides nothing that safety depends on.
+ */
+public final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final int MAX_PENDING_REQUEST_COUNT = 4096;
+  private static final int MAX_OPTION_LENGTH = 256;
+  private static final ShardSurvey.Scope EVERYTHING =
+      new ShardSurvey.Scope(null, null, false, true);
+
+  private final Leader leader;
+  private final ShardMonitor monitor;
+  private final BackfillTracker backfills;
+  private int pendingRequestCount;
+
+  public Coordinator(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
+    leader = new Leader(host, stateMachine, rollbackWindow);
+    monitor = new ShardMonitor(leader);
+    backfills = new BackfillTracker(leader);
+  }
+
+  /** Ends the term. Requests that are not submitted yet fail with UNAVAILABLE. */
+  public void close() {
+    leader.close();
+  }
+
+  public void onBackfillsCompleted(List<NodeMessage.CompletedBackfill> reports) {
+    backfills.addReports(reports);
+  }
+
+  /** Passes the encoded reply or failure to {@code sendReply}, exactly once. */
+  public void handleRequest(byte[] request, Consumer<byte[]> sendReply) {
+    pendingRequestCount++;
+    var _ =
+        CompletableFuture.completedFuture(request)
+            .thenCompose(bytes -> dispatchRequest(decodeRequest(bytes)))
+            .exceptionally(Coordinator::encodeFailure)
+            .thenAccept(
+                reply -> {
+                  pendingRequestCount--;
+                  sendReply.accept(reply);
+                });
+  }
+
+  private AdminEnvelope decodeRequest(byte[] bytes) {
+    if (pendingRequestCount > MAX_PENDING_REQUEST_COUNT) {
+      throw new GenlockException(
+          ErrorCode.OVERLOADED,
+          "the registry has " + MAX_PENDING_REQUEST_COUNT + " administrative requests pending");
+    }
+    AdminEnvelope call = AdminCodec.decodeRequest(bytes);
+    checkLength("the idempotency key", call.options().idempotencyKey());
+    checkLength("the caller", call.options().caller());
+    return call;
+  }
+
+  private CompletableFuture<byte[]> dispatchRequest(AdminEnvelope call) {
+    return switch (call.request()) {
+      case AdminRequest.Query<?> query ->
+          leader.awaitBarrier().thenCompose(_ -> answerQuery(query));
+      case AdminRequest.Apply apply -> applyDefinitions(call, apply.files(), true);
+      case AdminRequest.CreateManifest create ->
+          registerManifest(call, editor -> ManifestManager.buildManifest(editor, create));
+      case AdminRequest.ImportManifest request ->
+          registerManifest(
+              call, editor -> ManifestManager.importManifest(editor, request.manifest()));
+      case AdminRequest.Rollout rollout -> executeRollout(call, rollout);
+      case AdminRequest.CollectGarbage collect -> collectGarbage(call, collect);
+      case AdminRequest.BackfillView backfill ->
+          execute(
+              call,
+              new Command.Backfill(backfill, monitor.createMemoryReport()),
+              leader.createEmptyEvidence());
+      case AdminRequest.SealLoad seal ->
+          surveySource(seal.source()).thenCompose(evidence -> execute(call, evidence));
+      case AdminRequest.RetireSource retire ->
+          surveySource(retire.source()).thenCompose(evidence -> execute(call, evidence));
+      case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
+      case AdminRequest.Change _, AdminRequest.OpenWriter _ ->
+          execute(call, leader.createEmptyEvidence());
+    };
+  }
+
+  private CompletableFuture<byte[]> answerQuery(AdminRequest.Query<?> query) {
+    CatalogEditor editor = leader.createEditor();
+    return switch (query) {
+      case AdminRequest.GetSource get -> encodeReply(Queries.describeSource(editor, get));
+      case AdminRequest.GetView get -> encodeReply(Queries.describeView(editor, get));
+      case AdminRequest.Diff diff -> encodeReply(Queries.compareGenerations(editor, diff));
+      case AdminRequest.GetManifest get ->
+          encodeReply(ManifestManager.expandManifest(editor, editor.getManifest(get.manifestId())));
+      case AdminRequest.GetHistory get -> encodeReply(leader.stateMachine.getHistory(get));
+      case AdminRequest.GetNodes _ -> encodeReply(leader.host.describeNodes());
+      case AdminRequest.GetStatus get -> reportStatus(get);
+      case AdminRequest.BeginLoad begin -> beginLoad(begin);
+      case AdminRequest.Plan plan -> {
+        AdminEnvelope dryRun = new AdminEnvelope(plan, AdminOptions.DEFAULT.withDryRun(true));
+        yield monitor
+            .survey(new ShardSurvey.Scope(null, List.of(), false, false))
+            .thenCompose(_ -> applyDefinitions(dryRun, plan.files(), false));
+      }
+    };
+  }
+
+  private CompletableFuture<byte[]> applyDefinitions(
+      AdminEnvelope call, List<AdminRequest.DefinitionFile> files, boolean checkMemory) {
+    return prepare(editor -> CheckedDefinitions.check(editor, files))
+        .thenCompose(
+            definitions ->
+                execute(
+                    call,
+                    new Command.Define(definitions, monitor.createMemoryReport(), checkMemory),
+                    leader.createEmptyEvidence()));
+  }
+
+  private CompletableFuture<byte[]> registerManifest(
+      AdminEnvelope call, Function<CatalogEditor, StoredManifest> createManifest) {
+    record Prepared(StoredManifest manifest, byte[] reply) {}
+    return prepare(
+            editor -> {
+              StoredManifest manifest = createManifest.apply(editor);
+              return new Prepared(
+                  manifest,
+                  AdminCodec.encodeReply(ManifestManager.expandManifest(editor, manifest)));
+            })
+        .thenCompose(
+            prepared ->
+                execute(
+                        call,
+                        new Command.RegisterManifest(prepared.manifest()),
+                        leader.createEmptyEvidence())
+                    .thenApply(_ -> prepared.reply()));
+  }
+
+  private CompletableFuture<byte[]> executeRollout(
+      AdminEnvelope call, AdminRequest.Rollout request) {
+    return monitor
+        .surveyWithRetries(createScope(request))
+        .thenCompose(
+            evidence ->
+                execute(call, evidence.withRoutes(List.of()))
+                    .thenApply(reply -> AdminCodec.decodeReply(request, reply))
+                    .thenApply(new RouteUsage(evidence)::addProcessCounts))
+        .thenApply(AdminCodec::encodeReply);
+  }
+
+  private ShardSurvey.Scope createScope(AdminRequest.Rollout request) {
+    try {
+      RoutePlan plan = RoutePlanner.createPlan(leader.createEditor(), request);
+      return new ShardSurvey.Scope(plan.getNeededSourceIds(), plan.getNeededViewIds(), true, true);
+    } catch (GenlockException e) {
+      // The state machine refuses it too, unless its idempotency key has a reply already.
+      return new ShardSurvey.Scope(List.of(), List.of(), false, true);
+    }
+  }
+
+  private CompletableFuture<byte[]> deleteDeployment(AdminEnvelope call, String name) {
+    return monitor
+        .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true))
+        .thenCompose(
+            evidence ->
+                execute(
+                    call,
+                    evidence.withRoutes(
+                        evidence.routes().stream()
+                            .filter(use -> use.deployment().equals(name))
+                            .toList())));
+  }
+
+  private CompletableFuture<byte[]> collectGarbage(
+      AdminEnvelope call, AdminRequest.CollectGarbage request) {
+    return monitor
+        .survey(EVERYTHING)
+        .thenCompose(
+            evidence -> {
+              StatusReporter reporter = new StatusReporter(leader.createEditor(), evidence);
+              return execute(call, evidence.withRoutes(List.of()))
+                  .thenApply(reply -> reporter.addSizes(AdminCodec.decodeReply(request, reply)));
+            })
+        .thenApply(AdminCodec::encodeReply);
+  }
+
+  private CompletableFuture<byte[]> reportStatus(AdminRequest.GetStatus request) {
+    return monitor
+        .survey(EVERYTHING)
+        .thenCompose(
+            evidence -> {
+              CatalogEditor editor = leader.createEditor();
+              NodesReply nodes = leader.host.describeNodes();
+              return leader.runInBackground(
+                  () ->
+                      AdminCodec.encodeReply(
+                          new StatusReporter(editor, evidence).createStatus(request, nodes)));
+            });
+  }
+
+  /** Records the earlier pushes first, so that the load's rows are not attributed to them. */
+  private CompletableFuture<byte[]> beginLoad(AdminRequest.BeginLoad request) {
+    return surveySource(request.source())
+        .thenCompose(monitor::recordEvidence)
+        .thenCompose(_ -> leader.awaitBarrier())
+        .thenCompose(
+            _ ->
+                encodeReply(
+                    SourceManager.beginLoad(
+                        leader.createEditor(), request, monitor.createMemoryReport())));
+  }
+
+  private CompletableFuture<Evidence> surveySource(String name) {
+    List<Integer> sourceIds = leader.stateMachine.getState().sources().getUnretiredIds(name);
+    return monitor.surveyWithRetries(new ShardSurvey.Scope(sourceIds, List.of(), false, false));
+  }
+
+  /** Runs {@code task} in the background, on a state that a deposed leader could not have. */
+  private <T> CompletableFuture<T> prepare(Function<CatalogEditor, T> task) {
+    return leader
+        .awaitBarrier()
+        .thenCompose(
+            _ -> {
+              CatalogEditor editor = leader.createEditor();
+              return leader.runInBackground(() -> task.apply(editor));
+            });
+  }
+
+  private CompletableFuture<byte[]> execute(AdminEnvelope call, Evidence evidence) {
+    return execute(call, new Command.Execute(call.request()), evidence);
+  }
+
+  private CompletableFuture<byte[]> execute(
+      AdminEnvelope call, Command.Operation operation, Evidence evidence) {
+    // Checkpoints are idempotent, and so frequent that their keys would evict all others.
+    AdminOptions options =
+        call.request() instanceof AdminRequest.CheckpointWriter
+            ? call.options().withIdempotencyKey(null)
+            : call.options();
+    String requestHash = options.idempotencyKey() == null ? "" : computeHash(call.request());
+    return leader.execute(operation, evidence, options, requestHash);
+  }
+
+  private static String computeHash(AdminRequest<?> request) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(MessageCodec.encode(request));
+      return HexFormat.of().formatHex(hash, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static CompletableFuture<byte[]> encodeReply(Object reply) {
+    return CompletableFuture.completedFuture(AdminCodec.encodeReply(reply));
+  }
+
+  private static byte[] encodeFailure(Throwable failure) {
+    Throwable cause = Leader.getCause(failure);
+    if (cause instanceof GenlockException refusal) {
+      return AdminCodec.encodeFailure(refusal.getCode(), refusal.getMessage());
+    }
+    LOG.error("an administrative request failed", cause);
+    return AdminCodec.encodeFailure(ErrorCode.INTERNAL, cause.toString());
+  }
+
+  private static void checkLength(String field, @Nullable String value) {
+    if (value != null && value.length() > MAX_OPTION_LENGTH) {
+      throw GenlockException.limitExceeded(
+          "%s has %d characters; the limit is %d"
+              .formatted(field, value.length(), MAX_OPTION_LENGTH));
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.registry.catalog.machine.CatalogStateMachine;
+import dev.genlock.registry.catalog.machine.Command;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.host.CatalogHost;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The coordinator's access to its host during one term of leadership. Every future that it returns
+ * completes on the event loop, and fails with UNAVAILABLE once the term has ended.
+ */
+final class Leader {
+  static final AdminOptions INTERNAL = AdminOptions.DEFAULT.withCaller("registry");
+
+  final CatalogHost host;
+  final CatalogStateMachine stateMachine;
+  private final long rollbackWindowMicros;
+  private boolean closed;
+
+  Leader(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
+    this.host = host;
+    this.stateMachine = stateMachine;
+    rollbackWindowMicros = TimeUnit.MICROSECONDS.convert(rollbackWindow);
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns a private copy of the current state, which may be passed to another thread. */
+  CatalogEditor createEditor() {
+    return new CatalogEditor(
+        stateMachine.getState(),
+        new ImageEditor(host.getImage()),
+        host.getClusterTimeMicros(),
+        rollbackWindowMicros,
+        true);
+  }
+
+  Evidence createEmptyEvidence() {
+    return Evidence.createEmpty(host.getClusterTimeMicros());
+  }
+
+  /** Commits a command, or previews it for a dry run, and returns the encoded reply. */
+  CompletableFuture<byte[]> execute(
+      Command.Operation operation, Evidence evidence, AdminOptions options, String requestHash) {
+    long id = host.getLoop().getRandom().nextLong();
+    Command command =
+        new Command(id, options, requestHash, rollbackWindowMicros, evidence, operation);
+    if (options.dryRun()) {
+      return awaitBarrier()
+          .thenApply(
+              _ ->
+                  stateMachine.previewCommand(
+                      command, host.getImage(), host.getClusterTimeMicros()));
+    }
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    host.submit(command.encode(), reply::complete, reply::completeExceptionally);
+    return reply;
+  }
+
+  /** Completes once the state includes everything that was committed before this call. */
+  CompletableFuture<Boolean> awaitBarrier() {
+    CompletableFuture<Boolean> passed = new CompletableFuture<>();
+    host.runAfterBarrier(() -> resume(passed, true), passed::completeExceptionally);
+    return passed;
+  }
+
+  /** Runs {@code task} off the event loop, which must stay free to grant leases. */
+  <T> CompletableFuture<T> runInBackground(Supplier<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    host.getBackgroundExecutor()
+        .execute(
+            () -> {
+              try {
+                T value = task.get();
+                host.getLoop().execute(() -> resume(result, value));
+              } catch (RuntimeException | StackOverflowError e) {
+                host.getLoop().execute(() -> result.completeExceptionally(e));
+              }
+            });
+    return result;
+  }
+
+  /** Completes {@code future} with {@code value}, unless the term has ended. */
+  <T> void resume(CompletableFuture<T> future, T value) {
+    if (closed) {
+      future.completeExceptionally(
+          new GenlockException(ErrorCode.UNAVAILABLE, "the registry leader changed; retry"));
+    } else {
+      future.complete(value);
+    }
+  }
+
+  static Throwable getCause(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+}

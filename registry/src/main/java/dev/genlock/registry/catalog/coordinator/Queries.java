@@ -1,0 +1,59 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.definition.DefinitionDiff;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DiffReply;
+import dev.genlock.protocol.admin.SourceReply;
+import dev.genlock.protocol.admin.ViewReply;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.GenerationIndex;
+import dev.genlock.registry.catalog.state.GenerationRecord;
+
+/** Answers the queries that need only the replicated state. */
+final class Queries {
+  private Queries() {}
+
+  static SourceReply describeSource(CatalogEditor editor, AdminRequest.GetSource request) {
+    GenerationRecord source = editor.sources.get(request.source(), request.generation());
+    return new SourceReply(
+        source.name().name(),
+        source.name().number(),
+        editor.image.sources.find(source.id()) == null,
+        editor.findNeededLoad(source.id()) == null,
+        source.fingerprint(),
+        editor.getSourceDefinition(source.id()));
+  }
+
+  static ViewReply describeView(CatalogEditor editor, AdminRequest.GetView request) {
+    GenerationRecord view = editor.views.get(request.view(), request.generation());
+    return new ViewReply(
+        view.name().name(),
+        view.name().number(),
+        editor.getViewState(view.id()),
+        view.fingerprint(),
+        editor.getSourceName(view.sourceId()),
+        editor.findNeededLoad(view.sourceId()),
+        editor.getViewDefinition(view.id()));
+  }
+
+  /** Compares views, or sources if no view has the left name. */
+  static DiffReply compareGenerations(CatalogEditor editor, AdminRequest.Diff request) {
+    GenerationName left = GenerationName.parse(request.left());
+    GenerationName right = GenerationName.parse(request.right());
+    boolean compareSources =
+        editor.views.getLastNumber(left.name()) == 0
+            && editor.sources.getLastNumber(left.name()) > 0;
+    GenerationIndex index = compareSources ? editor.sources : editor.views;
+    int leftId = index.get(left.name(), left.number()).id();
+    int rightId = index.get(right.name(), right.number()).id();
+    return new DiffReply(
+        left.toString(),
+        right.toString(),
+        compareSources
+            ? DefinitionDiff.compute(
+                editor.getSourceDefinition(leftId), editor.getSourceDefinition(rightId))
+            : DefinitionDiff.compute(
+                editor.getViewDefinition(leftId), editor.getViewDefinition(rightId)));
+  }
+}

@@ -1,0 +1,50 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.registry.catalog.state.Evidence;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The use of each manifest in each deployment, summed over the store nodes. */
+final class RouteUsage {
+  private final Map<RouteKey, Integer> processCounts = new HashMap<>();
+  private final Map<RouteKey, Long> lastReadMicros = new HashMap<>();
+
+  RouteUsage(Evidence evidence) {
+    for (NodeStatus.RouteUse use : evidence.routes()) {
+      RouteKey key = new RouteKey(use.deployment(), use.manifestId());
+      processCounts.merge(key, use.processCount(), Integer::sum);
+      lastReadMicros.merge(key, use.lastReadMicros(), Math::max);
+    }
+  }
+
+  int getProcessCount(String deployment, String manifestId) {
+    return processCounts.getOrDefault(new RouteKey(deployment, manifestId), 0);
+  }
+
+  @Nullable Instant findLastRead(String deployment, String manifestId) {
+    long micros = lastReadMicros.getOrDefault(new RouteKey(deployment, manifestId), 0L);
+    return micros == 0 ? null : Timestamps.toInstant(micros);
+  }
+
+  RolloutReply addProcessCounts(RolloutReply reply) {
+    List<RolloutReply.Deployment> deployments = new ArrayList<>();
+    for (RolloutReply.Deployment deployment : reply.deployments()) {
+      List<RolloutReply.ManifestUse> uses = new ArrayList<>();
+      for (RolloutReply.ManifestUse use : deployment.manifests()) {
+        int processCount = getProcessCount(deployment.name(), use.id());
+        uses.add(new RolloutReply.ManifestUse(use.id(), use.admitted(), processCount));
+      }
+      deployments.add(
+          new RolloutReply.Deployment(deployment.name(), deployment.activeManifest(), uses));
+    }
+    return new RolloutReply(reply.epoch(), deployments);
+  }
+}

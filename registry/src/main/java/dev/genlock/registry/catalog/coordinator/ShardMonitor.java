@@ -1,0 +1,126 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.machine.Command;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the leader's knowledge of the shards. It surveys them for commands, and polls them so that
+ * the log records the activity of each source before the shards forget it.
+ */
+final class ShardMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardMonitor.class);
+  private static final long POLL_INTERVAL_NANOS = 2_000_000_000L;
+  private static final long RETRY_INTERVAL_NANOS = 200_000_000L;
+  private static final long RETRY_TIMEOUT_NANOS = 2_000_000_000L;
+
+  private final Leader leader;
+  private final SortedMap<Integer, Long> rowCounts = new TreeMap<>();
+
+  ShardMonitor(Leader leader) {
+    this.leader = leader;
+    leader.host.getLoop().execute(this::poll);
+  }
+
+  /** Asks once. The evidence omits what is not covered. */
+  CompletableFuture<Evidence> survey(ShardSurvey.Scope scope) {
+    return ShardSurvey.run(leader, scope)
+        .thenApply(
+            evidence -> {
+              evidence.sources().forEach(s -> rowCounts.put(s.sourceId(), s.rowCount()));
+              return evidence;
+            });
+  }
+
+  /** Asks until every shard is covered, long enough to outlast a planned change of primary. */
+  CompletableFuture<Evidence> surveyWithRetries(ShardSurvey.Scope scope) {
+    return surveyUntil(scope, leader.host.getLoop().getNanoTime() + RETRY_TIMEOUT_NANOS);
+  }
+
+  MemoryReport createMemoryReport() {
+    SortedMap<String, Long> freeBytes = new TreeMap<>();
+    for (NodesReply.StoreNode node : leader.host.describeNodes().storeNodes()) {
+      if (node.live()) {
+        freeBytes.put(node.id(), node.memoryLimitBytes() - node.memoryUsedBytes());
+      }
+    }
+    rowCounts.keySet().retainAll(leader.host.getImage().sources().keySet());
+    SortedMap<Integer, Long> nonZeroCounts = new TreeMap<>(rowCounts);
+    nonZeroCounts.values().removeIf(rowCount -> rowCount == 0);
+    return new MemoryReport(freeBytes, nonZeroCounts);
+  }
+
+  /** Commits the part of {@code evidence} that changes the replicated progress, if any does. */
+  CompletableFuture<Boolean> recordEvidence(Evidence evidence) {
+    CatalogEditor editor = leader.createEditor();
+    return leader
+        .runInBackground(() -> selectNews(editor, evidence.sources()))
+        .thenCompose(
+            news ->
+                news.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : leader
+                        .execute(
+                            new Command.RecordEvidence(),
+                            new Evidence(
+                                evidence.gatheredMicros(), news, List.of(), List.of(), List.of()),
+                            Leader.INTERNAL,
+                            "")
+                        .thenApply(_ -> !leader.isClosed()));
+  }
+
+  private CompletableFuture<Evidence> surveyUntil(ShardSurvey.Scope scope, long deadlineNanos) {
+    EventLoop loop = leader.host.getLoop();
+    return survey(scope)
+        .thenCompose(
+            evidence -> {
+              if (evidence.uncoveredShardIds().isEmpty()
+                  || loop.getNanoTime() - deadlineNanos >= 0) {
+                return CompletableFuture.completedFuture(evidence);
+              }
+              CompletableFuture<Boolean> delay = new CompletableFuture<>();
+              loop.schedule(RETRY_INTERVAL_NANOS, () -> leader.resume(delay, true));
+              return delay.thenCompose(_ -> surveyUntil(scope, deadlineNanos));
+            });
+  }
+
+  private void poll() {
+    if (leader.isClosed()) {
+      return;
+    }
+    var _ =
+        survey(new ShardSurvey.Scope(null, List.of(), false, false))
+            .thenCompose(this::recordEvidence)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {
+                    LOG.error("cannot record the progress of sources", failure);
+                  }
+                  leader.host.getLoop().schedule(POLL_INTERVAL_NANOS, this::poll);
+                });
+  }
+
+  private static List<NodeStatus.Source> selectNews(
+      CatalogEditor editor, List<NodeStatus.Source> reports) {
+    Map<Integer, SourceProgress> before = editor.progress;
+    SourceManager.recordObservations(editor, reports);
+    return reports.stream()
+        .filter(r -> !Objects.equals(before.get(r.sourceId()), editor.progress.get(r.sourceId())))
+        .toList();
+  }
+}

@@ -1,0 +1,247 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.GarbageReply;
+import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.admin.StatusReply;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.generation.GarbageCollector;
+import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.rollout.Gates;
+import dev.genlock.registry.catalog.rollout.Pins;
+import dev.genlock.registry.catalog.rollout.RoutePlan;
+import dev.genlock.registry.catalog.rollout.RoutePlanner;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.GenerationIndex;
+import dev.genlock.registry.catalog.state.GenerationRecord;
+import dev.genlock.registry.catalog.state.Messages;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Combines a private copy of the state with a survey of the shards. It may run on any thread. */
+final class StatusReporter {
+  private final CatalogEditor editor;
+  private final Evidence evidence;
+  private final RouteUsage usage;
+  private final Gates gates;
+  private final Map<Integer, NodeStatus.Source> sourceReports = new HashMap<>();
+  private final Map<Integer, NodeStatus.View> viewReports = new HashMap<>();
+
+  StatusReporter(CatalogEditor editor, Evidence evidence) {
+    this.editor = editor;
+    this.evidence = evidence;
+    SourceManager.recordObservations(editor, evidence.sources());
+    usage = new RouteUsage(evidence);
+    gates = new Gates(editor, evidence);
+    evidence.sources().forEach(report -> sourceReports.put(report.sourceId(), report));
+    evidence.views().forEach(report -> viewReports.put(report.viewId(), report));
+  }
+
+  StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes) {
+    Map<Integer, Set<String>> pins = Pins.compute(editor);
+    Collection<Deployment> deployments =
+        request.deployments() == null
+            ? editor.image.deployments.getAll().values()
+            : request.deployments().stream().map(editor::getDeployment).toList();
+    return new StatusReply(
+        editor.getEpoch(),
+        Timestamps.toInstant(editor.nowMicros),
+        selectIds(editor.sources, request.sources()).stream().map(this::describeSource).toList(),
+        selectIds(editor.views, request.views()).stream()
+            .map(id -> describeView(id, pins.getOrDefault(id, Set.of())))
+            .toList(),
+        deployments.stream().map(this::describeDeployment).toList(),
+        nodes,
+        evidence.uncoveredShardIds().isEmpty()
+            ? List.of()
+            : List.of(
+                "no primary answered for shards %s, so the counts of their keyspaces are missing"
+                    .formatted(Messages.formatList(evidence.uncoveredShardIds()))));
+  }
+
+  /** Fills in the byte counts and read times of a collection that ran on this state. */
+  GarbageReply addSizes(GarbageReply reply) {
+    Map<Integer, Instant> lastReads = new HashMap<>();
+    for (Deployment deployment : editor.image.deployments.getAll().values()) {
+      for (Route route : deployment.routes()) {
+        Instant lastRead = usage.findLastRead(deployment.name(), route.manifestId());
+        if (lastRead != null) {
+          route
+              .viewIds()
+              .forEach(id -> lastReads.merge(id, lastRead, (a, b) -> a.isAfter(b) ? a : b));
+        }
+      }
+    }
+    List<GarbageReply.Generation> generations = new ArrayList<>();
+    long freedBytes = 0;
+    for (GarbageReply.Generation generation : reply.generations()) {
+      boolean isView = generation.kind().equals(editor.views.kind());
+      int id =
+          (isView ? editor.views : editor.sources)
+              .allIds()
+              .getOrDefault(new GenerationName(generation.name(), generation.generation()), 0);
+      long byteCount = isView ? getViewReport(id).byteCount() : getSourceReport(id).byteCount();
+      freedBytes += generation.retired() ? byteCount : 0;
+      generations.add(
+          new GarbageReply.Generation(
+              generation.kind(),
+              generation.name(),
+              generation.generation(),
+              byteCount,
+              lastReads.get(id),
+              generation.retired(),
+              generation.pinnedBy()));
+    }
+    return new GarbageReply(reply.epoch(), freedBytes, generations);
+  }
+
+  private StatusReply.Source describeSource(int sourceId) {
+    GenerationName name = editor.sources.get(sourceId).name();
+    Continuity continuity = editor.getContinuity(sourceId, evidence.gatheredMicros());
+    SourceProgress progress = continuity.progress();
+    List<String> problems = new ArrayList<>(continuity.describeLags());
+    boolean lagging = !problems.isEmpty();
+    if (!progress.complete()) {
+      problems.addFirst("the initial load of source " + name + " is not sealed");
+    }
+    long lastMicros = progress.getLastProgressMicros();
+    return new StatusReply.Source(
+        name.name(),
+        name.number(),
+        progress.complete(),
+        lagging,
+        convertTime(lastMicros),
+        lastMicros == NONE ? 0 : Math.max(0, editor.nowMicros - lastMicros) / 1e6,
+        convertTime(progress.newestEventMicros()),
+        getSourceReport(sourceId).rowCount(),
+        getSourceReport(sourceId).byteCount(),
+        progress.getGaps().stream()
+            .map(
+                gap ->
+                    new StatusReply.Gap(
+                        Timestamps.toInstant(gap.startMicros()),
+                        Timestamps.toInstant(gap.endMicros()),
+                        gap.reason()))
+            .toList(),
+        progress.writers().values().stream().map(StatusReporter::describeWriter).toList(),
+        problems);
+  }
+
+  private static StatusReply.Writer describeWriter(WriterState writer) {
+    WriterState.Checkpoint checkpoint = writer.checkpoint();
+    return new StatusReply.Writer(
+        writer.name(),
+        writer.open(),
+        checkpoint == null ? null : Timestamps.toInstant(checkpoint.timeMicros()),
+        checkpoint == null ? null : checkpoint.watermark(),
+        writer.getPositions(),
+        writer.getRejectedRecordCount(),
+        checkpoint == null ? null : checkpoint.lastRejection());
+  }
+
+  private StatusReply.View describeView(int viewId, Set<String> pins) {
+    GenerationRecord view = editor.views.get(viewId);
+    GenerationState state = editor.getViewState(viewId);
+    NodeStatus.View report = getViewReport(viewId);
+    double backfillProgress = 0;
+    if (state == GenerationState.READY || editor.backfilledEpochs.containsKey(viewId)) {
+      backfillProgress = 1;
+    } else if (state == GenerationState.BACKFILLING) {
+      long sourceRowCount = Math.max(1, getSourceReport(view.sourceId()).rowCount());
+      backfillProgress = Math.min(0.99, (double) report.rowCount() / sourceRowCount);
+    }
+    return new StatusReply.View(
+        view.name().name(),
+        view.name().number(),
+        state,
+        view.fingerprint(),
+        editor.getSourceName(view.sourceId()),
+        backfillProgress,
+        report.rowCount(),
+        report.byteCount(),
+        editor.findNeededLoad(view.sourceId()),
+        gates.checkView(viewId),
+        GarbageCollector.abbreviatePins(pins));
+  }
+
+  private StatusReply.Deployment describeDeployment(Deployment deployment) {
+    String name = deployment.name();
+    List<StatusReply.AdmittedManifest> manifests = new ArrayList<>();
+    for (Route route : deployment.routes()) {
+      manifests.add(
+          new StatusReply.AdmittedManifest(
+              route.manifestId(),
+              route.manifestId().equals(deployment.activeManifestId()),
+              route.viewIds().stream().map(editor::getViewName).toList(),
+              usage.getProcessCount(name, route.manifestId()),
+              usage.findLastRead(name, route.manifestId())));
+    }
+    String rollbackManifestId = null;
+    List<Refusal> refusals;
+    try {
+      RoutePlan plan =
+          RoutePlanner.createPlan(
+              editor, new AdminRequest.Rollback(List.of(name), null, null, false));
+      rollbackManifestId = plan.getDeployments().getFirst().activeManifestId();
+      refusals = gates.checkPlan(plan);
+    } catch (GenlockException e) {
+      refusals = List.of(new Refusal(e.getCode(), e.getMessage()));
+    }
+    return new StatusReply.Deployment(
+        name,
+        deployment.activeManifestId(),
+        manifests,
+        refusals.isEmpty(),
+        rollbackManifestId,
+        refusals);
+  }
+
+  private NodeStatus.Source getSourceReport(int id) {
+    return sourceReports.getOrDefault(id, new NodeStatus.Source(id, 0, 0, NONE, List.of()));
+  }
+
+  private NodeStatus.View getViewReport(int id) {
+    return viewReports.getOrDefault(id, new NodeStatus.View(id, 0, 0, -1));
+  }
+
+  /** Resolves {@code name} and {@code name@N} to unretired generations; null selects all. */
+  private static Collection<Integer> selectIds(
+      GenerationIndex index, @Nullable List<String> selectors) {
+    if (selectors == null) {
+      return index.unretiredIds().values();
+    }
+    Set<Integer> ids = new LinkedHashSet<>();
+    for (String selector : selectors) {
+      if (selector.contains("@")) {
+        ids.add(index.getUnretired(GenerationName.parse(selector)).id());
+      } else {
+        ids.addAll(index.getUnretiredIds(index.get(selector, 0).name().name()));
+      }
+    }
+    return ids;
+  }
+
+  private static @Nullable Instant convertTime(long micros) {
+    return micros == NONE ? null : Timestamps.toInstant(micros);
+  }
+}

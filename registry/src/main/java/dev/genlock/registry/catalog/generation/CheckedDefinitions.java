@@ -1,0 +1,80 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.DefinitionDocument;
+import dev.genlock.core.definition.DefinitionLookup;
+import dev.genlock.core.definition.DefinitionParser;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.Fingerprints;
+import dev.genlock.core.definition.ResolvedDefinitions;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.catalog.state.ViewBody;
+import dev.genlock.transform.ViewTransform;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Definitions whose names are resolved and whose expressions are type-checked. */
+public record CheckedDefinitions(
+    List<EntityDefinition> entities, List<SourceDefinition> sources, List<View> views) {
+
+  /** A view over the source generation with {@code sourceFingerprint}. */
+  public record View(ViewBody body, String sourceFingerprint) {}
+
+  private static final int MAX_FILE_COUNT = 10_000;
+
+  /** Parses and checks {@code files}. This is slow, so it must not run on the event loop. */
+  public static CheckedDefinitions check(
+      CatalogEditor editor, List<AdminRequest.DefinitionFile> files) {
+    if (files.size() > MAX_FILE_COUNT) {
+      throw GenlockException.limitExceeded(
+          "files has " + files.size() + " entries; the limit is " + MAX_FILE_COUNT);
+    }
+    DefinitionDocument document =
+        DefinitionDocument.merge(
+            files.stream().map(file -> DefinitionParser.parse(file.name(), file.text())).toList());
+    ResolvedDefinitions resolved = document.resolve(new Lookup(editor));
+    Map<String, String> locations = new HashMap<>();
+    document.views().forEach(view -> locations.putIfAbsent(view.name(), view.location()));
+    List<Refusal> refusals = new ArrayList<>();
+    List<View> views = new ArrayList<>();
+    for (ViewDefinition view : resolved.views()) {
+      if (!editor.views.unretiredIdsByFingerprint().containsKey(Fingerprints.compute(view))) {
+        try {
+          ViewTransform.compile(view);
+        } catch (GenlockException e) {
+          refusals.add(
+              new Refusal(e.getCode(), locations.get(view.name()) + ": " + e.getMessage()));
+        }
+      }
+      views.add(new View(ViewBody.of(view), Fingerprints.compute(view.source())));
+    }
+    Messages.throwIfRefused(refusals);
+    return new CheckedDefinitions(resolved.entities(), resolved.sources(), views);
+  }
+
+  private record Lookup(CatalogEditor editor) implements DefinitionLookup {
+    @Override
+    public @Nullable EntityDefinition findEntity(String name) {
+      return editor.entities.get(name);
+    }
+
+    @Override
+    public @Nullable SourceDefinition findSource(String name, @Nullable Integer number) {
+      if (number == null) {
+        Integer id = editor.sources.findNewestId(name);
+        return id == null ? null : editor.getSourceDefinition(id);
+      }
+      return number > editor.sources.getLastNumber(name)
+          ? null
+          : editor.getSource(name, number).definition();
+    }
+  }
+}

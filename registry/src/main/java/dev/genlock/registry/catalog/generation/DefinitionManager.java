@@ -1,0 +1,218 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.DefinitionChange;
+import dev.genlock.core.definition.DefinitionDiff;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.Fingerprints;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.GenerationRecord;
+import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.catalog.state.PackedValue;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+
+/** Registers definitions: it numbers new generations, and reuses those whose fingerprints match. */
+public final class DefinitionManager {
+  private final CatalogEditor editor;
+  private final IntFunction<List<Integer>> createShards;
+  private final MemoryEstimator memory;
+  private final Map<String, Set<String>> deploymentsByView = new HashMap<>();
+  private final List<String> changedNames = new ArrayList<>();
+
+  /**
+   * Prepares one apply.
+   *
+   * @param createShards adds the shards of a new keyspace to the image, given its id
+   */
+  public DefinitionManager(
+      CatalogEditor editor, MemoryReport report, IntFunction<List<Integer>> createShards) {
+    this.editor = editor;
+    this.createShards = createShards;
+    memory = new MemoryEstimator(editor, report);
+  }
+
+  public DefinitionsReply applyDefinitions(CheckedDefinitions definitions, boolean checkMemory) {
+    definitions.entities().forEach(e -> editor.entities = editor.entities.plus(e.name(), e));
+    indexDeployments(definitions);
+    List<DefinitionsReply.Source> sources = new ArrayList<>();
+    definitions.sources().forEach(source -> sources.add(applySource(source)));
+    List<DefinitionsReply.View> views = new ArrayList<>();
+    definitions.views().forEach(view -> views.add(applyView(view)));
+    if (checkMemory) {
+      memory.checkFits("the backfill");
+    }
+    if (!changedNames.isEmpty()) {
+      editor.recordChange("apply", Messages.formatList(changedNames), changedNames);
+    }
+    return new DefinitionsReply(
+        editor.getEpoch(), sources, views, memory.getRequiredBytes(), memory.getAvailableBytes());
+  }
+
+  private DefinitionsReply.Source applySource(SourceDefinition definition) {
+    String name = definition.name();
+    String fingerprint = Fingerprints.compute(definition);
+    Integer existingId = editor.sources.unretiredIdsByFingerprint().get(fingerprint);
+    Integer previousId = editor.sources.currentIds().get(name);
+    List<DefinitionChange> changes =
+        previousId == null
+            ? List.of()
+            : DefinitionDiff.compute(editor.getSourceDefinition(previousId), definition);
+    List<String> affectedWriters = new ArrayList<>();
+    SourceGeneration source;
+    if (existingId != null) {
+      source = editor.getSource(existingId).withDefinition(definition);
+    } else {
+      List<Integer> projectionIds = new ArrayList<>();
+      for (int olderId : editor.sources.getUnretiredIds(name)) {
+        if (editor.getSourceDefinition(olderId).isExactProjectionOf(definition)) {
+          projectionIds.add(olderId);
+        }
+        editor.getProgress(olderId).writers().values().stream()
+            .filter(WriterState::open)
+            .forEach(w -> affectedWriters.add(w.name() + " on " + editor.getSourceName(olderId)));
+      }
+      source =
+          new SourceGeneration(
+              editor.allocateTableId(),
+              editor.sources.getLastNumber(name) + 1,
+              fingerprint,
+              definition,
+              getOrCreateKeyspace(definition.entities()),
+              List.copyOf(projectionIds),
+              new TreeMap<>());
+      editor.progress = editor.progress.plus(source.id(), SourceProgress.create(false));
+    }
+    if (!source.equals(editor.image.sources.find(source.id()))) {
+      putSource(source, existingId != null);
+    }
+    editor.sources = editor.sources.withCurrent(source.id());
+    return new DefinitionsReply.Source(
+        name, source.number(), fingerprint, existingId == null, changes, affectedWriters);
+  }
+
+  private void putSource(SourceGeneration source, boolean mayHaveViews) {
+    SourceDefinition definition = source.definition();
+    GenerationName name = new GenerationName(definition.name(), source.number());
+    editor.image.sources.put(source);
+    editor.sources =
+        editor.sources.withGeneration(
+            new GenerationRecord(
+                source.id(), name, source.fingerprint(), 0, PackedValue.pack(definition)));
+    // The edit also joins the covered intervals under a changed max_lag.
+    editor.editProgress(
+        source.id(),
+        progress -> {
+          if (definition.initialLoad() == InitialLoad.NONE) {
+            progress.markComplete();
+          }
+        });
+    if (mayHaveViews) {
+      GenerationManager.markWaitingViewsReady(editor);
+    }
+    changedNames.add(name.toString());
+  }
+
+  private DefinitionsReply.View applyView(CheckedDefinitions.View checked) {
+    String name = checked.body().name();
+    Integer sourceId = editor.sources.unretiredIdsByFingerprint().get(checked.sourceFingerprint());
+    if (sourceId == null) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT, "the source of view " + name + " was retired during the apply");
+    }
+    SourceGeneration source = editor.getSource(sourceId);
+    ViewDefinition definition = checked.body().toDefinition(source.definition());
+    String fingerprint = Fingerprints.compute(definition);
+    Integer existingId = editor.views.unretiredIdsByFingerprint().get(fingerprint);
+    ViewGeneration existing = existingId == null ? null : editor.image.views.find(existingId);
+    Integer previousId = editor.views.currentIds().get(name);
+    List<DefinitionChange> changes =
+        previousId == null
+            ? List.of()
+            : DefinitionDiff.compute(editor.getViewDefinition(previousId), definition);
+    ViewGeneration view =
+        new ViewGeneration(
+            existing != null ? existing.id() : editor.allocateTableId(),
+            existing != null ? existing.number() : editor.views.getLastNumber(name) + 1,
+            fingerprint,
+            definition,
+            sourceId,
+            source.keyspaceId(),
+            existing != null ? existing.state() : GenerationState.BACKFILLING,
+            existing != null ? existing.backfillEpoch() : editor.image.getNextEpoch());
+    if (!view.equals(existing)) {
+      GenerationName generationName = new GenerationName(name, view.number());
+      editor.image.views.put(view);
+      editor.views =
+          editor.views.withGeneration(
+              new GenerationRecord(
+                  view.id(),
+                  generationName,
+                  fingerprint,
+                  sourceId,
+                  PackedValue.pack(checked.body())));
+      changedNames.add(generationName.toString());
+    }
+    editor.views = editor.views.withCurrent(view.id());
+    boolean created = existing == null;
+    return new DefinitionsReply.View(
+        name,
+        view.number(),
+        fingerprint,
+        created,
+        view.state(),
+        editor.getSourceName(sourceId),
+        editor.findNeededLoad(sourceId),
+        changes,
+        created ? List.copyOf(deploymentsByView.getOrDefault(name, Set.of())) : List.of(),
+        created ? memory.addBackfill(view) : 0);
+  }
+
+  private void indexDeployments(CheckedDefinitions definitions) {
+    definitions.views().forEach(view -> deploymentsByView.put(view.body().name(), new TreeSet<>()));
+    for (Deployment deployment : editor.image.deployments.getAll().values()) {
+      for (Route route : deployment.routes()) {
+        for (StoredManifest.Binding binding : editor.getManifest(route.manifestId()).views()) {
+          Set<String> names = deploymentsByView.get(binding.view());
+          if (names != null) {
+            names.add(deployment.name());
+          }
+        }
+      }
+    }
+  }
+
+  private int getOrCreateKeyspace(List<EntityDefinition> entities) {
+    SortedMap<Integer, Keyspace> keyspaces = editor.image.keyspaces.getAll();
+    for (Keyspace keyspace : keyspaces.values()) {
+      if (keyspace.entities().equals(entities)) {
+        return keyspace.id();
+      }
+    }
+    int id = keyspaces.isEmpty() ? 1 : keyspaces.lastKey() + 1;
+    editor.image.keyspaces.put(new Keyspace(id, entities, createShards.apply(id)));
+    return id;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.protocol.admin.GarbageReply;
+import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.rollout.Pins;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.GenerationIndex;
+import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Retires the generations that a later apply superseded and that nothing pins. */
+public final class GarbageCollector {
+  private static final String CURRENT = "it is the last applied definition";
+  private static final int MAX_REPORTED_PIN_COUNT = 5;
+
+  private GarbageCollector() {}
+
+  /** Collects. The reply has no byte counts or read times; the leader fills them in. */
+  public static GarbageReply collectGarbage(CatalogEditor editor, Evidence evidence) {
+    Map<Integer, Set<String>> pins = Pins.compute(editor);
+    for (StoredManifest manifest : editor.manifests.values()) {
+      if (!manifest.admitted() && isWithinWindow(editor, manifest.createdMicros())) {
+        String reason = "manifest " + manifest.id() + " is new and not admitted yet";
+        manifest.views().forEach(binding -> Pins.addPins(editor, pins, binding.viewIds(), reason));
+      }
+    }
+    List<GarbageReply.Generation> generations = new ArrayList<>();
+    Map<Integer, List<String>> readersBySourceId = new HashMap<>();
+    for (int viewId : editor.views.unretiredIds().values()) {
+      List<String> reasons = new ArrayList<>(pins.getOrDefault(viewId, Set.of()));
+      if (describeGeneration(editor.views, viewId, reasons, generations)) {
+        GenerationManager.removeView(editor, viewId);
+      } else {
+        readersBySourceId
+            .computeIfAbsent(editor.views.get(viewId).sourceId(), id -> new ArrayList<>())
+            .add("view " + editor.getViewName(viewId) + " reads it");
+      }
+    }
+    Set<Integer> observedIds = new HashSet<>();
+    evidence.sources().forEach(report -> observedIds.add(report.sourceId()));
+    for (int sourceId : editor.sources.unretiredIds().values()) {
+      List<String> reasons = new ArrayList<>(readersBySourceId.getOrDefault(sourceId, List.of()));
+      reasons.addAll(GenerationManager.describeOpenWriters(editor, sourceId));
+      String name = editor.getSource(sourceId).definition().name();
+      if (!observedIds.containsAll(editor.sources.getUnretiredIds(name))) {
+        reasons.add("its shards did not all answer");
+      } else if (isRecentlyWritten(editor, sourceId)) {
+        reasons.add("it was written within the rollback window");
+      }
+      if (describeGeneration(editor.sources, sourceId, reasons, generations)) {
+        GenerationManager.removeSource(editor, sourceId);
+      }
+    }
+    List<String> retiredNames =
+        generations.stream()
+            .filter(GarbageReply.Generation::retired)
+            .map(generation -> generation.name() + "@" + generation.generation())
+            .toList();
+    if (!retiredNames.isEmpty()) {
+      editor.recordChange("gc", Messages.formatList(retiredNames), retiredNames);
+    }
+    return new GarbageReply(editor.getEpoch(), 0, generations);
+  }
+
+  /** Shortens a long list of pins for a reply. */
+  public static List<String> abbreviatePins(Collection<String> pins) {
+    List<String> shown = new ArrayList<>(pins.stream().limit(MAX_REPORTED_PIN_COUNT).toList());
+    if (pins.size() > shown.size()) {
+      shown.add((pins.size() - shown.size()) + " more");
+    }
+    return shown;
+  }
+
+  /** Adds a generation to {@code generations}, and returns whether it is garbage. */
+  private static boolean describeGeneration(
+      GenerationIndex index,
+      int id,
+      List<String> reasons,
+      List<GarbageReply.Generation> generations) {
+    GenerationName name = index.get(id).name();
+    if (Objects.equals(index.currentIds().get(name.name()), id)) {
+      reasons.addFirst(CURRENT);
+    }
+    generations.add(
+        new GarbageReply.Generation(
+            index.kind(),
+            name.name(),
+            name.number(),
+            0,
+            null,
+            reasons.isEmpty(),
+            abbreviatePins(reasons)));
+    return reasons.isEmpty();
+  }
+
+  /** Source rows cannot be recomputed, so they stay while a producer may still rely on them. */
+  private static boolean isRecentlyWritten(CatalogEditor editor, int sourceId) {
+    Continuity continuity = editor.getContinuity(sourceId, editor.nowMicros);
+    long lastMicros = continuity.progress().getLastProgressMicros();
+    return lastMicros != SourceProgress.NONE
+        && isWithinWindow(editor, lastMicros)
+        && continuity.feeders().stream()
+            .noneMatch(feeder -> feeder.getLastProgressMicros() >= lastMicros);
+  }
+
+  private static boolean isWithinWindow(CatalogEditor editor, long timeMicros) {
+    return editor.nowMicros - timeMicros < editor.rollbackWindowMicros;
+  }
+}

@@ -1,0 +1,175 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.rollout.Pins;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.Messages;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Owns the transitions of {@link GenerationState}, and the retirement of source generations. */
+public final class GenerationManager {
+  private GenerationManager() {}
+
+  /**
+   * Marks generations READY, or as waiting for their initial loads. A report is ignored unless it
+   * names the current backfill and every shard of the keyspace.
+   */
+  public static void completeBackfills(
+      CatalogEditor editor, List<NodeMessage.CompletedBackfill> reports) {
+    for (NodeMessage.CompletedBackfill report : reports) {
+      ViewGeneration view = editor.image.views.find(report.viewId());
+      if (view != null
+          && view.state() == GenerationState.BACKFILLING
+          && view.backfillEpoch() == report.backfillEpoch()
+          && new HashSet<>(report.shardIds())
+              .containsAll(
+                  Objects.requireNonNull(editor.image.keyspaces.find(view.keyspaceId()))
+                      .shardIds())) {
+        editor.backfilledEpochs = editor.backfilledEpochs.plus(view.id(), view.backfillEpoch());
+      }
+    }
+    markWaitingViewsReady(editor);
+  }
+
+  /** Marks the backfilled generations READY whose sources are complete. */
+  static void markWaitingViewsReady(CatalogEditor editor) {
+    List<String> names = new ArrayList<>();
+    for (int viewId : editor.backfilledEpochs.keySet()) {
+      ViewGeneration view = Objects.requireNonNull(editor.image.views.find(viewId));
+      if (editor.getProgress(view.sourceId()).complete()) {
+        setState(editor, view, GenerationState.READY);
+        names.add(editor.getViewName(viewId));
+      }
+    }
+    if (!names.isEmpty()) {
+      editor.recordChange("ready", Messages.formatList(names), names);
+    }
+  }
+
+  public static void stopView(CatalogEditor editor, AdminRequest.StopView request) {
+    ViewGeneration view = editor.getView(request.view(), request.generation());
+    if (view.state().isMaintained()) {
+      checkUnneeded(editor, view.id(), request.force());
+      setState(editor, view, GenerationState.LAPSED);
+      recordChange(editor, "stop", editor.getViewName(view.id()), request.force());
+    }
+  }
+
+  public static void backfillView(
+      CatalogEditor editor, AdminRequest.BackfillView request, MemoryReport report) {
+    ViewGeneration view = editor.getView(request.view(), request.generation());
+    if (view.state().isMaintained()) {
+      return;
+    }
+    String name = editor.getViewName(view.id());
+    if (!request.force()) {
+      MemoryEstimator memory = new MemoryEstimator(editor, report);
+      memory.addBackfill(view);
+      memory.checkFits("the backfill of " + name);
+    }
+    editor.image.views.put(
+        view.withState(GenerationState.BACKFILLING, editor.image.getNextEpoch()));
+    recordChange(editor, "backfill", name, request.force());
+  }
+
+  public static void retireView(CatalogEditor editor, AdminRequest.RetireView request) {
+    GenerationName name = new GenerationName(request.view(), request.generation());
+    int viewId = editor.views.get(name.name(), name.number()).id();
+    if (editor.getViewState(viewId) != GenerationState.RETIRED) {
+      checkUnneeded(editor, viewId, request.force());
+      removeView(editor, viewId);
+      recordChange(editor, "retire", name.toString(), request.force());
+    }
+  }
+
+  public static void retireSource(
+      CatalogEditor editor, AdminRequest.RetireSource request, Evidence evidence) {
+    GenerationName name = new GenerationName(request.source(), request.generation());
+    int sourceId = editor.sources.get(name.name(), name.number()).id();
+    if (editor.image.sources.find(sourceId) == null) {
+      return;
+    }
+    List<Integer> viewIds =
+        editor.image.views.getAll().values().stream()
+            .filter(view -> view.sourceId() == sourceId)
+            .map(ViewGeneration::id)
+            .toList();
+    List<String> users = new ArrayList<>();
+    viewIds.forEach(id -> users.add("view " + editor.getViewName(id) + " reads it"));
+    users.addAll(describeOpenWriters(editor, sourceId));
+    if (!request.force()) {
+      refuseIfUsed("source " + name, users);
+    }
+    // Older generations must learn of the rows that they lack before those rows are dropped.
+    SourceManager.requireObserved(editor, evidence, name.name());
+    viewIds.forEach(id -> removeView(editor, id));
+    removeSource(editor, sourceId);
+    recordChange(editor, "retire source", name.toString(), request.force());
+    if (!viewIds.isEmpty()) {
+      List<String> viewNames = viewIds.stream().map(editor::getViewName).toList();
+      editor.recordChange("retire", Messages.formatList(viewNames), viewNames);
+    }
+  }
+
+  static List<String> describeOpenWriters(CatalogEditor editor, int sourceId) {
+    return editor.getProgress(sourceId).writers().values().stream()
+        .filter(WriterState::open)
+        .map(writer -> "writer session " + writer.name() + " is open")
+        .toList();
+  }
+
+  static void removeView(CatalogEditor editor, int viewId) {
+    editor.image.views.remove(viewId);
+    editor.views = editor.views.withRetired(viewId);
+    editor.backfilledEpochs = editor.backfilledEpochs.minus(viewId);
+  }
+
+  static void removeSource(CatalogEditor editor, int sourceId) {
+    for (SourceGeneration successor : editor.getSuccessors(editor.getSource(sourceId))) {
+      editor.image.sources.put(
+          successor.withProjectionIds(
+              successor.projectionIds().stream().filter(id -> id != sourceId).toList()));
+    }
+    editor.image.sources.remove(sourceId);
+    editor.sources = editor.sources.withRetired(sourceId);
+    editor.progress = editor.progress.minus(sourceId);
+  }
+
+  private static void setState(CatalogEditor editor, ViewGeneration view, GenerationState state) {
+    editor.image.views.put(view.withState(state, view.backfillEpoch()));
+    editor.backfilledEpochs = editor.backfilledEpochs.minus(view.id());
+  }
+
+  private static void checkUnneeded(CatalogEditor editor, int viewId, boolean force) {
+    if (!force) {
+      refuseIfUsed(editor.getViewName(viewId), Pins.compute(editor).getOrDefault(viewId, Set.of()));
+    }
+  }
+
+  private static void refuseIfUsed(String name, Collection<String> users) {
+    if (!users.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_IN_USE,
+          name + " is in use: " + Messages.formatList(users) + "; use force to override");
+    }
+  }
+
+  private static void recordChange(
+      CatalogEditor editor, String action, String name, boolean force) {
+    editor.recordChange(action, force ? name + " (forced)" : name, List.of(name));
+  }
+}

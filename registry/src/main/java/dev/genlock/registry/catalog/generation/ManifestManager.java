@@ -1,0 +1,104 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ManifestBuilder;
+import dev.genlock.core.manifest.ManifestFeature;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.GenerationRecord;
+import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.catalog.state.PackedValue;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts manifests to and from their stored form, and registers them. */
+public final class ManifestManager {
+  private ManifestManager() {}
+
+  /** Builds the manifest of {@code request} in its stored form. */
+  public static StoredManifest buildManifest(
+      CatalogEditor editor, AdminRequest.CreateManifest request) {
+    ManifestBuilder.ViewLookup lookup =
+        name ->
+            editor.views.allIds().containsKey(name)
+                ? editor.getViewDefinition(editor.views.getUnretired(name).id())
+                : null;
+    return convertManifest(
+        editor, ManifestBuilder.build(request.features(), lookup, request.allowDifferences()));
+  }
+
+  /** Verifies a manifest from any cluster, and matches its generations by fingerprint. */
+  public static StoredManifest importManifest(CatalogEditor editor, Manifest manifest) {
+    manifest.verify();
+    return convertManifest(editor, manifest);
+  }
+
+  /** Registers a manifest. Doing so again changes nothing, so it needs no idempotency key. */
+  public static void registerManifest(CatalogEditor editor, StoredManifest manifest) {
+    StoredManifest existing = editor.manifests.get(manifest.id());
+    if (existing == null) {
+      List<String> generations =
+          manifest.views().stream()
+              .flatMap(binding -> binding.viewIds().stream())
+              .map(editor::getViewName)
+              .distinct()
+              .toList();
+      editor.recordChange(
+          "create manifest",
+          manifest.id() + " (" + Messages.formatList(generations) + ")",
+          List.of(manifest.id()));
+    }
+    if (existing == null || !existing.admitted()) {
+      editor.manifests = editor.manifests.plus(manifest.id(), manifest);
+    }
+  }
+
+  /** Returns the manifest with its definitions and this cluster's generation numbers. */
+  public static Manifest expandManifest(CatalogEditor editor, StoredManifest manifest) {
+    List<ViewBinding> bindings = new ArrayList<>();
+    for (StoredManifest.Binding binding : manifest.views()) {
+      List<AcceptedGeneration> generations = new ArrayList<>();
+      for (int viewId : binding.viewIds()) {
+        GenerationRecord view = editor.views.get(editor.views.resolveId(viewId));
+        generations.add(
+            new AcceptedGeneration(
+                view.name().number(), view.fingerprint(), editor.getViewDefinition(view.id())));
+      }
+      bindings.add(
+          new ViewBinding(binding.alias(), binding.view(), binding.keyFields(), generations));
+    }
+    return new Manifest(
+        manifest.id(), List.of(manifest.features().unpack(ManifestFeature[].class)), bindings);
+  }
+
+  private static StoredManifest convertManifest(CatalogEditor editor, Manifest manifest) {
+    List<StoredManifest.Binding> bindings = new ArrayList<>();
+    for (ViewBinding binding : manifest.views()) {
+      List<Integer> viewIds = new ArrayList<>();
+      for (AcceptedGeneration generation : binding.generations()) {
+        Integer viewId = editor.views.unretiredIdsByFingerprint().get(generation.fingerprint());
+        if (viewId == null) {
+          throw new GenlockException(
+              ErrorCode.NOT_FOUND,
+              "no generation of view %s has the fingerprint %s; apply the definition of %s@%d first"
+                  .formatted(
+                      binding.view(),
+                      generation.fingerprint(),
+                      binding.view(),
+                      generation.number()));
+        }
+        viewIds.add(viewId);
+      }
+      bindings.add(
+          new StoredManifest.Binding(
+              binding.alias(), binding.view(), binding.keyFields(), viewIds));
+    }
+    return new StoredManifest(
+        manifest.id(), PackedValue.pack(manifest.features()), bindings, editor.nowMicros, false);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.genlock.registry.catalog.generation;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.BeginLoadReply;
+import dev.genlock.protocol.admin.SealLoadReply;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the progress of source generations: the reports of shards, and loads. */
+public final class SourceManager {
+  private static final long MAX_LOAD_SIZE = 1L << 50;
+
+  private SourceManager() {}
+
+  /** Records what the shards reported. It raises no epoch. */
+  public static void recordObservations(CatalogEditor editor, List<NodeStatus.Source> reports) {
+    List<NodeStatus.Source> known =
+        reports.stream().filter(r -> editor.progress.containsKey(r.sourceId())).toList();
+    for (NodeStatus.Source report : known) {
+      if (!report.activity().isEmpty()) {
+        for (int fedId : getFedIds(editor.getSource(report.sourceId()))) {
+          editor.editProgress(fedId, progress -> progress.addStreamProgress(report.activity()));
+        }
+      }
+    }
+    for (NodeStatus.Source report : known) {
+      editor.editProgress(
+          report.sourceId(), progress -> progress.observeEventTime(report.newestEventTimeMicros()));
+    }
+    known.forEach(report -> compareWithSuccessors(editor, report.sourceId()));
+  }
+
+  /** Checks that the keys that a load may add fit in memory, with their view rows. */
+  public static BeginLoadReply beginLoad(
+      CatalogEditor editor, AdminRequest.BeginLoad request, MemoryReport report) {
+    SourceGeneration source = editor.getSource(request.source(), request.generation());
+    checkSize("row_count", request.rowCount());
+    checkSize("byte_count", request.byteCount());
+    MemoryEstimator memory = new MemoryEstimator(editor, report);
+    double rowBytes = (double) request.byteCount() / Math.max(1, request.rowCount());
+    Map<Integer, Long> newRowCounts = new HashMap<>();
+    for (int fedId : getFedIds(source)) {
+      long newRowCount = Math.max(0, request.rowCount() - report.getRowCount(fedId));
+      newRowCounts.put(fedId, newRowCount);
+      memory.addSourceRows(editor.getSource(fedId), newRowCount, rowBytes);
+    }
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      if (view.state().isMaintained()) {
+        memory.addViewRows(view, newRowCounts.getOrDefault(view.sourceId(), 0L));
+      }
+    }
+    memory.checkFits("the load of " + editor.getSourceName(source.id()));
+    return new BeginLoadReply(
+        editor.getEpoch(),
+        Timestamps.toInstant(editor.nowMicros),
+        memory.getRequiredBytes(),
+        memory.getAvailableBytes());
+  }
+
+  public static SealLoadReply sealLoad(
+      CatalogEditor editor, AdminRequest.SealLoad request, Evidence evidence) {
+    SourceGeneration source = editor.getSource(request.source(), request.generation());
+    String name = editor.getSourceName(source.id());
+    checkSize("row_count", request.rowCount());
+    if (request.rowCount() != request.expectedRowCount()) {
+      throw invalidArgument(
+          "the load of %s saved %d rows, but %d were expected; nothing is sealed"
+              .formatted(name, request.rowCount(), request.expectedRowCount()));
+    }
+    checkTime(editor, "as_of", request.asOf());
+    checkTime(editor, "newest_event_time", request.newestEventTime());
+    requireObserved(editor, evidence, request.source());
+    List<Boolean> results = new ArrayList<>();
+    for (int fedId : getFedIds(source)) {
+      editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
+      compareWithSuccessors(editor, fedId);
+    }
+    editor.recordChange(
+        "load",
+        "%s, %d rows, %s".formatted(name, request.rowCount(), request.full() ? "replace" : "merge"),
+        List.of(name));
+    GenerationManager.markWaitingViewsReady(editor);
+
+    Continuity continuity = editor.getContinuity(source.id(), editor.nowMicros);
+    List<String> warnings = new ArrayList<>(continuity.describeLags());
+    String gap = continuity.describeGap(null);
+    if (gap != null) {
+      warnings.add(gap);
+    }
+    return new SealLoadReply(editor.getEpoch(), results.getFirst(), warnings);
+  }
+
+  /** Gives each source generation on a shard a gap, because acknowledged rows may be lost. */
+  public static void recordDataLoss(CatalogEditor editor, int shardId) {
+    int keyspaceId = Objects.requireNonNull(editor.image.rosters.find(shardId)).keyspaceId();
+    Gap gap =
+        new Gap(
+            editor.nowMicros,
+            editor.nowMicros,
+            "shard " + shardId + " was recovered without all its acknowledged writes");
+    for (SourceGeneration source : editor.image.sources.getAll().values()) {
+      if (source.keyspaceId() == keyspaceId) {
+        editor.editProgress(source.id(), progress -> progress.addGap(gap));
+      }
+    }
+  }
+
+  /** Refuses as UNAVAILABLE unless {@code evidence} covers every generation of a source. */
+  static void requireObserved(CatalogEditor editor, Evidence evidence, String sourceName) {
+    for (int id : editor.sources.getUnretiredIds(sourceName)) {
+      if (evidence.sources().stream().noneMatch(report -> report.sourceId() == id)) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE, evidence.describeMissing(editor.getSourceName(id)));
+      }
+    }
+  }
+
+  static void checkTime(CatalogEditor editor, String field, @Nullable Instant time) {
+    if (time != null
+        && Timestamps.toMicros(time) > editor.nowMicros + TimeLimits.MAX_FUTURE_MICROS) {
+      throw invalidArgument(
+          "%s is %s, which is in the future; the cluster time is %s"
+              .formatted(field, time, Timestamps.format(editor.nowMicros)));
+    }
+  }
+
+  private static void checkSize(String field, long value) {
+    if (value < 0 || value > MAX_LOAD_SIZE) {
+      throw invalidArgument(field + " is " + value + "; expected 0 to " + MAX_LOAD_SIZE);
+    }
+  }
+
+  /** Returns the generations that a write to {@code source} changes, itself first. */
+  private static List<Integer> getFedIds(SourceGeneration source) {
+    List<Integer> ids = new ArrayList<>(List.of(source.id()));
+    ids.addAll(source.projectionIds());
+    return ids;
+  }
+
+  private static void compareWithSuccessors(CatalogEditor editor, int sourceId) {
+    editor.editProgress(
+        sourceId,
+        progress -> {
+          for (SourceGeneration successor : editor.getSuccessors(editor.getSource(sourceId))) {
+            if (!successor.projectionIds().contains(sourceId)) {
+              progress.observeSuccessor(
+                  successor.number(), editor.getProgress(successor.id()).newestEventMicros());
+            }
+          }
+          progress.checkSuccessor();
+        });
+  }
+}

@@ -1,0 +1,174 @@
+package dev.genlock.registry.catalog.generation;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+import static dev.genlock.core.error.GenlockException.limitExceeded;
+
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.WriterReply;
+import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.continuity.ProgressEditor;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Owns writer sessions. A token is the epoch that issued it, and the image carries the newest one
+ * to the shards, which refuse writes with an older one.
+ */
+public final class WriterManager {
+  private static final int MAX_WRITER_COUNT = 256;
+  private static final int MAX_PARTITION_COUNT = 4096;
+  private static final int MAX_PARTITION_NAME_LENGTH = 512;
+
+  private WriterManager() {}
+
+  public static WriterReply openWriter(CatalogEditor editor, AdminRequest.OpenWriter request) {
+    Names.checkName("writer", request.writer());
+    int sourceId = editor.getSource(request.source(), request.generation()).id();
+    WriterState writer = editor.getProgress(sourceId).writers().get(request.writer());
+    if (writer == null) {
+      evictClosedWriter(editor, sourceId);
+      writer = new WriterState(request.writer(), 0, false, 0, null, 0);
+    }
+    long token = issueToken(editor, sourceId, writer, true);
+    WriterState.Checkpoint checkpoint = writer.checkpoint();
+    return new WriterReply(
+        editor.getEpoch(),
+        token,
+        writer.getPositions(),
+        checkpoint == null ? null : checkpoint.watermark());
+  }
+
+  public static void checkpointWriter(CatalogEditor editor, AdminRequest.CheckpointWriter request) {
+    SourceGeneration source = editor.getSource(request.source(), request.generation());
+    WriterState writer = getWriter(editor, source.id(), request.writer());
+    checkToken(editor, source.id(), writer, request.token());
+    checkFields(editor, writer, request);
+    List<ProgressEditor.Proof> proofs = new ArrayList<>();
+    editor.editProgress(
+        source.id(), progress -> proofs.add(progress.addCheckpoint(writer, request)));
+    for (int projectionId : source.projectionIds()) {
+      editor.editProgress(projectionId, progress -> progress.addProof(proofs.getFirst()));
+    }
+    for (Gap gap : proofs.getFirst().gaps()) {
+      String name = editor.getSourceName(source.id());
+      editor.recordChange("gap", name + ": " + gap.reason(), List.of(name));
+    }
+  }
+
+  public static void closeWriter(CatalogEditor editor, AdminRequest.CloseWriter request) {
+    int sourceId = editor.getSource(request.source(), request.generation()).id();
+    WriterState writer = getWriter(editor, sourceId, request.writer());
+    if (writer.open()) {
+      checkToken(editor, sourceId, writer, request.token() == 0 ? writer.token() : request.token());
+      issueToken(editor, sourceId, writer, false);
+    }
+  }
+
+  private static long issueToken(
+      CatalogEditor editor, int sourceId, WriterState writer, boolean open) {
+    long token = editor.image.getNextEpoch();
+    editor.editProgress(
+        sourceId,
+        progress -> progress.putWriter(writer.withSession(token, open, editor.nowMicros)));
+    Map<String, Long> tokens = new TreeMap<>();
+    editor
+        .getProgress(sourceId)
+        .writers()
+        .forEach((name, state) -> tokens.put(name, state.token()));
+    editor.image.sources.put(editor.getSource(sourceId).withWriterTokens(tokens));
+    String name = editor.getSourceName(sourceId);
+    editor.recordChange(
+        open ? "open writer" : "close writer", writer.name() + " on " + name, List.of(name));
+    return token;
+  }
+
+  /** Forgets the writer that has been closed longest, if the source has no room for another. */
+  private static void evictClosedWriter(CatalogEditor editor, int sourceId) {
+    Collection<WriterState> writers = editor.getProgress(sourceId).writers().values();
+    if (writers.size() < MAX_WRITER_COUNT) {
+      return;
+    }
+    WriterState oldest =
+        writers.stream()
+            .filter(writer -> !writer.open())
+            .min(Comparator.comparingLong(WriterState::token))
+            .orElseThrow(
+                () ->
+                    limitExceeded(
+                        "source %s has %d open writer sessions, which is the limit"
+                            .formatted(editor.getSourceName(sourceId), MAX_WRITER_COUNT)));
+    editor.editProgress(sourceId, progress -> progress.removeWriter(oldest.name()));
+  }
+
+  private static WriterState getWriter(CatalogEditor editor, int sourceId, String name) {
+    WriterState writer = editor.getProgress(sourceId).writers().get(name);
+    if (writer == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "source %s has no writer %s"
+              .formatted(editor.getSourceName(sourceId), formatValue(name)));
+    }
+    return writer;
+  }
+
+  private static void checkToken(
+      CatalogEditor editor, int sourceId, WriterState writer, long token) {
+    if (!writer.open() || writer.token() != token) {
+      throw new GenlockException(
+          ErrorCode.WRITER_FENCED,
+          "token %d of writer %s on %s is fenced: %s"
+              .formatted(
+                  token,
+                  writer.name(),
+                  editor.getSourceName(sourceId),
+                  writer.open()
+                      ? "the open session has token " + writer.token()
+                      : "the session is closed"));
+    }
+  }
+
+  private static void checkFields(
+      CatalogEditor editor, WriterState writer, AdminRequest.CheckpointWriter request) {
+    SourceManager.checkTime(editor, "watermark", request.watermark());
+    Set<String> partitions = new HashSet<>(writer.getPositions().keySet());
+    request
+        .positions()
+        .forEach(
+            (partition, position) -> {
+              if (position == null || partition.length() > MAX_PARTITION_NAME_LENGTH) {
+                throw invalidArgument(
+                    "positions has %s: %s; expected a name of at most %d characters and an integer"
+                        .formatted(formatValue(partition), position, MAX_PARTITION_NAME_LENGTH));
+              }
+              partitions.add(partition);
+            });
+    if (partitions.size() > MAX_PARTITION_COUNT) {
+      throw limitExceeded(
+          "writer %s has %d partitions; the limit is %d"
+              .formatted(writer.name(), partitions.size(), MAX_PARTITION_COUNT));
+    }
+    if (request.rejectedRecordCount() < 0) {
+      throw invalidArgument(
+          "rejected_record_count is " + request.rejectedRecordCount() + "; expected 0 or more");
+    }
+    String lastRejection = request.lastRejection();
+    if (lastRejection != null && lastRejection.length() > Names.MAX_TEXT_LENGTH) {
+      throw limitExceeded(
+          "last_rejection has %d characters; the limit is %d"
+              .formatted(lastRejection.length(), Names.MAX_TEXT_LENGTH));
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.genlock.registry.catalog.machine;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.GenerationIndex;
+import dev.genlock.registry.catalog.state.GenerationRecord;
+import dev.genlock.registry.catalog.state.RouteHistory;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Function;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** The disk format of the catalog's state. Indexes are rebuilt from it. */
+record CatalogSnapshot(
+    int lastTableId,
+    List<EntityDefinition> entities,
+    Generations sources,
+    Generations views,
+    SortedMap<Integer, SourceProgress> progress,
+    SortedMap<Integer, Long> backfilledEpochs,
+    List<StoredManifest> manifests,
+    List<RouteHistory> routeHistories,
+    List<ReplyCache.Entry> replies,
+    List<HistoryReply.Entry> history,
+    List<RecentCommand> recentCommands) {
+
+  static final byte FORMAT_VERSION = 1;
+
+  /** A command that could still be committed again. */
+  record RecentCommand(long id, long timeMicros) {}
+
+  /** A {@link GenerationIndex}. */
+  record Generations(
+      List<GenerationRecord> records, List<Integer> unretiredIds, List<Integer> currentIds) {
+
+    static Generations of(GenerationIndex index) {
+      return new Generations(
+          List.copyOf(index.byId().values()),
+          List.copyOf(index.unretiredIds().values()),
+          List.copyOf(index.currentIds().values()));
+    }
+
+    /** Ids ascend, so a retired generation is removed before another reuses its fingerprint. */
+    GenerationIndex addTo(GenerationIndex empty) {
+      Set<Integer> unretired = new HashSet<>(unretiredIds);
+      GenerationIndex index = empty;
+      for (GenerationRecord generation : records) {
+        index = index.withGeneration(generation);
+        if (!unretired.contains(generation.id())) {
+          index = index.withRetired(generation.id());
+        }
+      }
+      for (int id : currentIds) {
+        index = index.withCurrent(id);
+      }
+      return index;
+    }
+  }
+
+  static CatalogSnapshot of(
+      CatalogState state,
+      List<ReplyCache.Entry> replies,
+      List<HistoryReply.Entry> history,
+      List<RecentCommand> recentCommands) {
+    return new CatalogSnapshot(
+        state.lastTableId(),
+        List.copyOf(state.entities().values()),
+        Generations.of(state.sources()),
+        Generations.of(state.views()),
+        state.progress(),
+        state.backfilledEpochs(),
+        List.copyOf(state.manifests().values()),
+        List.copyOf(state.routeHistories().values()),
+        replies,
+        history,
+        recentCommands);
+  }
+
+  CatalogState toState() {
+    return new CatalogState(
+        lastTableId,
+        indexValues(entities, EntityDefinition::name),
+        sources.addTo(CatalogState.EMPTY.sources()),
+        views.addTo(CatalogState.EMPTY.views()),
+        TreePMap.from(progress),
+        TreePMap.from(backfilledEpochs),
+        indexValues(manifests, StoredManifest::id),
+        indexValues(routeHistories, RouteHistory::deployment));
+  }
+
+  private static <V> PSortedMap<String, V> indexValues(List<V> values, Function<V, String> getKey) {
+    return values.stream().collect(TreePMap.toTreePMap(getKey, Function.identity()));
+  }
+}

@@ -1,0 +1,207 @@
+package dev.genlock.registry.catalog.machine;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.EpochReply;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.catalog.generation.DefinitionManager;
+import dev.genlock.registry.catalog.generation.GarbageCollector;
+import dev.genlock.registry.catalog.generation.GenerationManager;
+import dev.genlock.registry.catalog.generation.ManifestManager;
+import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.generation.WriterManager;
+import dev.genlock.registry.catalog.machine.CatalogSnapshot.RecentCommand;
+import dev.genlock.registry.catalog.rollout.RolloutManager;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.host.CatalogHost;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * Owns the catalog's replicated state, and makes every safety decision from that state and the
+ * command alone. A command works on a {@link CatalogEditor}, which is kept only if it succeeds.
+ */
+public final class CatalogStateMachine {
+  /** A command is refused if it commits later than this after its evidence was gathered. */
+  private static final long MAX_COMMAND_AGE_MICROS = 10_000_000;
+
+  private final CatalogHost host;
+  private final LinkedHashMap<Long, RecentCommand> recentCommands = new LinkedHashMap<>();
+  private CatalogState state = CatalogState.EMPTY;
+  private ReplyCache replies = new ReplyCache();
+  private AuditLog auditLog = new AuditLog();
+
+  public CatalogStateMachine(CatalogHost host) {
+    this.host = host;
+  }
+
+  public CatalogState getState() {
+    return state;
+  }
+
+  public HistoryReply getHistory(AdminRequest.GetHistory request) {
+    return auditLog.findEntries(request);
+  }
+
+  /** Applies a committed command and returns the encoded reply. */
+  public byte[] applyCommand(Command command, ImageEditor image, long nowMicros) {
+    checkFirstAndTimely(command, nowMicros);
+    String key = command.options().idempotencyKey();
+    byte[] firstReply = key == null ? null : replies.findReply(key, command.requestHash());
+    if (firstReply != null) {
+      return firstReply;
+    }
+    CatalogEditor editor =
+        new CatalogEditor(state, image, nowMicros, command.rollbackWindowMicros(), false);
+    byte[] reply = AdminCodec.encodeReply(executeCommand(command, editor));
+    state = editor.toState();
+    if (key != null) {
+      replies.add(new ReplyCache.Entry(key, command.requestHash(), nowMicros, reply));
+    }
+    for (CatalogEditor.Change change : editor.getChanges()) {
+      auditLog.add(
+          new HistoryReply.Entry(
+              editor.getEpoch(),
+              Timestamps.toInstant(nowMicros),
+              command.options().caller(),
+              change.action(),
+              change.summary(),
+              change.subjects()));
+    }
+    return reply;
+  }
+
+  /** Returns the encoded reply that a command would get now, and changes nothing. */
+  public byte[] previewCommand(Command command, ClusterImage image, long nowMicros) {
+    CatalogEditor editor =
+        new CatalogEditor(
+            state, new ImageEditor(image), nowMicros, command.rollbackWindowMicros(), true);
+    return AdminCodec.encodeReply(executeCommand(command, editor));
+  }
+
+  public byte[] takeSnapshot() {
+    return MessageCodec.encodeVersioned(
+        CatalogSnapshot.FORMAT_VERSION,
+        CatalogSnapshot.of(
+            state,
+            replies.getEntries(),
+            auditLog.getEntries(),
+            List.copyOf(recentCommands.values())));
+  }
+
+  public void restoreSnapshot(byte[] bytes) {
+    CatalogSnapshot snapshot =
+        MessageCodec.decodeVersioned(CatalogSnapshot.FORMAT_VERSION, bytes, CatalogSnapshot.class);
+    state = snapshot.toState();
+    replies = new ReplyCache();
+    snapshot.replies().forEach(replies::add);
+    auditLog = new AuditLog();
+    snapshot.history().forEach(auditLog::add);
+    recentCommands.clear();
+    snapshot.recentCommands().forEach(command -> recentCommands.put(command.id(), command));
+  }
+
+  /**
+   * The log may hold a submission twice. An id is remembered until its command is too old to be
+   * accepted, so neither a success nor a refusal is ever decided again.
+   */
+  private void checkFirstAndTimely(Command command, long nowMicros) {
+    while (!recentCommands.isEmpty()
+        && nowMicros - recentCommands.firstEntry().getValue().timeMicros()
+            > MAX_COMMAND_AGE_MICROS) {
+      recentCommands.pollFirstEntry();
+    }
+    long gatheredMicros = command.evidence().gatheredMicros();
+    RecentCommand recent = new RecentCommand(command.id(), Math.max(nowMicros, gatheredMicros));
+    if (recentCommands.putIfAbsent(command.id(), recent) != null) {
+      throw new GenlockException(ErrorCode.UNAVAILABLE, "the command was committed twice");
+    }
+    if (nowMicros - gatheredMicros > MAX_COMMAND_AGE_MICROS) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "the command took %d ms to commit, so its evidence is out of date; retry"
+              .formatted((nowMicros - gatheredMicros) / 1000));
+    }
+  }
+
+  private Object executeCommand(Command command, CatalogEditor editor) {
+    Long expectedEpoch = command.options().expectedEpoch();
+    if (expectedEpoch != null && expectedEpoch != editor.getEpoch()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "expected epoch %d, but the registry is at epoch %d"
+              .formatted(expectedEpoch, editor.getEpoch()));
+    }
+    SourceManager.recordObservations(editor, command.evidence().sources());
+    switch (command.operation()) {
+      case Command.Execute execute -> {
+        return executeRequest(execute.request(), editor, command.evidence());
+      }
+      case Command.Define define -> {
+        return new DefinitionManager(
+                editor, define.memory(), id -> host.createShards(editor.image, id))
+            .applyDefinitions(define.definitions(), define.checkMemory());
+      }
+      case Command.Backfill backfill ->
+          GenerationManager.backfillView(editor, backfill.request(), backfill.memory());
+      case Command.RegisterManifest register ->
+          ManifestManager.registerManifest(editor, register.manifest());
+      case Command.CompleteBackfills complete ->
+          GenerationManager.completeBackfills(editor, complete.reports());
+      case Command.RecordEvidence _ -> {}
+    }
+    return new EpochReply(editor.getEpoch());
+  }
+
+  private Object executeRequest(AdminRequest<?> request, CatalogEditor editor, Evidence evidence) {
+    return switch (request) {
+      case AdminRequest.Rollout rollout -> RolloutManager.executeRollout(editor, rollout, evidence);
+      case AdminRequest.SealLoad seal -> SourceManager.sealLoad(editor, seal, evidence);
+      case AdminRequest.OpenWriter open -> WriterManager.openWriter(editor, open);
+      case AdminRequest.CollectGarbage _ -> GarbageCollector.collectGarbage(editor, evidence);
+      case AdminRequest.Change change -> {
+        executeChange(change, editor, evidence);
+        yield new EpochReply(editor.getEpoch());
+      }
+      default -> throw new IllegalArgumentException("not a command: " + request);
+    };
+  }
+
+  private void executeChange(AdminRequest.Change change, CatalogEditor editor, Evidence evidence) {
+    switch (change) {
+      case AdminRequest.StopView stop -> GenerationManager.stopView(editor, stop);
+      case AdminRequest.RetireView retire -> GenerationManager.retireView(editor, retire);
+      case AdminRequest.RetireSource retire ->
+          GenerationManager.retireSource(editor, retire, evidence);
+      case AdminRequest.DeleteDeployment delete ->
+          RolloutManager.deleteDeployment(editor, delete, evidence);
+      case AdminRequest.CheckpointWriter checkpoint ->
+          WriterManager.checkpointWriter(editor, checkpoint);
+      case AdminRequest.CloseWriter close -> WriterManager.closeWriter(editor, close);
+      case AdminRequest.DrainNode drain -> {
+        host.setDraining(editor.image, drain.nodeId(), !drain.cancel());
+        editor.recordChange(
+            drain.cancel() ? "cancel drain" : "drain", drain.nodeId(), List.of(drain.nodeId()));
+      }
+      case AdminRequest.RemoveNode remove -> {
+        host.removeNode(editor.image, remove.nodeId());
+        editor.recordChange("remove node", remove.nodeId(), List.of(remove.nodeId()));
+      }
+      case AdminRequest.RecoverShard recover -> {
+        host.forceRecovery(editor.image, recover.shardId());
+        SourceManager.recordDataLoss(editor, recover.shardId());
+        editor.recordChange("recover shard", "shard " + recover.shardId(), List.of());
+      }
+      case AdminRequest.BackfillView _ ->
+          throw new IllegalArgumentException("not a command: " + change);
+    }
+  }
+}

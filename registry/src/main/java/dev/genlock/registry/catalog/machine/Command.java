@@ -1,0 +1,62 @@
+package dev.genlock.registry.catalog.machine;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.catalog.generation.CheckedDefinitions;
+import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.List;
+
+/**
+ * A catalog entry of the registry's log. It carries everything that its outcome depends on.
+ *
+ * @param id random, so that a second commit of one submission is recognized
+ * @param requestHash identifies the caller's request, to detect a reused idempotency key
+ */
+public record Command(
+    long id,
+    AdminOptions options,
+    String requestHash,
+    long rollbackWindowMicros,
+    Evidence evidence,
+    Operation operation) {
+
+  private static final byte FORMAT_VERSION = 1;
+
+  /** What a command does after it has recorded its evidence. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  public sealed interface Operation {}
+
+  /** A request that needs no preparation. */
+  public record Execute(AdminRequest<?> request) implements Operation {}
+
+  /** An apply, or without {@code checkMemory} a plan. */
+  public record Define(CheckedDefinitions definitions, MemoryReport memory, boolean checkMemory)
+      implements Operation {}
+
+  /** A new backfill. */
+  public record Backfill(AdminRequest.BackfillView request, MemoryReport memory)
+      implements Operation {}
+
+  /** A created or imported manifest. */
+  public record RegisterManifest(StoredManifest manifest) implements Operation {}
+
+  /** Backfills that every shard has reported. */
+  public record CompleteBackfills(List<NodeMessage.CompletedBackfill> reports)
+      implements Operation {}
+
+  /** Nothing but the evidence. */
+  public record RecordEvidence() implements Operation {}
+
+  public byte[] encode() {
+    return MessageCodec.encodeVersioned(FORMAT_VERSION, this);
+  }
+
+  public static Command decode(byte[] bytes) {
+    return MessageCodec.decodeVersioned(FORMAT_VERSION, bytes, Command.class);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.genlock.registry.catalog.machine;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The replies to recent changes by idempotency key, bounded in age and in bytes. */
+final class ReplyCache {
+  private static final long MAX_AGE_MICROS = TimeUnit.HOURS.toMicros(24);
+  private static final long MAX_BYTE_COUNT = 16 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Entry(String key, String requestHash, long timeMicros, byte[] reply) {
+    long getByteCount() {
+      return ENTRY_OVERHEAD_BYTES + key.length() + (long) reply.length;
+    }
+  }
+
+  private final LinkedHashMap<String, Entry> entries = new LinkedHashMap<>();
+  private long byteCount;
+
+  /** Returns the first reply for {@code key}, or null. Refuses a key of another request. */
+  byte @Nullable [] findReply(String key, String requestHash) {
+    Entry entry = entries.get(key);
+    if (entry != null && !entry.requestHash().equals(requestHash)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "idempotency key %s was used for a different request"
+              .formatted(GenlockException.formatValue(key)));
+    }
+    return entry == null ? null : entry.reply();
+  }
+
+  void add(Entry entry) {
+    entries.put(entry.key(), entry);
+    byteCount += entry.getByteCount();
+    while (entries.size() > 1
+        && (byteCount > MAX_BYTE_COUNT
+            || entry.timeMicros() - entries.firstEntry().getValue().timeMicros()
+                > MAX_AGE_MICROS)) {
+      byteCount -= entries.pollFirstEntry().getValue().getByteCount();
+    }
+  }
+
+  List<Entry> getEntries() {
+    return List.copyOf(entries.values());
+  }
+}

@@ -1,0 +1,153 @@
+package dev.genlock.registry.catalog.rollout;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.Messages;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether view generations may be routed to: readiness, continuity and coverage. The
+ * evidence must already be recorded in the editor's progress. Missing evidence is UNAVAILABLE.
+ */
+public final class Gates {
+  private final CatalogEditor editor;
+  private final Evidence evidence;
+  private final Set<Integer> observedSourceIds = new HashSet<>();
+  private final Map<Integer, Long> freshRowCounts = new HashMap<>();
+  private final Map<Integer, List<Refusal>> refusalsByViewId = new HashMap<>();
+
+  public Gates(CatalogEditor editor, Evidence evidence) {
+    this.editor = editor;
+    this.evidence = evidence;
+    evidence.sources().forEach(source -> observedSourceIds.add(source.sourceId()));
+    evidence.views().forEach(view -> freshRowCounts.put(view.viewId(), view.freshRowCount()));
+  }
+
+  /** Returns every reason to refuse {@code plan}, with those of coverage last. */
+  public List<Refusal> checkPlan(RoutePlan plan) {
+    List<Refusal> refusals = new ArrayList<>();
+    List<Refusal> coverageRefusals = new ArrayList<>();
+    plan.requirements.forEach(
+        (viewId, requirement) -> {
+          List<Refusal> found = requirement.newlyRouted ? checkView(viewId) : checkState(viewId);
+          found.forEach(refusal -> refusals.add(nameDeployments(refusal, requirement)));
+          for (int replacedId : requirement.replacedViewIds) {
+            Refusal refusal = checkCoverage(viewId, replacedId, plan.minCoverage);
+            if (refusal != null) {
+              coverageRefusals.add(nameDeployments(refusal, requirement));
+            }
+          }
+        });
+    refusals.addAll(coverageRefusals);
+    return refusals;
+  }
+
+  /** Returns the reasons why a view generation is not READY or its source is not continuous. */
+  public List<Refusal> checkView(int viewId) {
+    return refusalsByViewId.computeIfAbsent(
+        viewId,
+        id -> {
+          List<Refusal> refusals = new ArrayList<>(checkState(id));
+          ViewGeneration view = editor.image.views.find(id);
+          if (view != null && editor.getProgress(view.sourceId()).complete()) {
+            checkContinuity(view, refusals);
+          }
+          return refusals;
+        });
+  }
+
+  private List<Refusal> checkState(int viewId) {
+    GenerationState state = editor.getViewState(viewId);
+    if (state == GenerationState.READY) {
+      return List.of();
+    }
+    String name = editor.getViewName(viewId);
+    if (state == GenerationState.BACKFILLING) {
+      String neededLoad = editor.findNeededLoad(editor.views.get(viewId).sourceId());
+      String reason =
+          neededLoad == null
+              ? "its backfill has not finished on every shard"
+              : "the initial load of source " + neededLoad + " is not sealed";
+      return List.of(
+          new Refusal(ErrorCode.GENERATION_NOT_READY, name + " is not ready: " + reason));
+    }
+    String reason =
+        state == GenerationState.LAPSED
+            ? " was stopped, so its rows were not maintained; it needs a new backfill"
+            : " is retired; apply its definition again to backfill a new generation";
+    return List.of(new Refusal(ErrorCode.GENERATION_NOT_MAINTAINED, name + reason));
+  }
+
+  private void checkContinuity(ViewGeneration view, List<Refusal> refusals) {
+    List<SourceGeneration> sources = new ArrayList<>(List.of(editor.getSource(view.sourceId())));
+    sources.addAll(editor.getSuccessors(sources.getFirst()));
+    for (SourceGeneration source : sources) {
+      if (!observedSourceIds.contains(source.id())) {
+        refusals.add(createUnavailable(editor.getSourceName(source.id())));
+        return;
+      }
+    }
+    Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
+    List<String> problems = new ArrayList<>(continuity.describeLags());
+    String gap = continuity.describeGap(view.definition().maxStaleness());
+    if (gap != null) {
+      problems.add(gap);
+    }
+    for (String problem : problems) {
+      refusals.add(
+          new Refusal(
+              ErrorCode.GENERATION_NOT_MAINTAINED,
+              editor.getViewName(view.id()) + " is not maintained: " + problem));
+    }
+  }
+
+  private @Nullable Refusal checkCoverage(int viewId, int replacedId, double minCoverage) {
+    if (editor.getViewState(viewId) != GenerationState.READY
+        || editor.getViewState(replacedId) != GenerationState.READY) {
+      return null;
+    }
+    long rowCount = freshRowCounts.getOrDefault(viewId, -1L);
+    long replacedRowCount = freshRowCounts.getOrDefault(replacedId, -1L);
+    if (rowCount < 0 || replacedRowCount < 0) {
+      return createUnavailable(editor.getViewName(rowCount < 0 ? viewId : replacedId));
+    }
+    if (replacedRowCount == 0 || (double) rowCount / replacedRowCount >= minCoverage) {
+      return null;
+    }
+    return new Refusal(
+        ErrorCode.INSUFFICIENT_COVERAGE,
+        "%s has %d fresh rows, but %s, which it replaces, has %d; min_coverage is %s"
+            .formatted(
+                editor.getViewName(viewId),
+                rowCount,
+                editor.getViewName(replacedId),
+                replacedRowCount,
+                minCoverage));
+  }
+
+  private Refusal createUnavailable(String generationName) {
+    return new Refusal(ErrorCode.UNAVAILABLE, evidence.describeMissing(generationName));
+  }
+
+  private static Refusal nameDeployments(Refusal refusal, RoutePlan.Requirement requirement) {
+    if (requirement.deployments.isEmpty()) {
+      return refusal;
+    }
+    String noun = requirement.deployments.size() == 1 ? "deployment " : "deployments ";
+    return new Refusal(
+        refusal.code(),
+        noun + Messages.formatList(requirement.deployments) + ": " + refusal.message());
+  }
+}

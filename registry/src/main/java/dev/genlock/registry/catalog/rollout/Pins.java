@@ -1,0 +1,54 @@
+package dev.genlock.registry.catalog.rollout;
+
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the view generations that must stay maintained. */
+public final class Pins {
+  private Pins() {}
+
+  /**
+   * Returns, for each needed view generation, what needs it: every generation that an admitted
+   * manifest accepts, and those of each deployment's rollback target within the rollback window.
+   */
+  public static Map<Integer, Set<String>> compute(CatalogEditor editor) {
+    Map<Integer, Set<String>> pins = new HashMap<>();
+    for (Deployment deployment : editor.image.deployments.getAll().values()) {
+      for (Route route : deployment.routes()) {
+        StoredManifest manifest = editor.getManifest(route.manifestId());
+        String reason = "deployment " + deployment.name() + " admits manifest " + manifest.id();
+        manifest.views().forEach(binding -> addPins(editor, pins, binding.viewIds(), reason));
+      }
+      Rewinder rewinder = new Rewinder(editor, deployment);
+      if (rewinder.rewindToPreviousRoute()) {
+        long endMicros = rewinder.getReplacedMicros() + editor.rollbackWindowMicros;
+        Route target = rewinder.getDeployment(false).findActiveRoute();
+        if (target != null
+            && editor.nowMicros < endMicros
+            && deployment.findRoute(target.manifestId()) == null) {
+          String reason =
+              "deployment %s can roll back to it until %s"
+                  .formatted(deployment.name(), Timestamps.format(endMicros));
+          addPins(editor, pins, target.viewIds(), reason);
+        }
+      }
+    }
+    return pins;
+  }
+
+  /** Pins {@code viewIds}, or the generations that replaced them with the same fingerprints. */
+  public static void addPins(
+      CatalogEditor editor, Map<Integer, Set<String>> pins, List<Integer> viewIds, String reason) {
+    for (int viewId : viewIds) {
+      pins.computeIfAbsent(editor.views.resolveId(viewId), id -> new LinkedHashSet<>()).add(reason);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.genlock.registry.catalog.rollout;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.RouteHistory;
+import dev.genlock.registry.catalog.state.RouteHistory.Step;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Undoes the promotions of one deployment, the newest first, on a private copy. */
+final class Rewinder {
+  private final CatalogEditor editor;
+  private final Deployment initial;
+  private final RouteHistory history;
+  private final List<Route> leftRoutes = new ArrayList<>();
+  private Deployment admitted;
+  private @Nullable Route activeRoute;
+  private int stepCount;
+
+  Rewinder(CatalogEditor editor, Deployment deployment) {
+    this.editor = editor;
+    initial = deployment;
+    history = editor.getRouteHistory(deployment.name());
+    admitted = deployment;
+    activeRoute = deployment.findActiveRoute();
+    stepCount = history.steps().size();
+  }
+
+  /** Goes back to the newest routes that differ and were not abandoned; false if there are none. */
+  boolean rewindToPreviousRoute() {
+    while (stepCount > 0) {
+      Step step = undoStep();
+      if (!step.abandoned() && !hasLostActiveRoute() && !getDeployment(false).equals(initial)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void undoPromotion(long epoch) {
+    if (history.steps().stream().noneMatch(step -> step.epoch() == epoch)) {
+      throw createConflict("has no promotion at epoch " + epoch + " to undo");
+    }
+    long lastEpoch = history.steps().getLast().epoch();
+    if (lastEpoch != epoch) {
+      throw createConflict(
+          "was promoted again at epoch %d; undo that first, or roll back to epoch %d"
+              .formatted(lastEpoch, epoch - 1));
+    }
+    rewindToEpoch(epoch - 1);
+  }
+
+  /** Undoes every promotion after {@code epoch}. */
+  void rewindToEpoch(long epoch) {
+    if (epoch < history.forgottenEpoch()) {
+      throw createConflict(
+          "remembers only its last %d promotions, back to epoch %d"
+              .formatted(RouteHistory.MAX_STEP_COUNT, history.forgottenEpoch()));
+    }
+    while (stepCount > 0 && history.steps().get(stepCount - 1).epoch() > epoch) {
+      undoStep();
+    }
+    if (hasLostActiveRoute()) {
+      throw createConflict("had no active manifest at epoch " + epoch);
+    }
+  }
+
+  void rewindToManifest(String manifestId) {
+    while (activeRoute == null || !activeRoute.manifestId().equals(manifestId)) {
+      if (stepCount == 0) {
+        throw createConflict(
+            "has no earlier route with manifest " + manifestId + "; promote it instead");
+      }
+      undoStep();
+    }
+  }
+
+  /** Returns when the routes that were reached stopped being served. */
+  long getReplacedMicros() {
+    return history.steps().get(stepCount).timeMicros();
+  }
+
+  /** Returns the rewound deployment. Its active manifest is admitted again if it was revoked. */
+  Deployment getDeployment(boolean revokeAbandoned) {
+    Deployment result = admitted;
+    String activeId = null;
+    if (activeRoute != null) {
+      activeId = activeRoute.manifestId();
+      result = Routes.putRoute(editor, result, activeId, activeRoute.viewIds());
+    }
+    for (Route left : leftRoutes) {
+      if (revokeAbandoned && !left.manifestId().equals(activeId)) {
+        result = Routes.removeRoute(result, left.manifestId());
+      }
+    }
+    return new Deployment(result.name(), activeId, result.routes());
+  }
+
+  RouteHistory getHistory() {
+    return history.truncate(
+        stepCount, leftRoutes.stream().filter(route -> !route.equals(activeRoute)).toList());
+  }
+
+  private Step undoStep() {
+    Step step = history.steps().get(--stepCount);
+    if (activeRoute != null) {
+      leftRoutes.add(activeRoute);
+    }
+    activeRoute = step.activeRoute();
+    step.otherRoutes().forEach(this::restoreIfAdmitted);
+    if (activeRoute != null) {
+      restoreIfAdmitted(activeRoute);
+    }
+    return step;
+  }
+
+  private void restoreIfAdmitted(Route route) {
+    if (admitted.findRoute(route.manifestId()) != null) {
+      admitted = Routes.putRoute(editor, admitted, route.manifestId(), route.viewIds());
+    }
+  }
+
+  private boolean hasLostActiveRoute() {
+    return activeRoute == null && initial.activeManifestId() != null;
+  }
+
+  private GenlockException createConflict(String problem) {
+    return new GenlockException(ErrorCode.CONFLICT, "deployment " + initial.name() + " " + problem);
+  }
+}

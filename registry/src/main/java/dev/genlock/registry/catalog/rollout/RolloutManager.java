@@ -1,0 +1,116 @@
+package dev.genlock.registry.catalog.rollout;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Owns the deployments: it passes each plan through the gates and commits it in one epoch. */
+public final class RolloutManager {
+  private static final long RECENT_READ_MICROS = 60_000_000;
+
+  private RolloutManager() {}
+
+  /** Executes a rollout. The process counts of the reply are 0; the leader fills them in. */
+  public static RolloutReply executeRollout(
+      CatalogEditor editor, AdminRequest.Rollout request, Evidence evidence) {
+    RoutePlan plan = RoutePlanner.createPlan(editor, request);
+    Messages.throwIfRefused(new Gates(editor, evidence).checkPlan(plan));
+    List<RolloutReply.Deployment> deployments = new ArrayList<>();
+    for (RoutePlan.Change change : plan.changes) {
+      Deployment deployment = change.deployment();
+      editor.image.deployments.put(deployment);
+      editor.routeHistories = editor.routeHistories.plus(deployment.name(), change.history());
+      List<RolloutReply.ManifestUse> uses = new ArrayList<>();
+      for (Route route : deployment.routes()) {
+        StoredManifest manifest = editor.getManifest(route.manifestId());
+        if (!manifest.admitted()) {
+          editor.manifests = editor.manifests.plus(manifest.id(), manifest.withAdmitted());
+        }
+        uses.add(new RolloutReply.ManifestUse(manifest.id(), true, 0));
+      }
+      change
+          .revokedManifestIds()
+          .forEach(id -> uses.add(new RolloutReply.ManifestUse(id, false, 0)));
+      deployments.add(
+          new RolloutReply.Deployment(deployment.name(), deployment.activeManifestId(), uses));
+    }
+    // A rollout that moved nothing must not return an epoch that names another promotion.
+    editor.image.requireNewEpoch();
+    recordChange(editor, request, plan);
+    return new RolloutReply(editor.getEpoch(), deployments);
+  }
+
+  public static void deleteDeployment(
+      CatalogEditor editor, AdminRequest.DeleteDeployment request, Evidence evidence) {
+    String name = editor.getDeployment(request.deployment()).name();
+    for (NodeStatus.RouteUse use : evidence.routes()) {
+      if (!request.force()
+          && use.deployment().equals(name)
+          && editor.nowMicros - use.lastReadMicros() < RECENT_READ_MICROS) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "deployment %s was read at %s under manifest %s; wait for 1m without reads, or use force"
+                .formatted(name, Timestamps.format(use.lastReadMicros()), use.manifestId()));
+      }
+    }
+    editor.image.deployments.remove(name);
+    editor.routeHistories = editor.routeHistories.minus(name);
+    editor.recordChange("delete deployment", name, List.of(name));
+  }
+
+  private static void recordChange(
+      CatalogEditor editor, AdminRequest.Rollout request, RoutePlan plan) {
+    Set<String> subjects = new LinkedHashSet<>();
+    List<String> items = new ArrayList<>();
+    for (RoutePlan.Change change : plan.changes) {
+      String name = change.deployment().name();
+      String manifestId =
+          switch (request) {
+            case AdminRequest.Admit admit -> admit.deployments().get(name);
+            case AdminRequest.RevokeManifest revoke -> revoke.manifestId();
+            case AdminRequest.PromoteView _ -> null;
+            default -> change.deployment().activeManifestId();
+          };
+      subjects.add(name);
+      subjects.addAll(change.revokedManifestIds());
+      if (manifestId != null) {
+        subjects.add(manifestId);
+      }
+      items.add(manifestId == null ? name : name + "=" + manifestId);
+    }
+    List<String> generations = new ArrayList<>();
+    plan.requirements.forEach(
+        (viewId, requirement) -> {
+          if (requirement.newlyRouted) {
+            generations.add(editor.getViewName(viewId));
+          }
+        });
+    subjects.addAll(generations);
+    String action =
+        switch (request) {
+          case AdminRequest.Admit _ -> "admit";
+          case AdminRequest.PromoteDeployments _, AdminRequest.PromoteView _ -> "promote";
+          case AdminRequest.Rollback rollback ->
+              rollback.revoke() ? "rollback, revoke" : "rollback";
+          case AdminRequest.RevokeManifest _ -> "revoke";
+        };
+    String summary = items.isEmpty() ? "no deployment" : Messages.formatList(items);
+    if (!generations.isEmpty()) {
+      summary += " (" + Messages.formatList(generations) + ")";
+    }
+    editor.recordChange(action, summary, subjects);
+  }
+}

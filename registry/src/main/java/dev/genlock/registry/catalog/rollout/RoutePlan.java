@@ -1,0 +1,130 @@
+package dev.genlock.registry.catalog.rollout;
+
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.RouteHistory;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes that a rollout would set, and what must hold for the generations in them. Every
+ * rollout gets its requirements from {@link #addChange}, so none can skip a gate.
+ */
+public final class RoutePlan {
+  /** The new state of one deployment, and the manifests that it no longer admits. */
+  record Change(Deployment deployment, RouteHistory history, List<String> revokedManifestIds) {}
+
+  /** What must hold for one view generation, beyond being READY. */
+  static final class Requirement {
+    final Set<String> deployments = new LinkedHashSet<>();
+    final Set<Integer> replacedViewIds = new TreeSet<>();
+    boolean newlyRouted;
+  }
+
+  final List<Change> changes = new ArrayList<>();
+  final SortedMap<Integer, Requirement> requirements = new TreeMap<>();
+
+  /** The lowest accepted ratio of fresh rows, or 0 if coverage is not checked. */
+  final double minCoverage;
+
+  private final CatalogEditor editor;
+
+  RoutePlan(CatalogEditor editor, double minCoverage) {
+    this.editor = editor;
+    this.minCoverage = minCoverage;
+  }
+
+  /** Returns the deployments as the rollout would leave them. */
+  public List<Deployment> getDeployments() {
+    return changes.stream().map(Change::deployment).toList();
+  }
+
+  /** Returns the source generations whose progress the gates need. */
+  public List<Integer> getNeededSourceIds() {
+    Set<Integer> ids = new TreeSet<>();
+    requirements.forEach(
+        (viewId, requirement) -> {
+          ViewGeneration view = editor.image.views.find(viewId);
+          if (view != null && requirement.newlyRouted && ids.add(view.sourceId())) {
+            editor.getSuccessors(editor.getSource(view.sourceId())).forEach(s -> ids.add(s.id()));
+          }
+        });
+    return List.copyOf(ids);
+  }
+
+  /** Returns the view generations whose coverage the gates need. */
+  public List<Integer> getNeededViewIds() {
+    Set<Integer> ids = new TreeSet<>();
+    requirements.forEach(
+        (viewId, requirement) -> {
+          if (!requirement.replacedViewIds.isEmpty()) {
+            ids.add(viewId);
+            ids.addAll(requirement.replacedViewIds);
+          }
+        });
+    ids.removeIf(id -> editor.getViewState(id) != GenerationState.READY);
+    return List.copyOf(ids);
+  }
+
+  /**
+   * Adds the new state of a deployment.
+   *
+   * @param requestedManifestId the manifest that the request names or makes active. Its generations
+   *     count as newly routed unless the active route serves them, even if it is admitted already.
+   */
+  void addChange(
+      Deployment before,
+      Deployment after,
+      RouteHistory history,
+      @Nullable String requestedManifestId) {
+    Route activeBefore = before.findActiveRoute();
+    for (Route route : after.routes()) {
+      Route previous = before.findRoute(route.manifestId());
+      if (previous != null && !previous.equals(route)) {
+        require(after.name(), route, previous);
+      }
+      if (previous == null || route.manifestId().equals(requestedManifestId)) {
+        require(after.name(), route, activeBefore);
+      }
+    }
+    List<String> revokedIds =
+        before.routes().stream()
+            .map(Route::manifestId)
+            .filter(id -> after.findRoute(id) == null)
+            .toList();
+    changes.add(new Change(after, history, revokedIds));
+  }
+
+  Requirement getRequirement(int viewId) {
+    return requirements.computeIfAbsent(viewId, id -> new Requirement());
+  }
+
+  private void require(String deployment, Route route, @Nullable Route replaced) {
+    List<Integer> replacedIds = replaced == null ? List.of() : replaced.viewIds();
+    for (int viewId : route.viewIds()) {
+      Requirement requirement = getRequirement(viewId);
+      requirement.deployments.add(deployment);
+      if (replacedIds.contains(viewId)) {
+        continue;
+      }
+      requirement.newlyRouted = true;
+      if (minCoverage > 0) {
+        String viewName = editor.views.get(viewId).name().name();
+        for (int replacedId : replacedIds) {
+          if (editor.views.get(replacedId).name().name().equals(viewName)) {
+            requirement.replacedViewIds.add(replacedId);
+          }
+        }
+      }
+    }
+  }
+}

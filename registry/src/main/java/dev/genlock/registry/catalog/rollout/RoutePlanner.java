@@ -1,0 +1,272 @@
+package dev.genlock.registry.catalog.rollout;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.GenerationRecord;
+import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.catalog.state.RouteHistory;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a rollout request into a {@link RoutePlan}. It changes nothing and checks no gate. */
+public final class RoutePlanner {
+  static final int MAX_ADMITTED_MANIFEST_COUNT = 256;
+  private static final int MAX_DEPLOYMENT_COUNT = 10_000;
+  private static final double DEFAULT_MIN_COVERAGE = 0.9;
+  private static final Pattern EPOCH_SYNTAX = Pattern.compile("\\d{1,18}");
+
+  private final CatalogEditor editor;
+  private final List<Refusal> refusals = new ArrayList<>();
+
+  private RoutePlanner(CatalogEditor editor) {
+    this.editor = editor;
+  }
+
+  /**
+   * Plans {@code request}.
+   *
+   * @throws GenlockException naming every deployment for which it is invalid
+   */
+  public static RoutePlan createPlan(CatalogEditor editor, AdminRequest.Rollout request) {
+    RoutePlanner planner = new RoutePlanner(editor);
+    RoutePlan plan =
+        switch (request) {
+          case AdminRequest.Admit admit ->
+              planner.planManifests(admit.deployments(), false, checkRatio(admit.minCoverage(), 0));
+          case AdminRequest.PromoteDeployments promote ->
+              planner.planManifests(
+                  promote.deployments(),
+                  true,
+                  checkRatio(promote.minCoverage(), DEFAULT_MIN_COVERAGE));
+          case AdminRequest.PromoteView promote -> planner.planViewPromotion(promote);
+          case AdminRequest.Rollback rollback -> planner.planRollback(rollback);
+          case AdminRequest.RevokeManifest revoke -> planner.planRevocation(revoke);
+        };
+    Messages.throwIfRefused(planner.refusals);
+    return plan;
+  }
+
+  private RoutePlan planManifests(
+      Map<String, String> manifestIds, boolean activate, double minCoverage) {
+    RoutePlan plan = new RoutePlan(editor, minCoverage);
+    planEach(
+        manifestIds.keySet(),
+        name -> {
+          Names.checkName("deployment name", name);
+          String manifestId = manifestIds.get(name);
+          if (manifestId == null) {
+            throw invalidArgument("deployment " + name + " has no manifest id");
+          }
+          Deployment before =
+              Objects.requireNonNullElse(
+                  editor.image.deployments.find(name), new Deployment(name, null, List.of()));
+          Deployment after = admitManifest(before, editor.getManifest(manifestId));
+          RouteHistory history = editor.getRouteHistory(name);
+          if (activate && !manifestId.equals(before.activeManifestId())) {
+            after = new Deployment(name, manifestId, after.routes());
+            history = history.withStep(createStep(before, List.of()));
+          }
+          plan.addChange(before, after, history, manifestId);
+        });
+    return plan;
+  }
+
+  private Deployment admitManifest(Deployment deployment, StoredManifest manifest) {
+    Route route = deployment.findRoute(manifest.id());
+    if (route == null && deployment.routes().size() >= MAX_ADMITTED_MANIFEST_COUNT) {
+      throw GenlockException.limitExceeded(
+          "deployment %s admits %d manifests, which is the limit; revoke the unused ones"
+              .formatted(deployment.name(), MAX_ADMITTED_MANIFEST_COUNT));
+    }
+    List<Integer> viewIds =
+        route != null
+            ? route.viewIds()
+            : manifest.views().stream().map(binding -> binding.viewIds().getFirst()).toList();
+    return Routes.putRoute(editor, deployment, manifest.id(), viewIds);
+  }
+
+  private RoutePlan planViewPromotion(AdminRequest.PromoteView request) {
+    RoutePlan plan = new RoutePlan(editor, checkRatio(request.minCoverage(), DEFAULT_MIN_COVERAGE));
+    int viewId = editor.getView(request.view(), request.generation()).id();
+    plan.getRequirement(viewId).newlyRouted = true;
+    List<String> named = request.deployments();
+    if (named == null) {
+      editor.image.deployments.getAll().values().forEach(d -> moveRoutes(plan, d, viewId));
+      return plan;
+    }
+    planEach(
+        named,
+        name -> {
+          if (!moveRoutes(plan, editor.getDeployment(name), viewId)) {
+            throw new GenlockException(
+                ErrorCode.GENERATION_NOT_IN_MANIFEST,
+                "no admitted manifest of deployment %s accepts %s"
+                    .formatted(name, editor.getViewName(viewId)));
+          }
+        });
+    return plan;
+  }
+
+  /** Returns whether any admitted manifest of {@code before} accepts {@code viewId}. */
+  private boolean moveRoutes(RoutePlan plan, Deployment before, int viewId) {
+    GenerationRecord view = editor.views.get(viewId);
+    Deployment after = before;
+    List<Route> movedRoutes = new ArrayList<>();
+    boolean accepted = false;
+    for (Route route : before.routes()) {
+      List<StoredManifest.Binding> bindings = editor.getManifest(route.manifestId()).views();
+      List<Integer> viewIds = new ArrayList<>(route.viewIds());
+      for (int i = 0; i < bindings.size(); i++) {
+        StoredManifest.Binding binding = bindings.get(i);
+        if (binding.view().equals(view.name().name())
+            && binding.viewIds().stream().anyMatch(id -> editor.views.resolveId(id) == viewId)) {
+          viewIds.set(i, viewId);
+          accepted = true;
+        }
+      }
+      if (!viewIds.equals(route.viewIds())) {
+        after = Routes.putRoute(editor, after, route.manifestId(), viewIds);
+        movedRoutes.add(route);
+      }
+    }
+    if (!movedRoutes.isEmpty()) {
+      movedRoutes.remove(before.findActiveRoute());
+      RouteHistory history = editor.getRouteHistory(before.name());
+      plan.addChange(before, after, history.withStep(createStep(before, movedRoutes)), null);
+    }
+    return accepted;
+  }
+
+  private RoutePlan planRollback(AdminRequest.Rollback request) {
+    RoutePlan plan = new RoutePlan(editor, 0);
+    Long epoch = request.epoch();
+    List<String> names = request.deployments();
+    if (names == null) {
+      if (epoch == null) {
+        throw invalidArgument("a rollback needs deployments or the epoch of a promotion");
+      }
+      names = findPromotedDeployments(epoch);
+    }
+    String to = request.to();
+    planEach(
+        names,
+        name -> {
+          Deployment before = editor.getDeployment(name);
+          Rewinder rewinder = new Rewinder(editor, before);
+          if (to != null && EPOCH_SYNTAX.matcher(to).matches()) {
+            rewinder.rewindToEpoch(Long.parseLong(to));
+          } else if (to != null) {
+            rewinder.rewindToManifest(editor.getManifest(to).id());
+          } else if (epoch != null) {
+            rewinder.undoPromotion(epoch);
+          } else if (!rewinder.rewindToPreviousRoute()) {
+            throw new GenlockException(
+                ErrorCode.CONFLICT, "deployment " + name + " has no earlier route to roll back to");
+          }
+          Deployment after = rewinder.getDeployment(request.revoke());
+          plan.addChange(before, after, rewinder.getHistory(), after.activeManifestId());
+        });
+    return plan;
+  }
+
+  private List<String> findPromotedDeployments(long epoch) {
+    List<String> names =
+        editor.routeHistories.values().stream()
+            .filter(history -> history.steps().stream().anyMatch(step -> step.epoch() == epoch))
+            .map(RouteHistory::deployment)
+            .toList();
+    if (names.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "epoch %d is not a promotion that changed a route, or it is already rolled back"
+              .formatted(epoch));
+    }
+    return names;
+  }
+
+  private RoutePlan planRevocation(AdminRequest.RevokeManifest request) {
+    RoutePlan plan = new RoutePlan(editor, 0);
+    String manifestId = editor.getManifest(request.manifestId()).id();
+    Collection<String> names = request.deployments();
+    if (names == null) {
+      names =
+          editor.image.deployments.getAll().values().stream()
+              .filter(deployment -> deployment.findRoute(manifestId) != null)
+              .map(Deployment::name)
+              .toList();
+      if (names.isEmpty()) {
+        return plan;
+      }
+    }
+    planEach(
+        names,
+        name -> {
+          Deployment before = editor.getDeployment(name);
+          if (manifestId.equals(before.activeManifestId()) && !request.force()) {
+            throw new GenlockException(
+                ErrorCode.CONFLICT,
+                "manifest %s is active in deployment %s; promote another, roll back, or use force"
+                    .formatted(manifestId, name));
+          }
+          plan.addChange(
+              before, Routes.removeRoute(before, manifestId), editor.getRouteHistory(name), null);
+        });
+    return plan;
+  }
+
+  private RouteHistory.Step createStep(Deployment before, List<Route> otherRoutes) {
+    return new RouteHistory.Step(
+        editor.image.getNextEpoch(),
+        editor.nowMicros,
+        before.findActiveRoute(),
+        List.copyOf(otherRoutes),
+        false);
+  }
+
+  /** Plans each distinct deployment in name order, and collects the refusals. */
+  private void planEach(Collection<String> names, Consumer<String> planOne) {
+    if (names.isEmpty() || names.stream().anyMatch(Objects::isNull)) {
+      throw invalidArgument(
+          "deployments is " + formatValue(names) + "; expected at least one name");
+    }
+    if (names.size() > MAX_DEPLOYMENT_COUNT) {
+      throw GenlockException.limitExceeded(
+          "deployments has %d entries; the limit is %d"
+              .formatted(names.size(), MAX_DEPLOYMENT_COUNT));
+    }
+    for (String name : new TreeSet<>(names)) {
+      try {
+        planOne.accept(name);
+      } catch (GenlockException e) {
+        refusals.add(new Refusal(e.getCode(), e.getMessage()));
+      }
+    }
+  }
+
+  private static double checkRatio(@Nullable Double minCoverage, double defaultValue) {
+    if (minCoverage == null) {
+      return defaultValue;
+    }
+    if (!(minCoverage >= 0 && minCoverage <= 1)) {
+      throw invalidArgument("min_coverage is " + minCoverage + "; expected a ratio from 0 to 1");
+    }
+    return minCoverage;
+  }
+}

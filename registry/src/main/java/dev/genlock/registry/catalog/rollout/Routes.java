@@ -1,0 +1,41 @@
+package dev.genlock.registry.catalog.rollout;
+
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Changes the routes of an immutable {@link Deployment}. */
+final class Routes {
+  private Routes() {}
+
+  /**
+   * Adds or replaces the route of a manifest. A retired generation whose definition was applied
+   * again is replaced by the new one, which has the same fingerprint.
+   */
+  static Deployment putRoute(
+      CatalogEditor editor, Deployment deployment, String manifestId, List<Integer> viewIds) {
+    Route route =
+        Route.create(
+            deployment.name(), manifestId, viewIds.stream().map(editor.views::resolveId).toList());
+    List<Route> routes = new ArrayList<>(deployment.routes());
+    int index = routes.indexOf(deployment.findRoute(manifestId));
+    if (index < 0) {
+      routes.add(route);
+    } else {
+      routes.set(index, route);
+    }
+    return new Deployment(deployment.name(), deployment.activeManifestId(), List.copyOf(routes));
+  }
+
+  static Deployment removeRoute(Deployment deployment, String manifestId) {
+    String activeId = deployment.activeManifestId();
+    return new Deployment(
+        deployment.name(),
+        manifestId.equals(activeId) ? null : activeId,
+        deployment.routes().stream()
+            .filter(route -> !route.manifestId().equals(manifestId))
+            .toList());
+  }
+}

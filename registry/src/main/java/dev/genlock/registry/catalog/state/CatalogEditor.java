@@ -1,0 +1,205 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.ProgressEditor;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+
+/**
+ * The working copy of the catalog state and the image for one command or query. Discarding it
+ * discards the changes, which makes commands all-or-nothing and dry runs exact.
+ */
+public final class CatalogEditor {
+  public final ImageEditor image;
+  public final long nowMicros;
+  public final long rollbackWindowMicros;
+  public PSortedMap<String, EntityDefinition> entities;
+  public GenerationIndex sources;
+  public GenerationIndex views;
+  public PSortedMap<Integer, SourceProgress> progress;
+  public PSortedMap<Integer, Long> backfilledEpochs;
+  public PSortedMap<String, StoredManifest> manifests;
+  public PSortedMap<String, RouteHistory> routeHistories;
+  private final boolean dryRun;
+  private int lastTableId;
+  private final List<Change> changes = new ArrayList<>();
+
+  /** What the history records of a command. */
+  public record Change(String action, String summary, List<String> subjects) {}
+
+  /** Creates a working copy. With {@code dryRun}, {@link #getEpoch} ignores the changes. */
+  public CatalogEditor(
+      CatalogState state,
+      ImageEditor image,
+      long nowMicros,
+      long rollbackWindowMicros,
+      boolean dryRun) {
+    this.dryRun = dryRun;
+    this.image = image;
+    this.nowMicros = nowMicros;
+    this.rollbackWindowMicros = rollbackWindowMicros;
+    lastTableId = state.lastTableId();
+    entities = state.entities();
+    sources = state.sources();
+    views = state.views();
+    progress = state.progress();
+    backfilledEpochs = state.backfilledEpochs();
+    manifests = state.manifests();
+    routeHistories = state.routeHistories();
+  }
+
+  public CatalogState toState() {
+    return new CatalogState(
+        lastTableId,
+        entities,
+        sources,
+        views,
+        progress,
+        backfilledEpochs,
+        manifests,
+        routeHistories);
+  }
+
+  /** Returns the epoch that the registry has if the changes so far are committed. */
+  public long getEpoch() {
+    return image.getNextEpoch() - (image.hasChanges() && !dryRun ? 0 : 1);
+  }
+
+  public int allocateTableId() {
+    return ++lastTableId;
+  }
+
+  public void recordChange(String action, String summary, Collection<String> subjects) {
+    changes.add(new Change(action, summary, List.copyOf(subjects)));
+  }
+
+  public List<Change> getChanges() {
+    return changes;
+  }
+
+  /** Returns an unretired source generation. */
+  public SourceGeneration getSource(int id) {
+    return Objects.requireNonNull(image.sources.find(id));
+  }
+
+  /** Returns the unretired source generation that a request names. */
+  public SourceGeneration getSource(String name, int number) {
+    return getSource(sources.getUnretired(new GenerationName(name, number)).id());
+  }
+
+  /** Returns the unretired view generation that a request names. */
+  public ViewGeneration getView(String name, int number) {
+    int id = views.getUnretired(new GenerationName(name, number)).id();
+    return Objects.requireNonNull(image.views.find(id));
+  }
+
+  public GenerationState getViewState(int id) {
+    ViewGeneration view = image.views.find(id);
+    return view == null ? GenerationState.RETIRED : view.state();
+  }
+
+  /** Returns {@code name@N} of a source generation. */
+  public String getSourceName(int id) {
+    return sources.get(id).name().toString();
+  }
+
+  /** Returns {@code name@N} of a view generation. */
+  public String getViewName(int id) {
+    return views.get(id).name().toString();
+  }
+
+  public SourceDefinition getSourceDefinition(int id) {
+    SourceGeneration source = image.sources.find(id);
+    return source != null
+        ? source.definition()
+        : sources.get(id).definition().unpack(SourceDefinition.class);
+  }
+
+  public ViewDefinition getViewDefinition(int id) {
+    GenerationRecord generation = views.get(id);
+    ViewGeneration view = image.views.find(id);
+    ViewBody body =
+        view != null
+            ? ViewBody.of(view.definition())
+            : generation.definition().unpack(ViewBody.class);
+    return body.toDefinition(getSourceDefinition(generation.sourceId()));
+  }
+
+  public SourceProgress getProgress(int sourceId) {
+    return Objects.requireNonNull(progress.get(sourceId));
+  }
+
+  /** Returns {@code name@N} if the source generation still needs its initial load, else null. */
+  public @Nullable String findNeededLoad(int sourceId) {
+    SourceProgress sourceProgress = progress.get(sourceId);
+    return sourceProgress == null || sourceProgress.complete() ? null : getSourceName(sourceId);
+  }
+
+  /** Changes the progress of one source generation. */
+  public void editProgress(int sourceId, Consumer<ProgressEditor> edit) {
+    long maxLagMicros = SourceProgress.getMaxLagMicros(getSource(sourceId).definition());
+    ProgressEditor editor = new ProgressEditor(getProgress(sourceId), maxLagMicros, nowMicros);
+    edit.accept(editor);
+    progress = progress.plus(sourceId, editor.toProgress());
+  }
+
+  /** Returns the unretired generations of the same source that are newer, the oldest first. */
+  public List<SourceGeneration> getSuccessors(SourceGeneration source) {
+    return sources.getUnretiredIds(source.definition().name()).stream()
+        .filter(id -> id > source.id())
+        .map(this::getSource)
+        .toList();
+  }
+
+  public Continuity getContinuity(int sourceId, long atMicros) {
+    SourceGeneration source = getSource(sourceId);
+    List<SourceProgress> feeders =
+        getSuccessors(source).stream()
+            .filter(successor -> successor.projectionIds().contains(sourceId))
+            .map(successor -> getProgress(successor.id()))
+            .toList();
+    return new Continuity(source, getProgress(sourceId), feeders, atMicros);
+  }
+
+  public StoredManifest getManifest(String id) {
+    StoredManifest manifest = manifests.get(id);
+    if (manifest == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "manifest %s is not registered; create or import it first"
+              .formatted(GenlockException.formatValue(id)));
+    }
+    return manifest;
+  }
+
+  public Deployment getDeployment(String name) {
+    Deployment deployment = image.deployments.find(name);
+    if (deployment == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "deployment " + GenlockException.formatValue(name) + " does not exist");
+    }
+    return deployment;
+  }
+
+  public RouteHistory getRouteHistory(String deployment) {
+    return routeHistories.getOrDefault(deployment, new RouteHistory(deployment, List.of(), 0));
+  }
+}

@@ -1,0 +1,37 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The immutable catalog state that store nodes do not need. Any thread may read it.
+ *
+ * @param lastTableId the highest table id ever given out
+ * @param entities the last applied definition of each entity
+ * @param progress by the id of each unretired source generation
+ * @param backfilledEpochs for each BACKFILLING view generation that only waits for its source's
+ *     initial load, the backfill that every shard has committed
+ */
+public record CatalogState(
+    int lastTableId,
+    PSortedMap<String, EntityDefinition> entities,
+    GenerationIndex sources,
+    GenerationIndex views,
+    PSortedMap<Integer, SourceProgress> progress,
+    PSortedMap<Integer, Long> backfilledEpochs,
+    PSortedMap<String, StoredManifest> manifests,
+    PSortedMap<String, RouteHistory> routeHistories) {
+
+  public static final CatalogState EMPTY =
+      new CatalogState(
+          0,
+          TreePMap.empty(),
+          GenerationIndex.createEmpty("source"),
+          GenerationIndex.createEmpty("view"),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty());
+}

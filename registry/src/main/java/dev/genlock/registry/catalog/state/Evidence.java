@@ -1,0 +1,35 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.protocol.control.NodeStatus;
+import java.util.List;
+
+/**
+ * What the leader learned from the store nodes after a request arrived. A table is listed only if
+ * the primary of each of its shards answered.
+ *
+ * @param gatheredMicros the cluster time before the first question
+ * @param uncoveredShardIds the shards whose primaries did not answer
+ */
+public record Evidence(
+    long gatheredMicros,
+    List<NodeStatus.Source> sources,
+    List<NodeStatus.View> views,
+    List<NodeStatus.RouteUse> routes,
+    List<Integer> uncoveredShardIds) {
+
+  public static Evidence createEmpty(long nowMicros) {
+    return new Evidence(nowMicros, List.of(), List.of(), List.of(), List.of());
+  }
+
+  /** Explains why a table is not listed. */
+  public String describeMissing(String generationName) {
+    return uncoveredShardIds.isEmpty()
+        ? "the routes changed while the state of " + generationName + " was gathered; retry"
+        : "the state of %s is unknown, because no primary answered for shards %s"
+            .formatted(generationName, Messages.formatList(uncoveredShardIds));
+  }
+
+  public Evidence withRoutes(List<NodeStatus.RouteUse> newRoutes) {
+    return new Evidence(gatheredMicros, sources, views, newRoutes, uncoveredShardIds);
+  }
+}

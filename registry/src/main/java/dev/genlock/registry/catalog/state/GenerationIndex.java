@@ -1,0 +1,127 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * An immutable index of all source generations, or of all view generations. No lookup takes time in
+ * proportion to the retired ones.
+ *
+ * @param kind {@code source} or {@code view}, for messages
+ * @param currentIds for each name, the generation that was applied last
+ */
+public record GenerationIndex(
+    String kind,
+    PSortedMap<Integer, GenerationRecord> byId,
+    PSortedMap<GenerationName, Integer> allIds,
+    PSortedMap<GenerationName, Integer> unretiredIds,
+    PSortedMap<String, Integer> unretiredIdsByFingerprint,
+    PSortedMap<String, Integer> currentIds) {
+
+  public static GenerationIndex createEmpty(String kind) {
+    return new GenerationIndex(
+        kind,
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty());
+  }
+
+  public GenerationRecord get(int id) {
+    return Objects.requireNonNull(byId.get(id));
+  }
+
+  /** Returns a generation, retired or not. Number 0 names the newest unretired one. */
+  public GenerationRecord get(String name, int number) {
+    Integer id = number == 0 ? findNewestId(name) : allIds.get(new GenerationName(name, number));
+    if (id != null) {
+      return get(id);
+    }
+    int lastNumber = getLastNumber(name);
+    throw new GenlockException(
+        ErrorCode.NOT_FOUND,
+        lastNumber == 0
+            ? "%s %s does not exist".formatted(kind, name)
+            : number == 0
+                ? "every generation of %s %s is retired".formatted(kind, name)
+                : "%s %s@%d does not exist; the last generation is %d"
+                    .formatted(kind, name, number, lastNumber));
+  }
+
+  /** Returns the generation that a change names, which must not be retired. */
+  public GenerationRecord getUnretired(GenerationName name) {
+    GenerationRecord generation = get(name.name(), name.number());
+    if (!unretiredIds.containsKey(name)) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_NOT_MAINTAINED, "%s %s is retired".formatted(kind, name));
+    }
+    return generation;
+  }
+
+  public @Nullable Integer findNewestId(String name) {
+    PSortedMap<GenerationName, Integer> generations = selectName(unretiredIds, name);
+    return generations.isEmpty() ? null : generations.get(generations.lastKey());
+  }
+
+  /** Returns the highest number ever given to {@code name}, or 0. */
+  public int getLastNumber(String name) {
+    GenerationName last = allIds.floorKey(new GenerationName(name, Integer.MAX_VALUE));
+    return last != null && last.name().equals(name) ? last.number() : 0;
+  }
+
+  /** Returns the ids of the unretired generations of {@code name}, the oldest first. */
+  public List<Integer> getUnretiredIds(String name) {
+    return List.copyOf(selectName(unretiredIds, name).values());
+  }
+
+  /** Returns the unretired generation with the fingerprint of {@code id}, or else {@code id}. */
+  public int resolveId(int id) {
+    return unretiredIdsByFingerprint.getOrDefault(get(id).fingerprint(), id);
+  }
+
+  /** Adds or replaces an unretired generation. */
+  public GenerationIndex withGeneration(GenerationRecord generation) {
+    int id = generation.id();
+    return new GenerationIndex(
+        kind,
+        byId.plus(id, generation),
+        allIds.plus(generation.name(), id),
+        unretiredIds.plus(generation.name(), id),
+        unretiredIdsByFingerprint.plus(generation.fingerprint(), id),
+        currentIds);
+  }
+
+  public GenerationIndex withCurrent(int id) {
+    return new GenerationIndex(
+        kind,
+        byId,
+        allIds,
+        unretiredIds,
+        unretiredIdsByFingerprint,
+        currentIds.plus(get(id).name().name(), id));
+  }
+
+  public GenerationIndex withRetired(int id) {
+    GenerationRecord generation = get(id);
+    return new GenerationIndex(
+        kind,
+        byId,
+        allIds,
+        unretiredIds.minus(generation.name()),
+        unretiredIdsByFingerprint.minus(generation.fingerprint()),
+        currentIds);
+  }
+
+  private static PSortedMap<GenerationName, Integer> selectName(
+      PSortedMap<GenerationName, Integer> ids, String name) {
+    return ids.subMap(
+        new GenerationName(name, 1), true, new GenerationName(name, Integer.MAX_VALUE), true);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.core.definition.GenerationName;
+
+/**
+ * The permanent record of a source or view generation.
+ *
+ * @param id the table id
+ * @param sourceId the source generation of a view, or 0 for a source
+ * @param definition a {@link SourceDefinition} or a {@link ViewBody}
+ */
+public record GenerationRecord(
+    int id, GenerationName name, String fingerprint, int sourceId, PackedValue definition) {}

@@ -1,0 +1,43 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.Refusal;
+import java.util.Collection;
+import java.util.List;
+
+/** Formats lists and refusals, so that a message stays readable for 1,200 deployments. */
+public final class Messages {
+  private static final int MAX_ITEM_COUNT = 5;
+  private static final int MAX_REASON_COUNT = 25;
+
+  private Messages() {}
+
+  /** Returns for example {@code a, b, c, d, e and 7 more}. */
+  public static String formatList(Collection<?> items) {
+    return join(items, ", ", MAX_ITEM_COUNT);
+  }
+
+  /**
+   * Throws one exception that names each reason, if there is any. Its code is the first that a
+   * retry cannot resolve, or else the first.
+   */
+  public static void throwIfRefused(List<Refusal> refusals) {
+    if (refusals.isEmpty()) {
+      return;
+    }
+    ErrorCode code =
+        refusals.stream()
+            .map(Refusal::code)
+            .filter(candidate -> !candidate.isRetryable())
+            .findFirst()
+            .orElse(refusals.getFirst().code());
+    List<String> reasons = refusals.stream().map(Refusal::message).distinct().toList();
+    throw new GenlockException(code, join(reasons, "\n", MAX_REASON_COUNT));
+  }
+
+  private static String join(Collection<?> items, String separator, int limit) {
+    String text = String.join(separator, items.stream().limit(limit).map(String::valueOf).toList());
+    return items.size() > limit ? text + " and " + (items.size() - limit) + " more" : text;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.core.image.Route;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The promotions of one deployment that a rollback can still undo, the oldest first.
+ *
+ * @param forgottenEpoch the newest promotion that was dropped to bound the history, or 0
+ */
+public record RouteHistory(String deployment, List<Step> steps, long forgottenEpoch) {
+  public static final int MAX_STEP_COUNT = 32;
+
+  /**
+   * What the promotion at {@code epoch} replaced.
+   *
+   * @param activeRoute the route of the manifest that was active, or null if there was none
+   * @param otherRoutes the earlier routes of the other admitted manifests that it moved
+   * @param abandoned true if a rollback has left {@code activeRoute} since
+   */
+  public record Step(
+      long epoch,
+      long timeMicros,
+      @Nullable Route activeRoute,
+      List<Route> otherRoutes,
+      boolean abandoned) {}
+
+  public RouteHistory withStep(Step step) {
+    List<Step> newSteps = new ArrayList<>(steps);
+    newSteps.add(step);
+    long newForgottenEpoch =
+        newSteps.size() > MAX_STEP_COUNT ? newSteps.removeFirst().epoch() : forgottenEpoch;
+    return new RouteHistory(deployment, List.copyOf(newSteps), newForgottenEpoch);
+  }
+
+  /** Keeps the first {@code stepCount} steps, and marks those that lead to an abandoned route. */
+  public RouteHistory truncate(int stepCount, List<Route> abandonedRoutes) {
+    List<Step> newSteps = new ArrayList<>();
+    for (Step step : steps.subList(0, stepCount)) {
+      Route route = step.activeRoute();
+      newSteps.add(
+          route != null && abandonedRoutes.contains(route)
+              ? new Step(step.epoch(), step.timeMicros(), route, step.otherRoutes(), true)
+              : step);
+    }
+    return new RouteHistory(deployment, List.copyOf(newSteps), forgottenEpoch);
+  }
+}

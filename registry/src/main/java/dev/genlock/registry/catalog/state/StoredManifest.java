@@ -1,0 +1,22 @@
+package dev.genlock.registry.catalog.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A manifest that refers to its generations by table id.
+ *
+ * @param features an array of {@link ManifestFeature}
+ * @param admitted whether any deployment has ever admitted it
+ */
+public record StoredManifest(
+    String id, PackedValue features, List<Binding> views, long createdMicros, boolean admitted) {
+
+  /** One view binding. {@code viewIds} are the accepted generations, the trained one first. */
+  public record Binding(
+      @Nullable String alias, String view, List<String> keyFields, List<Integer> viewIds) {}
+
+  public StoredManifest withAdmitted() {
+    return new StoredManifest(id, features, views, createdMicros, true);
+  }
+}
