@@ -198,7 +198,8 @@ public final class LocalCluster implements AutoCloseable {
     if (!Files.exists(directory)) {
       return;
     }
-    killNodes(nodes);
+    // Another launcher may have added nodes since this one read the options.
+    killNodes(createNodes(directory, findOptions(directory).orElse(options)));
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.deleteIfExists(path);
