@@ -8,6 +8,7 @@ import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.registry.catalog.ReplicatedCatalog;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.node.RegistryNode;
@@ -72,6 +73,18 @@ public final class RegistryServer implements AutoCloseable {
   }
 
   /** Binds the service port and returns. The node joins the other registry nodes afterwards. */
+  public static RegistryServer start(RegistrySettings settings) {
+    return start(settings, ReplicatedCatalog::new);
+  }
+
+  /** As {@link #start(RegistrySettings)}, with gauges in {@code meters}. */
+  public static RegistryServer start(RegistrySettings settings, MeterRegistry meters) {
+    RegistryServer server = start(settings);
+    server.registerGauges(meters);
+    return server;
+  }
+
+  /** As {@link #start(RegistrySettings)}, with another catalog. */
   public static RegistryServer start(
       RegistrySettings settings, Function<CatalogHost, Catalog> createCatalog) {
     NettyNetwork network = new NettyNetwork();
