@@ -79,7 +79,16 @@ public final class SourceWriter {
 
   /** Encodes rows as a block. Among equal event times of a key, the later row wins. */
   byte[] encodeRows(List<? extends Map<String, ?>> rows) {
-    long firstCreatedMicros = context.reserveCreatedTimes(rows.size());
+    return encodeRows(rows, reserveCreatedTimes(rows.size()));
+  }
+
+  /** Returns the first of {@code rowCount} created times, later than all this client has used. */
+  public long reserveCreatedTimes(int rowCount) {
+    return context.reserveCreatedTimes(rowCount);
+  }
+
+  /** Encodes rows for {@link GenlockClient#writeBlock}, with consecutive default created times. */
+  public byte[] encodeRows(List<? extends Map<String, ?>> rows, long firstCreatedMicros) {
     SourceRowEncoder idleEncoder = idleEncoders.poll();
     SourceRowEncoder encoder =
         idleEncoder != null ? idleEncoder : new SourceRowEncoder(source.definition());

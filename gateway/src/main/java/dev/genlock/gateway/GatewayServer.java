@@ -1,0 +1,111 @@
+package dev.genlock.gateway;
+
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import dev.genlock.client.ClientOptions;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.gateway.api.AdminRoutes;
+import dev.genlock.gateway.api.SourceRoutes;
+import dev.genlock.gateway.api.VectorRoutes;
+import dev.genlock.gateway.http.ErrorReplies;
+import dev.genlock.gateway.http.OriginCheck;
+import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.ReaderCache;
+import dev.genlock.protocol.netty.NettyNetwork;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+
+/**
+ * A running gateway. It owns one {@link GenlockClient} and one Armeria server, and has no durable
+ * state, so any number of gateways can serve a cluster.
+ *
+ * <p>Each API registers its own routes in {@link #createServer} and shares the {@link ReaderCache}.
+ * The origin check and the body limit apply to every service of the server.
+ */
+public final class GatewayServer implements AutoCloseable {
+  /**
+   * Above two consecutive client deadlines, so that the client's more precise error comes first.
+   */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(70);
+
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+  private final NettyNetwork network = new NettyNetwork();
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final GenlockClient client;
+  private final Server server;
+
+  private GatewayServer(GatewaySettings settings, InetSocketAddress address) {
+    client =
+        GenlockClient.create(
+            settings.storeAddresses(),
+            ClientOptions.DEFAULT,
+            network,
+            network.createLoop("genlock-gateway-client"));
+    server = createServer(address);
+  }
+
+  /** Returns once the port is bound. The cluster may start later: see {@link #isReady}. */
+  public static GatewayServer start(GatewaySettings settings) {
+    InetSocketAddress address =
+        new InetSocketAddress(settings.listenAddress().host(), settings.listenAddress().port());
+    if (address.isUnresolved()) {
+      throw GenlockException.invalidArgument(
+          "cannot resolve listenAddress " + settings.listenAddress());
+    }
+    GatewayServer gateway = new GatewayServer(settings, address);
+    try {
+      gateway.server.start().join();
+    } catch (CompletionException e) {
+      gateway.close();
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "cannot listen on " + settings.listenAddress() + ": " + e.getCause(),
+          e);
+    }
+    return gateway;
+  }
+
+  private Server createServer(InetSocketAddress address) {
+    ServerBuilder builder =
+        Server.builder()
+            .http(address)
+            .defaultHostname("genlock")
+            .disableServerHeader()
+            .maxRequestLength(Router.MAX_BODY_SIZE)
+            .requestTimeout(REQUEST_TIMEOUT)
+            .idleTimeout(IDLE_TIMEOUT)
+            .errorHandler(new ErrorReplies())
+            .decorator(new OriginCheck(address.getAddress().isLoopbackAddress()));
+    Router router = new Router(builder, meters);
+    ReaderCache readers = new ReaderCache(client);
+    new AdminRoutes(client).register(router);
+    new SourceRoutes(client).register(router);
+    new VectorRoutes(client, readers).register(router);
+    new MonitoringRoutes(client, meters).register(builder);
+    return builder.build();
+  }
+
+  public int getPort() {
+    return server.activeLocalPort();
+  }
+
+  /** Returns whether the gateway is connected to a store node that holds a lease. */
+  public boolean isReady() {
+    return client.isConnected();
+  }
+
+  @Override
+  public void close() {
+    server.stop().join();
+    client.close();
+    network.close();
+    meters.close();
+  }
+}

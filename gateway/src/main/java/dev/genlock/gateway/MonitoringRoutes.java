@@ -1,0 +1,68 @@
+package dev.genlock.gateway;
+
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.ServerBuilder;
+import dev.genlock.client.ClientCounters;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.gateway.http.ErrorReplies;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * /health and /metrics. They bypass the router's admission limit, so they answer under overload.
+ */
+final class MonitoringRoutes {
+  private static final MediaType PROMETHEUS_TEXT =
+      MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
+
+  private final GenlockClient client;
+  private final PrometheusMeterRegistry meters;
+
+  MonitoringRoutes(GenlockClient client, PrometheusMeterRegistry meters) {
+    this.client = client;
+    this.meters = meters;
+  }
+
+  void register(ServerBuilder builder) {
+    new JvmMemoryMetrics().bindTo(meters);
+    new ProcessorMetrics().bindTo(meters);
+    Gauge.builder("genlock.gateway.epoch", client, GenlockClient::getEpoch).register(meters);
+    registerCounter("vectors", ClientCounters::vectorCount);
+    registerCounter("read.messages", ClientCounters::readMessageCount);
+    registerCounter("read.hedges", ClientCounters::hedgeCount);
+    registerCounter("read.retries", ClientCounters::readRetryCount);
+    registerCounter("written.rows", ClientCounters::writtenRowCount);
+    registerCounter("write.retries", ClientCounters::writeRetryCount);
+    builder.route().get("/health").head("/health").build((context, request) -> getHealth());
+    builder
+        .route()
+        .get("/metrics")
+        .build(
+            (context, request) ->
+                HttpResponse.of(
+                    () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, meters.scrape()),
+                    context.blockingTaskExecutor()));
+  }
+
+  private HttpResponse getHealth() {
+    return client.isConnected()
+        ? HttpResponse.of(HttpStatus.OK, MediaType.JSON, "{\"status\":\"ready\"}")
+        : ErrorReplies.create(ErrorCode.UNAVAILABLE, "no store node with a lease is connected")
+            .toHttpResponse();
+  }
+
+  private void registerCounter(String name, ToDoubleFunction<ClientCounters> counter) {
+    FunctionCounter.builder(
+            "genlock.gateway." + name,
+            client,
+            source -> counter.applyAsDouble(source.getCounters()))
+        .register(meters);
+  }
+}

@@ -1,0 +1,205 @@
+package dev.genlock.gateway.api;
+
+import static dev.genlock.gateway.api.AdminRoutes.SOURCE_PATH;
+import static dev.genlock.gateway.http.ApiRequest.requireField;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.core.definition.CanonicalForm;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.gateway.http.ApiRequest;
+import dev.genlock.gateway.http.Router;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes that write to a source generation: pushes, writer sessions and loads. The caller holds
+ * a session's token, so consecutive calls may go to different gateways.
+ */
+public final class SourceRoutes {
+  private static final String WRITER_PATH = SOURCE_PATH + "/writers/{writer}";
+  private static final int MAX_IDEMPOTENCY_KEY_COUNT = 100_000;
+
+  private record RowsBody(
+      List<Map<String, Object>> rows, @Nullable String revision, @Nullable Long token) {}
+
+  private record RowsReply(int rowCount) {}
+
+  private record OpenBody(@Nullable String revision) {}
+
+  private record CloseBody(Long token) {}
+
+  private record CheckpointBody(
+      Long token,
+      @Nullable Map<String, Long> positions,
+      @Nullable String watermark,
+      @Nullable List<AdminRequest.SkippedPositions> skipped,
+      long rejectedRecordCount,
+      @Nullable String lastRejection) {}
+
+  private record BeginLoadBody(Long rowCount, long byteCount) {}
+
+  private record SealLoadBody(
+      Long rowCount,
+      Long expectedRowCount,
+      @Nullable String asOf,
+      @Nullable String newestEventTime,
+      boolean full) {}
+
+  private record WriteKey(GenerationName source, String idempotencyKey) {}
+
+  private record FirstAttempt(String bodyHash, long createdTimeMicros) {}
+
+  private final GenlockClient client;
+  private final Cache<WriteKey, FirstAttempt> firstAttempts =
+      Caffeine.newBuilder().maximumSize(MAX_IDEMPOTENCY_KEY_COUNT).build();
+
+  public SourceRoutes(GenlockClient client) {
+    this.client = client;
+  }
+
+  public void register(Router router) {
+    addRowsRoute(router, SOURCE_PATH + "/rows", ClientRequest.WriteKind.PUSH);
+    router.addChange(WRITER_PATH + "/open", this::openWriter);
+    addRowsRoute(router, WRITER_PATH + "/rows", ClientRequest.WriteKind.SESSION);
+    router.addChange(WRITER_PATH + "/checkpoint", this::checkpointWriter);
+    router.addChange(WRITER_PATH + "/close", this::closeWriter);
+    router.addChange(SOURCE_PATH + "/load/begin", this::beginLoad);
+    addRowsRoute(router, SOURCE_PATH + "/load/rows", ClientRequest.WriteKind.LOAD);
+    router.addChange(SOURCE_PATH + "/load/seal", this::sealLoad);
+  }
+
+  private void addRowsRoute(Router router, String path, ClientRequest.WriteKind kind) {
+    router.addPost(path, List.of("dry_run"), request -> writeRows(request, kind));
+  }
+
+  private RowsReply writeRows(ApiRequest request, ClientRequest.WriteKind kind) {
+    GenerationName source = request.getGeneration();
+    AdminOptions options = request.getAdminOptions();
+    RowsBody body = request.parseBody(RowsBody.class);
+    List<Map<String, Object>> rows = requireField("rows", body.rows());
+    ClientRequest.Writer session = null;
+    if (kind == ClientRequest.WriteKind.SESSION) {
+      session =
+          new ClientRequest.Writer(
+              request.getPathParameter("writer"), requireField("token", body.token()));
+    } else if (body.token() != null) {
+      throw GenlockException.invalidArgument(
+          "field token applies only to " + WRITER_PATH + "/rows");
+    }
+    SourceWriter writer = client.openWriter(source.name(), source.number(), body.revision());
+    long createdTimeMicros = writer.reserveCreatedTimes(rows.size());
+    byte[] block = writer.encodeRows(rows, createdTimeMicros);
+    if (options.dryRun()) {
+      return new RowsReply(rows.size());
+    }
+    if (options.idempotencyKey() != null) {
+      long firstMicros =
+          recordAttempt(new WriteKey(source, options.idempotencyKey()), request, createdTimeMicros);
+      block = firstMicros == createdTimeMicros ? block : writer.encodeRows(rows, firstMicros);
+    }
+    client.writeBlock(writer.getSource().keyspaceId(), block, kind, session);
+    return new RowsReply(rows.size());
+  }
+
+  /**
+   * Returns the created time of the first attempt with {@code key}. A retry that reuses it writes
+   * identical rows, and so cannot replace a later write that has the same event time.
+   */
+  private long recordAttempt(WriteKey key, ApiRequest request, long createdTimeMicros) {
+    String bodyHash = new CanonicalForm("genlock.rows.v1").add(request.getBodyText()).computeHash();
+    FirstAttempt first =
+        firstAttempts.get(key, unused -> new FirstAttempt(bodyHash, createdTimeMicros));
+    if (!first.bodyHash().equals(bodyHash)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "Idempotency-Key %s was already used with different rows"
+              .formatted(GenlockException.formatValue(key.idempotencyKey())));
+    }
+    return first.createdTimeMicros();
+  }
+
+  private Object openWriter(ApiRequest request) {
+    GenerationName source = request.getGeneration();
+    // The revision is checked first, so that a mismatched producer does not fence the running one.
+    client.openWriter(source.name(), source.number(), request.parseBody(OpenBody.class).revision());
+    return client.callAdmin(
+        new AdminRequest.OpenWriter(
+            source.name(), source.number(), request.getPathParameter("writer")),
+        request.getAdminOptions());
+  }
+
+  private Object checkpointWriter(ApiRequest request) {
+    GenerationName source = request.getGeneration();
+    CheckpointBody body = request.parseBody(CheckpointBody.class);
+    List<AdminRequest.SkippedPositions> skipped =
+        requireField("skipped", Objects.requireNonNullElse(body.skipped(), List.of()));
+    skipped.forEach(range -> requireField("skipped[].partition", range.partition()));
+    return client.callAdmin(
+        new AdminRequest.CheckpointWriter(
+            source.name(),
+            source.number(),
+            request.getPathParameter("writer"),
+            requireField("token", body.token()),
+            requireField("positions", Objects.requireNonNullElse(body.positions(), Map.of())),
+            parseTime("watermark", body.watermark()),
+            skipped,
+            body.rejectedRecordCount(),
+            body.lastRejection()),
+        request.getAdminOptions());
+  }
+
+  private Object closeWriter(ApiRequest request) {
+    GenerationName source = request.getGeneration();
+    long token = requireField("token", request.parseBody(CloseBody.class).token());
+    return client.callAdmin(
+        new AdminRequest.CloseWriter(
+            source.name(), source.number(), request.getPathParameter("writer"), token),
+        request.getAdminOptions());
+  }
+
+  private Object beginLoad(ApiRequest request) {
+    GenerationName source = request.getGeneration();
+    BeginLoadBody body = request.parseBody(BeginLoadBody.class);
+    return client.callAdmin(
+        new AdminRequest.BeginLoad(
+            source.name(),
+            source.number(),
+            requireField("row_count", body.rowCount()),
+            body.byteCount()));
+  }
+
+  private Object sealLoad(ApiRequest request) {
+    GenerationName source = request.getGeneration();
+    SealLoadBody body = request.parseBody(SealLoadBody.class);
+    return client.callAdmin(
+        new AdminRequest.SealLoad(
+            source.name(),
+            source.number(),
+            requireField("row_count", body.rowCount()),
+            requireField("expected_row_count", body.expectedRowCount()),
+            parseTime("as_of", body.asOf()),
+            parseTime("newest_event_time", body.newestEventTime()),
+            body.full()),
+        request.getAdminOptions());
+  }
+
+  private static @Nullable Instant parseTime(String field, @Nullable String text) {
+    try {
+      return text == null ? null : Timestamps.toInstant(Timestamps.parseMicros(text));
+    } catch (GenlockException e) {
+      throw e.withContext("field " + field);
+    }
+  }
+}

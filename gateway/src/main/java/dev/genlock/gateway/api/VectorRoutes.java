@@ -1,0 +1,68 @@
+package dev.genlock.gateway.api;
+
+import static dev.genlock.gateway.http.ApiRequest.requireField;
+
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.gateway.http.ApiRequest;
+import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.ReaderCache;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that read feature vectors. */
+public final class VectorRoutes {
+  private static final int MAX_VALUE_COUNT = 1_000_000;
+
+  private record VectorsBody(
+      String deployment,
+      String manifest,
+      List<Map<String, Object>> entities,
+      @Nullable List<String> features) {}
+
+  private record ViewVectorsBody(List<Map<String, Object>> entities) {}
+
+  private final GenlockClient client;
+  private final ReaderCache readers;
+
+  public VectorRoutes(GenlockClient client, ReaderCache readers) {
+    this.client = client;
+    this.readers = readers;
+  }
+
+  public void register(Router router) {
+    router.addPost("/v1/vectors", List.of(), this::readVectors);
+    router.addPost(AdminRoutes.VIEW_PATH + "/vectors", List.of(), this::readViewVectors);
+  }
+
+  private byte[] readVectors(ApiRequest request) {
+    VectorsBody body = request.parseBody(VectorsBody.class);
+    String deployment = requireField("deployment", body.deployment());
+    String manifestId = requireField("manifest", body.manifest());
+    List<Map<String, Object>> entities = requireField("entities", body.entities());
+    ApiRequest.checkElements("features", body.features());
+    return read(readers.getReader(deployment, manifestId, body.features()), entities);
+  }
+
+  private byte[] readViewVectors(ApiRequest request) {
+    GenerationName view = request.getGeneration();
+    List<Map<String, Object>> entities =
+        requireField("entities", request.parseBody(ViewVectorsBody.class).entities());
+    try (FeatureReader reader = client.openViewReader(view.name(), view.number())) {
+      return read(reader, entities);
+    }
+  }
+
+  private static byte[] read(FeatureReader reader, List<Map<String, Object>> entities) {
+    int featureCount = reader.getFeatures().size();
+    if ((long) entities.size() * featureCount > MAX_VALUE_COUNT) {
+      throw GenlockException.limitExceeded(
+          "%d entities with %d features each exceed the limit of %d values"
+              .formatted(entities.size(), featureCount, MAX_VALUE_COUNT));
+    }
+    return VectorJson.encode(reader.getVectors(entities));
+  }
+}

@@ -1,0 +1,147 @@
+package dev.genlock.gateway.http;
+
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.json.JsonCodec;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Registers JSON routes and runs their handlers. Each request gets a virtual thread, so a handler
+ * may wait for the cluster or parse a large body without blocking an event loop.
+ *
+ * <p>Requests in progress share a budget of bytes. Each is charged its Content-Length or a minimum,
+ * and one that does not fit is rejected with OVERLOADED before its body is read.
+ */
+public final class Router {
+  public static final int MAX_BODY_SIZE = 16 << 20;
+  private static final int BUDGET_BYTES = 128 << 20;
+  private static final int MIN_CHARGE_BYTES = 16 << 10;
+  private static final int UNKNOWN_LENGTH_CHARGE_BYTES = 1 << 20;
+  private static final List<String> CHANGE_PARAMETERS = List.of("dry_run", "expect_epoch");
+  private static final Duration[] LATENCY_BUCKETS =
+      LongStream.of(1, 2, 5, 10, 25, 100, 1000, 10_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  /** Computes a reply: a record to serialize, or a byte[] that already holds JSON. */
+  @FunctionalInterface
+  public interface Handler {
+    Object handle(ApiRequest request);
+  }
+
+  private final ServerBuilder builder;
+  private final MeterRegistry meters;
+  private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+  private final Executor executor = Thread::startVirtualThread;
+
+  public Router(ServerBuilder builder, MeterRegistry meters) {
+    this.builder = builder;
+    this.meters = meters;
+  }
+
+  /** Adds a GET route that accepts the query {@code parameters}. */
+  public void addGet(String path, List<String> parameters, Handler handler) {
+    add(HttpMethod.GET, path, parameters, handler);
+  }
+
+  /** Adds a POST route that accepts the query {@code parameters}. */
+  public void addPost(String path, List<String> parameters, Handler handler) {
+    add(HttpMethod.POST, path, parameters, handler);
+  }
+
+  /** Adds a POST route that accepts the parameters of {@link ApiRequest#getAdminOptions}. */
+  public void addChange(String path, Handler handler) {
+    addPost(path, CHANGE_PARAMETERS, handler);
+  }
+
+  private void add(HttpMethod method, String path, List<String> parameters, Handler handler) {
+    builder.route().methods(method).path(path).build(new RouteService(path, parameters, handler));
+  }
+
+  private final class RouteService implements HttpService {
+    private final String path;
+    private final List<String> parameters;
+    private final Handler handler;
+    private final Map<Integer, Timer> timersByStatus = new ConcurrentHashMap<>();
+
+    RouteService(String path, List<String> parameters, Handler handler) {
+      this.path = path;
+      this.parameters = parameters;
+      this.handler = handler;
+    }
+
+    @Override
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+      long startNanos = System.nanoTime();
+      long length = request.headers().contentLength();
+      int charge =
+          length < 0 && request.method() == HttpMethod.POST
+              ? UNKNOWN_LENGTH_CHARGE_BYTES
+              : Math.clamp(length, MIN_CHARGE_BYTES, MAX_BODY_SIZE);
+      if (!budget.tryAcquire(charge)) {
+        return recordReply(
+            ErrorReplies.create(
+                ErrorCode.OVERLOADED, "the gateway has too many requests in progress"),
+            startNanos);
+      }
+      return HttpResponse.of(
+          request
+              .aggregate()
+              .thenApplyAsync(
+                  aggregated ->
+                      recordReply(callHandler(new ApiRequest(context, aggregated)), startNanos),
+                  executor)
+              .whenComplete((reply, error) -> budget.release(charge)));
+    }
+
+    private AggregatedHttpResponse callHandler(ApiRequest request) {
+      try {
+        request.checkParameters(parameters);
+        Object reply = handler.handle(request);
+        byte[] json =
+            reply instanceof byte[] bytes ? bytes : JsonCodec.getMapper().writeValueAsBytes(reply);
+        return AggregatedHttpResponse.of(HttpStatus.OK, MediaType.JSON, json);
+      } catch (GenlockException e) {
+        return ErrorReplies.create(e.getCode(), e.getMessage());
+      } catch (RuntimeException e) {
+        LOG.error("the handler of {} failed", path, e);
+        return ErrorReplies.create(ErrorCode.INTERNAL, "internal error; see the gateway's log");
+      }
+    }
+
+    private HttpResponse recordReply(AggregatedHttpResponse reply, long startNanos) {
+      timersByStatus
+          .computeIfAbsent(reply.status().code(), this::createTimer)
+          .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+      return reply.toHttpResponse();
+    }
+
+    private Timer createTimer(int status) {
+      return Timer.builder("genlock.gateway.requests")
+          .tags("route", path, "status", Integer.toString(status))
+          .serviceLevelObjectives(LATENCY_BUCKETS)
+          .register(meters);
+    }
+  }
+}

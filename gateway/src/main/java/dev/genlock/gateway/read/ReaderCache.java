@@ -1,0 +1,102 @@
+package dev.genlock.gateway.read;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open readers of a gateway, bounded in number. Thread-safe; a miss blocks the caller.
+ *
+ * <p>Nothing cached here can be out of date: a manifest is immutable, and a reader checks its route
+ * on every read. Idle readers are closed because each counts as a process that uses its manifest.
+ */
+public final class ReaderCache {
+  private static final int MAX_READER_COUNT = 4096;
+  private static final int MAX_SELECTION_COUNT = 16;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Longer than a read's deadline, so that eviction fails no read in progress. */
+  private static final long CLOSE_DELAY_SECONDS = 5;
+
+  private record Key(String deployment, String manifestId) {}
+
+  private record Entry(FeatureReader reader, Cache<List<String>, FeatureReader> selections) {}
+
+  private final GenlockClient client;
+  private final Cache<String, Manifest> manifests =
+      Caffeine.newBuilder().maximumSize(MAX_READER_COUNT).build();
+  private final Cache<Key, Entry> entries =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_READER_COUNT)
+          .expireAfterAccess(IDLE_TIMEOUT)
+          .scheduler(Scheduler.systemScheduler())
+          .<Key, Entry>evictionListener((key, entry, cause) -> scheduleClose(entry))
+          .build();
+
+  public ReaderCache(GenlockClient client) {
+    this.client = client;
+  }
+
+  /**
+   * Returns a reader for one request. The caller must not close it.
+   *
+   * @param features the argument of {@link FeatureReader#select}, or null for all features
+   */
+  public FeatureReader getReader(
+      String deployment, String manifestId, @Nullable List<String> features) {
+    Key key = new Key(deployment, manifestId);
+    Entry cached = entries.getIfPresent(key);
+    Entry entry = cached != null ? cached : openEntry(key);
+    return features == null
+        ? entry.reader()
+        : entry.selections().get(features, entry.reader()::select);
+  }
+
+  /** Opens outside the cache's lock, so that a slow registry delays no other deployment. */
+  private Entry openEntry(Key key) {
+    Names.checkName("deployment", key.deployment());
+    FeatureReader reader = client.openReader(key.deployment(), getManifest(key));
+    Entry entry = new Entry(reader, Caffeine.newBuilder().maximumSize(MAX_SELECTION_COUNT).build());
+    Entry concurrent = entries.asMap().putIfAbsent(key, entry);
+    if (concurrent == null) {
+      return entry;
+    }
+    reader.close();
+    return concurrent;
+  }
+
+  private Manifest getManifest(Key key) {
+    Manifest manifest = manifests.getIfPresent(key.manifestId());
+    if (manifest != null) {
+      return manifest;
+    }
+    try {
+      manifest = client.callAdmin(new AdminRequest.GetManifest(key.manifestId()));
+    } catch (GenlockException e) {
+      throw e.getCode() == ErrorCode.NOT_FOUND
+          ? new GenlockException(ErrorCode.MANIFEST_NOT_ADMITTED, e.getMessage(), e)
+          : e;
+    }
+    manifests.put(key.manifestId(), manifest);
+    return manifest;
+  }
+
+  private static void scheduleClose(@Nullable Entry entry) {
+    if (entry != null) {
+      CompletableFuture.delayedExecutor(CLOSE_DELAY_SECONDS, TimeUnit.SECONDS)
+          .execute(entry.reader()::close);
+    }
+  }
+}
