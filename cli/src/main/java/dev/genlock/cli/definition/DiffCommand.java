@@ -28,7 +28,7 @@ public final class DiffCommand extends GatewayCommand {
     TextTable table = new TextTable("FIELD", reply.left(), reply.right());
     reply
         .differences()
-        .forEach(change -> table.addRow(change.field(), change.left(), change.right()));
+        .forEach(change -> table.addRow(change.field(), change.before(), change.after()));
     return table.isEmpty() ? "No differences." : table.toString();
   }
 }

@@ -91,8 +91,8 @@ public record SourceProgress(
     for (int i = 1; i < covered.size(); i++) {
       gaps.add(
           new Gap(
-              covered.get(i - 1).endMicros(),
-              covered.get(i).startMicros(),
+              /* startMicros= */ covered.get(i - 1).endMicros(),
+              /* endMicros= */ covered.get(i).startMicros(),
               "writes stopped for longer than max_lag and resumed without positions"));
     }
     gaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
