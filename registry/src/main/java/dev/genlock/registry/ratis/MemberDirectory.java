@@ -2,7 +2,7 @@ package dev.genlock.registry.ratis;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
-import dev.genlock.registry.state.VersionedCodec;
+import dev.genlock.protocol.transport.MessageCodec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -50,12 +50,13 @@ final class MemberDirectory {
       Identity identity = new Identity(new Member(address, consensusPort, diskId), List.of());
       Files.createDirectories(directory);
       DirectorySync.force(directory.resolve(".."));
-      DirectorySync.writeFile(identityFile, VersionedCodec.encode(VERSION, identity));
+      DirectorySync.writeFile(identityFile, MessageCodec.encodeVersioned(VERSION, identity));
       return new MemberDirectory(directory, identity, true);
     }
     Identity identity;
     try {
-      identity = VersionedCodec.decode(VERSION, Files.readAllBytes(identityFile), Identity.class);
+      identity =
+          MessageCodec.decodeVersioned(VERSION, Files.readAllBytes(identityFile), Identity.class);
     } catch (GenlockException e) {
       throw e.withContext(identityFile.toString());
     }
@@ -95,7 +96,7 @@ final class MemberDirectory {
     DirectorySync.force(getStorageDirectory());
     DirectorySync.force(directory);
     DirectorySync.writeFile(
-        directory.resolve(IDENTITY_FILE), VersionedCodec.encode(VERSION, identity));
+        directory.resolve(IDENTITY_FILE), MessageCodec.encodeVersioned(VERSION, identity));
   }
 
   /** Returns an id that differs between clusters, so that Ratis refuses another one's messages. */

@@ -2,7 +2,7 @@ package dev.genlock.registry.ratis;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.registry.state.VersionedCodec;
+import dev.genlock.protocol.transport.MessageCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -24,12 +24,12 @@ record MemberReport(
   private static final byte VERSION = 1;
 
   byte[] encodeFrame() {
-    byte[] body = VersionedCodec.encode(VERSION, this);
+    byte[] body = MessageCodec.encodeVersioned(VERSION, this);
     return ByteBuffer.allocate(1 + body.length).put(FrameType.REGISTRY_MEMBER).put(body).array();
   }
 
   static MemberReport decodeFrame(byte[] buffer, int offset, int length) {
-    return VersionedCodec.decode(
+    return MessageCodec.decodeVersioned(
         VERSION, Arrays.copyOfRange(buffer, offset + 1, offset + length), MemberReport.class);
   }
 }

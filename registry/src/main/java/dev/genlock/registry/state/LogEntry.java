@@ -1,5 +1,7 @@
 package dev.genlock.registry.state;
 
+import dev.genlock.protocol.transport.MessageCodec;
+
 /**
  * One entry of the consensus log.
  *
@@ -9,10 +11,10 @@ public record LogEntry(long proposerId, long sequence, long clusterTimeMicros, C
   private static final byte FORMAT_VERSION = 1;
 
   public byte[] encode() {
-    return VersionedCodec.encode(FORMAT_VERSION, this);
+    return MessageCodec.encodeVersioned(FORMAT_VERSION, this);
   }
 
   public static LogEntry decode(byte[] bytes) {
-    return VersionedCodec.decode(FORMAT_VERSION, bytes, LogEntry.class);
+    return MessageCodec.decodeVersioned(FORMAT_VERSION, bytes, LogEntry.class);
   }
 }

@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.roster.RosterProposals;
@@ -119,7 +120,7 @@ public final class RegistryState {
   }
 
   public byte[] takeSnapshot(Catalog catalog) {
-    return VersionedCodec.encode(
+    return MessageCodec.encodeVersioned(
         SNAPSHOT_VERSION,
         new Snapshot(
             clusterId,
@@ -132,7 +133,7 @@ public final class RegistryState {
   }
 
   public void restoreSnapshot(byte[] bytes, Catalog catalog) {
-    Snapshot snapshot = VersionedCodec.decode(SNAPSHOT_VERSION, bytes, Snapshot.class);
+    Snapshot snapshot = MessageCodec.decodeVersioned(SNAPSHOT_VERSION, bytes, Snapshot.class);
     clusterId = snapshot.clusterId();
     replicationFactor = snapshot.replicationFactor();
     clusterTimeMicros = snapshot.clusterTimeMicros();
