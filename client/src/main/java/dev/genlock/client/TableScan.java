@@ -42,8 +42,11 @@ final class TableScan {
 
   private @Nullable NodeLink findTarget() {
     Topology.ShardMap shardMap = topology.getShardMap(keyspaceId);
-    if (shards.isEmpty() && shardMap.isKnown()) {
+    if (shardMap.isKnown() && !shards.equals(shardMap.listShards())) {
+      // The first page, or the keyspace has new shards and the scan starts again.
       shards = shardMap.listShards();
+      shardIndex = 0;
+      cursor = null;
     }
     return shards.isEmpty() ? null : topology.findPrimaryLink(shards.get(shardIndex));
   }

@@ -2,14 +2,25 @@ package dev.genlock.core.image;
 
 import dev.genlock.core.definition.EntityDefinition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One set of entity keys, hashed into shards.
  *
+ * @param reshard the replacement of the shards that is in progress, if any
  * @param shardIds the shard of each equal slot of the hash space. A shard may own several slots,
  *     and repeating every element twice describes the same mapping.
  */
-public record Keyspace(int id, List<EntityDefinition> entities, List<Integer> shardIds) {
+public record Keyspace(
+    int id, List<EntityDefinition> entities, List<Integer> shardIds, @Nullable Reshard reshard) {
+  public Keyspace(int id, List<EntityDefinition> entities, List<Integer> shardIds) {
+    this(id, entities, shardIds, null);
+  }
+
+  public Keyspace withShards(List<Integer> newShardIds, @Nullable Reshard newReshard) {
+    return new Keyspace(id, entities, newShardIds, newReshard);
+  }
+
   /** Maps a key hash to a slot by its upper 32 bits. */
   public static int getSlotIndex(long keyHash, int slotCount) {
     return (int) (((keyHash >>> 32) * slotCount) >>> 32);

@@ -67,6 +67,12 @@ public sealed interface NodeMessage {
       List<Roster.Reader> readers)
       implements NodeMessage {}
 
+  /**
+   * The shard's primary is ready to leave the reshard phase that began at {@code phaseEpoch}. It
+   * has no reply.
+   */
+  record ReshardReady(int shardId, long phaseEpoch) implements NodeMessage {}
+
   /** The answer to {@link RegistryMessage.StatusRequest}. */
   record StatusReply(long requestId, NodeStatus status) implements NodeMessage {}
 

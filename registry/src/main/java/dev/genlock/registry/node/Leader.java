@@ -11,6 +11,7 @@ import dev.genlock.registry.membership.FailureDetector;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.placement.PlacementPlanner;
+import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.TargetChange;
 import dev.genlock.registry.roster.MemberHealth;
 import dev.genlock.registry.state.Command;
@@ -86,6 +87,12 @@ final class Leader {
     if (fencedEpoch > state.getFencedEpoch() && !isPending(Command.ClearDeparting.class)) {
       submit(new Command.ClearDeparting(fencedEpoch));
     }
+    ReshardStep reshardStep =
+        isPending(Command.ChangeShards.class) ? null : planner.planReshard(image);
+    if (reshardStep != null) {
+      LOG.info("Resharding: {}", reshardStep);
+      submit(new Command.ChangeShards(reshardStep));
+    }
     if (!isPending(Command.SetTargets.class)) {
       List<TargetChange> changes =
           planner.planChanges(
@@ -122,6 +129,10 @@ final class Leader {
       LOG.info("Store node {} stopped: {}", node.id(), message.reason());
       detector.onStopped(node);
     }
+  }
+
+  void onReshardReady(NodeMessage.ReshardReady message) {
+    planner.recordReshardReady(message);
   }
 
   void onProposal(NodeMessage.ProposeRoster proposal) {

@@ -261,6 +261,7 @@ public final class RegistryNode implements LogListener {
         }
       }
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
+      case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);
       case NodeMessage.AdminCall call ->
           catalog.handleAdminRequest(

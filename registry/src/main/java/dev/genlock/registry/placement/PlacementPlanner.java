@@ -2,6 +2,7 @@ package dev.genlock.registry.placement;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
@@ -49,10 +50,12 @@ public final class PlacementPlanner {
   private final StatusSource statusSource;
   private final ClusterLoad load;
   private final CachePlanner cachePlanner = new CachePlanner();
+  private final ReshardPlanner reshardPlanner = new ReshardPlanner();
   private List<String> assignableIds = List.of();
   private long membershipChangedNanos;
   private long plannedNanos;
   private long sampledNanos;
+  private long reshardPlannedNanos;
 
   public PlacementPlanner(
       EventLoop loop, StatusSource statusSource, ToLongFunction<String> getMemoryUsedBytes) {
@@ -61,6 +64,7 @@ public final class PlacementPlanner {
     this.statusSource = statusSource;
     this.plannedNanos = loop.getNanoTime();
     this.membershipChangedNanos = plannedNanos;
+    this.reshardPlannedNanos = plannedNanos;
     this.sampledNanos = plannedNanos - SAMPLING_INTERVAL_NANOS;
   }
 
@@ -99,7 +103,9 @@ public final class PlacementPlanner {
     PlacementDraft draft = new PlacementDraft(image, load);
     VoterPlanner voterPlanner = new VoterPlanner(draft);
     voterPlanner.replaceVoters(leavingIds);
-    if (nowNanos - membershipChangedNanos >= SETTLING_NANOS) {
+    boolean resharding =
+        image.keyspaces().values().stream().anyMatch(keyspace -> keyspace.reshard() != null);
+    if (nowNanos - membershipChangedNanos >= SETTLING_NANOS && !resharding) {
       voterPlanner.balance();
     }
     cachePlanner.planCaches(draft, load, leavingIds, nowNanos);
@@ -108,6 +114,25 @@ public final class PlacementPlanner {
       LOG.info("Changing the targets of {} shards, first {}", changes.size(), changes.getFirst());
     }
     return changes;
+  }
+
+  public void recordReshardReady(NodeMessage.ReshardReady message) {
+    reshardPlanner.recordReady(message, loop.getNanoTime());
+  }
+
+  /**
+   * Returns the next step of a reshard, or null. One starts only while the membership is settled.
+   */
+  public @Nullable ReshardStep planReshard(ClusterImage image) {
+    long nowNanos = loop.getNanoTime();
+    ReshardStep step = reshardPlanner.planAdvance(image, nowNanos);
+    if (step == null
+        && nowNanos - membershipChangedNanos >= SETTLING_NANOS
+        && nowNanos - reshardPlannedNanos >= SAMPLING_INTERVAL_NANOS) {
+      reshardPlannedNanos = nowNanos;
+      step = reshardPlanner.planStart(image, load, nowNanos);
+    }
+    return step;
   }
 
   private void sampleLoad(ClusterImage image) {

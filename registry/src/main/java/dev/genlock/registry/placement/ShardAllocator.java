@@ -14,7 +14,7 @@ import java.util.SortedMap;
 /** Creates the shards of a new keyspace. They are empty, so every replica starts as a reader. */
 public final class ShardAllocator {
   private static final int SHARDS_PER_NODE = 2;
-  private static final int MIN_SHARD_COUNT = 6;
+  static final int MIN_SHARD_COUNT = 6;
   private static final int MAX_SHARD_COUNT = 2048;
 
   private ShardAllocator() {}
@@ -22,18 +22,34 @@ public final class ShardAllocator {
   /** Adds the rosters to {@code editor} and returns their shard ids. */
   public static List<Integer> createShards(
       ImageEditor editor, int keyspaceId, int replicationFactor) {
-    Collection<NodeInfo> nodes = editor.nodes.getAll().values();
-    long nodeCount = nodes.stream().filter(VoterLayout::isAssignable).count();
+    long nodeCount = countAssignable(editor.nodes.getAll().values());
     if (nodeCount < replicationFactor) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE,
           "a new keyspace needs %d live store nodes that are not draining, but the cluster has %d"
               .formatted(replicationFactor, nodeCount));
     }
+    return createShards(editor, keyspaceId, replicationFactor, getInitialShardCount(nodeCount));
+  }
+
+  static long countAssignable(Collection<NodeInfo> nodes) {
+    return nodes.stream().filter(VoterLayout::isAssignable).count();
+  }
+
+  static int getInitialShardCount(long nodeCount) {
+    return Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
+  }
+
+  /** The keyspace's existing shards are about to be replaced, so they do not count as load. */
+  static List<Integer> createShards(
+      ImageEditor editor, int keyspaceId, int replicationFactor, int shardCount) {
     SortedMap<Integer, Roster> rosters = editor.rosters.getAll();
-    VoterLayout layout = new VoterLayout(nodes, rosters.values());
+    VoterLayout layout =
+        new VoterLayout(
+            editor.nodes.getAll().values(),
+            rosters.values().stream().filter(roster -> roster.keyspaceId() != keyspaceId).toList());
     int firstShardId = rosters.isEmpty() ? 1 : rosters.lastKey() + 1;
-    int shardCount = Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
+
     List<Integer> shardIds = new ArrayList<>();
     for (int shardId = firstShardId; shardId < firstShardId + shardCount; shardId++) {
       List<String> nodeIds =

@@ -3,6 +3,7 @@ package dev.genlock.registry.state;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.membership.ProcessRef;
+import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.TargetChange;
 import java.util.List;
 
@@ -29,6 +30,9 @@ public sealed interface Command {
 
   /** Applies the decisions of the placement planner. */
   record SetTargets(List<TargetChange> changes) implements Command {}
+
+  /** Starts or advances the reshard of a keyspace. */
+  record ChangeShards(ReshardStep step) implements Command {}
 
   /** A command that only the catalog can decode. */
   @SuppressWarnings("ArrayRecordComponent")

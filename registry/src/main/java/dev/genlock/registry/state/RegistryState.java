@@ -98,6 +98,7 @@ public final class RegistryState {
         new RosterRepair(editor).clearDeparting(fencedEpoch);
       }
       case Command.SetTargets command -> command.changes().forEach(change -> change.apply(editor));
+      case Command.ChangeShards command -> command.step().apply(editor, replicationFactor);
       case Command.CatalogCommand command -> {
         try {
           result = catalog.apply(command.command(), editor, clusterTimeMicros);

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -16,6 +17,7 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.BatchLimits;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -101,12 +103,7 @@ public final class Materializer {
           ErrorCode.NOT_PRIMARY,
           "node " + session.getSelf().nodeId() + " is not the primary of shard " + write.shardId());
     }
-    long waitingBytes = 0;
-    for (ShardWriter other : writers.values()) {
-      waitingBytes += other.getWaitingBytes();
-    }
-    if (writer.getWaitingBytes() > MAX_WAITING_BYTES_PER_SHARD
-        || waitingBytes > MAX_WAITING_BYTES) {
+    if (isQueueFull(writer)) {
       throw new GenlockException(
           ErrorCode.OVERLOADED,
           "shard "
@@ -123,6 +120,12 @@ public final class Materializer {
     }
     Keyspace keyspace =
         Objects.requireNonNull(session.getImage().keyspaces().get(writer.getKeyspaceId()));
+    Reshard reshard = keyspace.reshard();
+    if (reshard != null && reshard.phase() != Reshard.Phase.COPYING) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "the keyspace of shard " + write.shardId() + " is switching to new shards");
+    }
     WriteValidator.validate(write, keyspace, generations, getClusterTimeMicros());
     writer.add(
         new ShardWriter.Write(
@@ -157,6 +160,27 @@ public final class Materializer {
       }
     }
     return completed;
+  }
+
+  Collection<ShardWriter> getWriters() {
+    return writers.values();
+  }
+
+  @Nullable ShardWriter findWriter(int shardId) {
+    return writers.get(shardId);
+  }
+
+  boolean hasCapacity(ShardWriter writer) {
+    return !isQueueFull(writer) && hasFreeMemory.getAsBoolean();
+  }
+
+  private boolean isQueueFull(ShardWriter writer) {
+    long waitingBytes = 0;
+    for (ShardWriter other : writers.values()) {
+      waitingBytes += other.getWaitingBytes();
+    }
+    return writer.getWaitingBytes() > MAX_WAITING_BYTES_PER_SHARD
+        || waitingBytes > MAX_WAITING_BYTES;
   }
 
   long getClusterTimeMicros() {

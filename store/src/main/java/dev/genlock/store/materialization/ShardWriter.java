@@ -36,12 +36,16 @@ final class ShardWriter implements Primary.Listener {
   private final ArrayDeque<Write> waiting = new ArrayDeque<>();
   private final List<Write> appended = new ArrayList<>();
   private final ArrayDeque<ShardTable.View> backfills = new ArrayDeque<>();
+  private boolean awaitsCompilation;
   private long backfillCursor;
   private long waitingBytes;
   private boolean tablesMatchImage;
   private boolean canCompute;
   private boolean owesAnnouncement;
   private boolean completesBackfill;
+
+  /** Receives every committed write while this is an old shard of a reshard. */
+  @Nullable ShardExporter exporter;
 
   /** {@code callback} receives null once the rows are saved, or the failure. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -77,6 +81,24 @@ final class ShardWriter implements Primary.Listener {
     return waitingBytes;
   }
 
+  boolean isEstablished() {
+    return primary.isEstablished();
+  }
+
+  /** Returns whether every accepted write has committed. */
+  boolean hasNoWrites() {
+    return primary.isEstablished() && waiting.isEmpty() && appended.isEmpty();
+  }
+
+  /** Returns whether every maintained view is complete in this shard. */
+  boolean hasAllViews() {
+    return primary.isEstablished()
+        && tablesMatchImage
+        && !awaitsCompilation
+        && backfills.isEmpty()
+        && !completesBackfill;
+  }
+
   void add(Write write) {
     waiting.add(write);
     waitingBytes += write.rows.length;
@@ -90,6 +112,11 @@ final class ShardWriter implements Primary.Listener {
 
   @Override
   public void onIdle() {
+    if (exporter != null) {
+      for (Write write : appended) {
+        exporter.forward(write.rows);
+      }
+    }
     complete(appended, null);
     owesAnnouncement = true;
     if (completesBackfill) {
@@ -153,8 +180,10 @@ final class ShardWriter implements Primary.Listener {
   /** Adds the commands that start and drop tables, and returns whether there are any. */
   private boolean addTableCommands(EntryBuilder builder) {
     List<TableCommand> commands = new ArrayList<>();
+    awaitsCompilation = false;
     for (GenerationIndex.View view : generations.getViews()) {
       ViewGeneration generation = view.generation;
+      awaitsCompilation |= view.evaluator == null;
       if (generation.keyspaceId() == keyspaceId
           && !view.stopping
           && view.evaluator != null

@@ -12,7 +12,6 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.table.RowTable;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every row of a write before any is accepted. */
@@ -72,7 +71,7 @@ final class WriteValidator {
                   getName(source),
                   field,
                   Timestamps.format(timeMicros),
-                  TimeUnit.MICROSECONDS.toSeconds(TimeLimits.MAX_FUTURE_MICROS),
+                  TimeLimits.MAX_FUTURE_MICROS / 1_000_000,
                   Timestamps.format(clusterTimeMicros)));
     }
   }

@@ -2,6 +2,8 @@ package dev.genlock.store.node;
 
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.RowBlockReader;
@@ -59,7 +61,7 @@ final class StatusCollector {
               viewByteCount,
               state.getReadKeyCount(),
               state.getWrittenRowCount()));
-      if (replica.isLeading()) {
+      if (replica.isLeading() && isInUse(state.getShardId())) {
         select(state, state.getSources(), request.sourceIds(), ShardTable.Source.class)
             .forEach(this::addSource);
         select(state, state.getViews(), request.viewIds(), ShardTable.View.class)
@@ -68,6 +70,13 @@ final class StatusCollector {
     }
     return new NodeStatus(
         image.epoch(), shards, List.copyOf(sources.values()), List.copyOf(views.values()), routes);
+  }
+
+  /** The idle shards of a reshard repeat the rows of the others. */
+  private boolean isInUse(int shardId) {
+    Roster roster = image.rosters().get(shardId);
+    Keyspace keyspace = roster == null ? null : image.keyspaces().get(roster.keyspaceId());
+    return keyspace != null && keyspace.shardIds().contains(shardId);
   }
 
   private static <T extends ShardTable> Collection<T> select(

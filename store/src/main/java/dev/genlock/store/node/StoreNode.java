@@ -13,8 +13,10 @@ import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.materialization.Materializer;
+import dev.genlock.store.materialization.ReshardParticipant;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.replication.PeerLinks;
+import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ReplicationMetrics;
@@ -40,6 +42,7 @@ public final class StoreNode {
   private final PeerLinks links;
   private final ReplicaSet replicas;
   private final Materializer materializer;
+  private final ReshardParticipant resharding;
   private final ClientService clients;
 
   /**
@@ -96,6 +99,9 @@ public final class StoreNode {
             host.compiler,
             settings.batchLimits(),
             () -> host.memory.getUsedBytes() < settings.memoryLimitBytes());
+    resharding =
+        new ReshardParticipant(
+            materializer, session, links, host.loop.getRandom(), settings.batchLimits());
     clients =
         new ClientService(
             host.loop,
@@ -121,7 +127,14 @@ public final class StoreNode {
 
   /** Returns the handler of a connection to the peer port, which belongs to the protocol loop. */
   public FrameHandler acceptPeer(Connection connection) {
-    return links.createHandler(replicas::receive);
+    return links.createHandler(
+        (sender, message) -> {
+          switch (message) {
+            case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
+            case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
+            default -> replicas.receive(sender, message);
+          }
+        });
   }
 
   /** Returns the newest lease. Thread-safe. */
@@ -138,6 +151,7 @@ public final class StoreNode {
   private void tick() {
     host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
     replicas.tick();
+    resharding.tick();
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
       host.memory.reclaim();
     }

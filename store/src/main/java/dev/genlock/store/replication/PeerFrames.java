@@ -10,6 +10,8 @@ import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.Import;
+import dev.genlock.store.replication.PeerMessage.ImportAck;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
@@ -34,6 +36,8 @@ final class PeerFrames {
   private static final byte SNAPSHOT_ACK = 6;
   private static final byte LOG_QUERY = 7;
   private static final byte LOG_REPLY = 8;
+  private static final byte IMPORT = 9;
+  private static final byte IMPORT_ACK = 10;
   private static final int MAX_FIXED_BYTES = 64;
 
   private ByteBuffer output = allocate(1024);
@@ -53,7 +57,7 @@ final class PeerFrames {
   }
 
   void sendFrame(Connection connection) {
-    connection.send(output.array(), 0, output.position());
+    connection.send(output.array(), output.arrayOffset(), output.position());
   }
 
   void add(PeerMessage message) {
@@ -81,6 +85,14 @@ final class PeerFrames {
       }
       case SnapshotAck ack ->
           putHeader(SNAPSHOT_ACK, message).putLong(ack.snapshotId()).putInt(ack.sequence());
+      case Import rows -> {
+        putHeader(IMPORT, message)
+            .putInt(rows.oldShardId())
+            .putLong(rows.importId())
+            .putLong(rows.epoch());
+        putBytes(rows.rows());
+      }
+      case ImportAck ack -> putHeader(IMPORT_ACK, message).putLong(ack.importId());
       case LogQuery _ -> putHeader(LOG_QUERY, message);
       case LogReply reply -> {
         putHeader(LOG_REPLY, message).putLong(reply.lastTerm()).putLong(reply.lastIndex());
@@ -139,6 +151,9 @@ final class PeerFrames {
               input.get() != 0,
               getBytes(input));
       case SNAPSHOT_ACK -> new SnapshotAck(shardId, term, input.getLong(), input.getInt());
+      case IMPORT ->
+          new Import(shardId, input.getInt(), input.getLong(), input.getLong(), getBytes(input));
+      case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
       case LOG_QUERY -> new LogQuery(shardId, term);
       case LOG_REPLY ->
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));

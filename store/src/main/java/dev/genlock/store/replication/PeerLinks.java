@@ -54,7 +54,7 @@ public final class PeerLinks {
     };
   }
 
-  void send(String nodeId, PeerMessage message) {
+  public void send(String nodeId, PeerMessage message) {
     Link link = links.computeIfAbsent(nodeId, Link::new);
     if (link.queue.isEmpty()) {
       if (dirtyLinks.isEmpty()) {

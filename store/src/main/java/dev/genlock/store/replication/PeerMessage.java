@@ -7,8 +7,10 @@ import java.util.List;
 public sealed interface PeerMessage {
   int shardId();
 
-  /** Returns the sender's highest term. Messages of older terms are ignored. */
-  long term();
+  /** Returns the sender's highest term, or 0 between shards. A replica ignores older terms. */
+  default long term() {
+    return 0;
+  }
 
   /**
    * Entries that follow {@code (previousTerm, previousIndex)}, and the primary's commit index.
@@ -68,6 +70,14 @@ public sealed interface PeerMessage {
 
   /** Fences a durable member during cold recovery and asks for the end of its log. */
   record LogQuery(int shardId, long term) implements PeerMessage {}
+
+  /** Source rows that an old shard exports to a new one, sent under the image of {@code epoch}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Import(int shardId, int oldShardId, long importId, long epoch, byte[] rows)
+      implements PeerMessage {}
+
+  /** Tells the old shard that the rows of an import are saved. */
+  record ImportAck(int shardId, long importId) implements PeerMessage {}
 
   /** The end of a durable member's log. */
   record LogReply(int shardId, long term, long lastTerm, long lastIndex, String diskId)

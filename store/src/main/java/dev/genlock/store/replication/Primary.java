@@ -96,7 +96,8 @@ public final class Primary {
     streams.values().forEach(PeerStream::announceCommit);
   }
 
-  boolean isEstablished() {
+  /** Returns whether an entry of this term, and with it every earlier entry, has committed. */
+  public boolean isEstablished() {
     return log.getCommitTerm() == term;
   }
 

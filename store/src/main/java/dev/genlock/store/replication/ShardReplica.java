@@ -175,6 +175,7 @@ public final class ShardReplica {
           primary.handleSnapshotAck(sender, ack);
         }
       }
+      case PeerMessage.Import _, PeerMessage.ImportAck _ -> {}
       case LogReply reply -> {
         if (reply.term() == term && recovery != null) {
           recovery.handleReply(sender, reply);

@@ -215,7 +215,7 @@ public final class ClientService {
 
   private ClientReply.ScanPage readPage(ClientRequest.Scan scan) {
     ShardReplica replica = replicas.find(scan.shardId());
-    if (replica == null || !replica.isLeading()) {
+    if (replica == null || !replica.isLeading() || !view.isReader(replica.getState())) {
       throw new GenlockException(
           ErrorCode.NOT_PRIMARY, "the node does not lead shard " + scan.shardId());
     }

@@ -59,6 +59,12 @@ public final class ServingView {
     return routes.get(routeId);
   }
 
+  /** Returns whether the node is a reader of the shard, and a keyspace routes keys to it. */
+  boolean isReader(ShardState shard) {
+    return Arrays.stream(shardsByKeyspace)
+        .anyMatch(shards -> Arrays.asList(shards).contains(shard));
+  }
+
   /** Returns the shard of each hash slot, with null where the node is not a reader. */
   @Nullable ShardState[] getShards(int keyspaceId) {
     return keyspaceId < shardsByKeyspace.length ? shardsByKeyspace[keyspaceId] : NO_SHARDS;

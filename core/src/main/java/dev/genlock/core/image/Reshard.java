@@ -1,0 +1,25 @@
+package dev.genlock.core.image;
+
+import java.util.List;
+
+/**
+ * The replacement of all shards of a keyspace by a different number of new ones. Reads continue
+ * throughout. Writes are refused, and retried by clients, from SEALED until the reshard ends.
+ *
+ * @param idleShardIds the slots that clients do not use: the new ones, and after the switch the old
+ * @param phaseEpoch the epoch at which {@code phase} began
+ */
+public record Reshard(List<Integer> idleShardIds, Phase phase, long phaseEpoch) {
+  /** COPYING leads to SEALED, which leads to SWITCHED or, after a timeout, back to COPYING. */
+  public enum Phase {
+    /** The old primaries copy their source rows and forward their writes to the new shards. */
+    COPYING,
+    /** The old primaries refuse writes and deliver what they have not yet forwarded. */
+    SEALED,
+    /**
+     * The new shards serve. The old ones may answer under older leases, so both must stay equal for
+     * one fence time, after which the old ones are removed.
+     */
+    SWITCHED
+  }
+}

@@ -1,0 +1,62 @@
+package dev.genlock.registry.placement;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One transition of a keyspace's reshard. It has no effect if it is committed late or twice. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ReshardStep {
+  void apply(ImageEditor editor, int replicationFactor);
+
+  /** Creates the new shards, if the keyspace still has {@code firstOldShardId}. */
+  record Start(int keyspaceId, int firstOldShardId, int shardCount) implements ReshardStep {
+    @Override
+    public void apply(ImageEditor editor, int replicationFactor) {
+      Keyspace keyspace = editor.keyspaces.find(keyspaceId);
+      if (keyspace == null
+          || keyspace.reshard() != null
+          || keyspace.shardIds().getFirst() != firstOldShardId
+          || ShardAllocator.countAssignable(editor.nodes.getAll().values()) < replicationFactor) {
+        return;
+      }
+      List<Integer> newShardIds =
+          ShardAllocator.createShards(editor, keyspaceId, replicationFactor, shardCount);
+      editor.keyspaces.put(
+          keyspace.withShards(
+              keyspace.shardIds(),
+              new Reshard(newShardIds, Reshard.Phase.COPYING, editor.getNextEpoch())));
+    }
+  }
+
+  /**
+   * Leaves the phase that began at {@code phaseEpoch}.
+   *
+   * @param next null to end the reshard and remove the old shards
+   */
+  record Advance(int keyspaceId, long phaseEpoch, Reshard.@Nullable Phase next)
+      implements ReshardStep {
+    @Override
+    public void apply(ImageEditor editor, int replicationFactor) {
+      Keyspace keyspace = editor.keyspaces.find(keyspaceId);
+      Reshard reshard = keyspace == null ? null : keyspace.reshard();
+      if (keyspace == null || reshard == null || reshard.phaseEpoch() != phaseEpoch) {
+        return;
+      }
+      List<Integer> serving = keyspace.shardIds();
+      List<Integer> idle = reshard.idleShardIds();
+      long epoch = editor.getNextEpoch();
+      if (next == null) {
+        idle.forEach(editor.rosters::remove);
+        editor.keyspaces.put(keyspace.withShards(serving, null));
+      } else if (next == Reshard.Phase.SWITCHED) {
+        editor.keyspaces.put(keyspace.withShards(idle, new Reshard(serving, next, epoch)));
+      } else {
+        editor.keyspaces.put(keyspace.withShards(serving, new Reshard(idle, next, epoch)));
+      }
+    }
+  }
+}

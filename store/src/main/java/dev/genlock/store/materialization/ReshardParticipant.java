@@ -1,0 +1,111 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.PeerLinks;
+import dev.genlock.store.replication.PeerMessage.Import;
+import dev.genlock.store.replication.PeerMessage.ImportAck;
+import dev.genlock.store.state.BatchLimits;
+import java.util.random.RandomGenerator;
+
+/**
+ * This node's part in resharding. It runs an exporter for each old shard that it leads, writes what
+ * other nodes export to the new shards that it leads, and tells the registry which shards are ready
+ * for the next phase.
+ *
+ * <p>An old primary that reports while SEALED has delivered everything, and no later primary
+ * accepts a write in that phase, because its image is at least as new.
+ */
+public final class ReshardParticipant {
+  private static final int REPORT_INTERVAL_TICKS = 5;
+
+  private final Materializer materializer;
+  private final RegistrySession session;
+  private final PeerLinks links;
+  private final RandomGenerator random;
+  private final BatchLimits limits;
+  private long tickCount;
+
+  public ReshardParticipant(
+      Materializer materializer,
+      RegistrySession session,
+      PeerLinks links,
+      RandomGenerator random,
+      BatchLimits limits) {
+    this.materializer = materializer;
+    this.session = session;
+    this.links = links;
+    this.random = random;
+    this.limits = limits;
+  }
+
+  public void tick() {
+    tickCount++;
+    for (ShardWriter writer : materializer.getWriters()) {
+      Keyspace keyspace = session.getImage().keyspaces().get(writer.getKeyspaceId());
+      Reshard reshard = keyspace == null ? null : keyspace.reshard();
+      if (reshard == null || reshard.phase() == Reshard.Phase.SWITCHED) {
+        writer.exporter = null;
+        continue;
+      }
+      boolean sealed = reshard.phase() == Reshard.Phase.SEALED;
+      boolean ready =
+          reshard.idleShardIds().contains(writer.getShardId())
+              ? writer.hasAllViews()
+              : export(writer, reshard, sealed);
+      if (ready && (sealed || tickCount % REPORT_INTERVAL_TICKS == 0)) {
+        session.send(new NodeMessage.ReshardReady(writer.getShardId(), reshard.phaseEpoch()));
+      }
+    }
+  }
+
+  /** The sender repeats an import that is not acknowledged. */
+  public void handleImport(Roster.Reader sender, Import message) {
+    ShardWriter writer = materializer.findWriter(message.shardId());
+    // With an older image, the writer would take an unknown source for a retired one.
+    if (writer != null
+        && session.getImage().epoch() >= message.epoch()
+        && materializer.hasCapacity(writer)) {
+      writer.add(
+          new ShardWriter.Write(
+              message.rows(),
+              false,
+              failure -> {
+                if (failure == null) {
+                  links.send(
+                      sender.nodeId(), new ImportAck(message.oldShardId(), message.importId()));
+                }
+              }));
+    }
+  }
+
+  public void handleImportAck(ImportAck ack) {
+    ShardWriter writer = materializer.findWriter(ack.shardId());
+    if (writer != null && writer.exporter != null) {
+      writer.exporter.handleAck(ack.importId());
+    }
+  }
+
+  private boolean export(ShardWriter writer, Reshard reshard, boolean sealed) {
+    if (writer.exporter == null) {
+      if (!writer.isEstablished()) {
+        return false;
+      }
+      writer.exporter =
+          new ShardExporter(
+              writer.getState(),
+              reshard.idleShardIds(),
+              session,
+              links,
+              random,
+              limits.chunkBytes());
+    }
+    writer.exporter.tick();
+    return sealed
+        ? writer.hasNoWrites() && writer.exporter.isDrained()
+        : writer.exporter.isNearlyDrained();
+  }
+}
