@@ -4,6 +4,7 @@ import dev.genlock.cli.bench.BenchCommand;
 import dev.genlock.cli.bench.DemoCommand;
 import dev.genlock.cli.cluster.ClusterCommand;
 import dev.genlock.cli.cluster.NodeCommand;
+import dev.genlock.cli.cluster.ServerCommand;
 import dev.genlock.cli.cluster.ShardCommand;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
@@ -53,6 +54,7 @@ import tools.jackson.databind.node.ObjectNode;
     },
     subcommands = {
       ClusterCommand.class,
+      ServerCommand.class,
       InitCommand.class,
       PlanCommand.class,
       ApplyCommand.class,

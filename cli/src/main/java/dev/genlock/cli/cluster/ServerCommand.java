@@ -1,0 +1,141 @@
+package dev.genlock.cli.cluster;
+
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.gateway.GatewayServer;
+import dev.genlock.gateway.GatewaySettings;
+import dev.genlock.harness.cluster.NodeResources;
+import dev.genlock.registry.node.RegistryNodeSettings;
+import dev.genlock.registry.server.RegistryServer;
+import dev.genlock.registry.server.RegistrySettings;
+import dev.genlock.store.node.StoreNodeSettings;
+import dev.genlock.store.server.StoreServer;
+import dev.genlock.store.server.StoreSettings;
+import dev.genlock.store.state.BatchLimits;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Runs one node until it fails or the process is told to stop. */
+@Command(
+    name = "server",
+    description = "Run one node in the foreground.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+public final class ServerCommand implements Callable<Integer> {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  @Spec private CommandSpec specification;
+  @Mixin private ServerOptions options;
+
+  /** A started node. {@code termination} completes exceptionally if the node fails. */
+  private record RunningNode(Runnable closeAction, CompletableFuture<?> termination) {}
+
+  @Override
+  public Integer call() {
+    options.validate();
+    if (options.parentPid != null) {
+      ProcessHandle.of(options.parentPid)
+          .map(ProcessHandle::onExit)
+          .orElseGet(() -> CompletableFuture.completedFuture(ProcessHandle.current()))
+          .thenRun(() -> Runtime.getRuntime().halt(ExitCodes.UNAVAILABLE));
+    }
+    RunningNode node =
+        switch (options.role) {
+          case REGISTRY -> startRegistry();
+          case STORE -> startStore();
+          case GATEWAY -> startGateway();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "genlock-shutdown"));
+    LoggerFactory.getLogger(ServerCommand.class)
+        .info(
+            "Started a {} node on {} with pid {}",
+            options.role,
+            options.getAddress(),
+            ProcessHandle.current().pid());
+    node.termination().join();
+    return ExitCodes.SUCCESS;
+  }
+
+  private RunningNode startRegistry() {
+    RegistrySettings settings =
+        new RegistrySettings(
+            new RegistryNodeSettings(
+                options.getAddress(),
+                requireOption(options.registryAddresses, "--registry"),
+                options.replicationFactor,
+                RegistryNodeSettings.DEFAULT_REPLACEMENT_DELAY),
+            options.getPeerAddress().port(),
+            requireOption(options.dataDirectory, "--data-dir"),
+            options.format,
+            options.vouchForDisk);
+    PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
+    RegistryServer server = RegistryServer.start(settings, meters);
+    MetricsEndpoint.start(options.getMetricsAddress(), meters, server::isReady);
+    return new RunningNode(server::close, server.getTermination());
+  }
+
+  private RunningNode startStore() {
+    NodeResources resources = options.getResources();
+    StoreSettings settings =
+        new StoreSettings(
+            new StoreNodeSettings(
+                Objects.requireNonNullElse(
+                    options.nodeId, options.host + "-" + options.getAddress().port()),
+                Objects.requireNonNullElse(options.zone, options.host),
+                options.getAddress(),
+                options.getPeerAddress(),
+                requireOption(options.registryAddresses, "--registry"),
+                Objects.requireNonNullElse(
+                    options.tableMemoryBytes, resources.getTableMemoryBytes()),
+                BatchLimits.DEFAULT),
+            requireOption(options.dataDirectory, "--data-dir"),
+            options.host,
+            Objects.requireNonNullElse(
+                options.threadCount, Math.max(1, resources.processorCount() / 2)));
+    PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
+    StoreServer server = StoreServer.start(settings, meters);
+    MetricsEndpoint.start(options.getMetricsAddress(), meters, server::isReady);
+    return new RunningNode(server::close, server.getTermination());
+  }
+
+  private RunningNode startGateway() {
+    GatewayServer server =
+        GatewayServer.start(
+            new GatewaySettings(
+                options.getAddress(), requireOption(options.storeAddresses, "--stores")));
+    return new RunningNode(server::close, new CompletableFuture<>());
+  }
+
+  /** Bounds the orderly close. Exiting without it loses nothing that was acknowledged. */
+  private static void closeNode(RunningNode node) {
+    try {
+      if (!Thread.ofPlatform()
+          .daemon()
+          .name("genlock-close")
+          .start(node.closeAction())
+          .join(CLOSE_TIMEOUT)) {
+        LoggerFactory.getLogger(ServerCommand.class)
+            .warn("The node did not close within {} s", CLOSE_TIMEOUT.toSeconds());
+      }
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private <T> T requireOption(@Nullable T value, String optionName) {
+    if (value == null) {
+      throw new ParameterException(
+          specification.commandLine(), "--role " + options.role + " needs " + optionName);
+    }
+    return value;
+  }
+}
