@@ -1,6 +1,8 @@
 package dev.genlock.cli.command;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.protocol.admin.AdminRequest;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
@@ -16,8 +18,13 @@ public final class Output {
   public static final JsonMapper MAPPER =
       JsonCodec.getMapper()
           .rebuild()
+          .addMixIn(AdminRequest.class, Untyped.class)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
+
+  /** In the HTTP API the path names the request, so its body has no type field. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NONE)
+  private interface Untyped {}
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;

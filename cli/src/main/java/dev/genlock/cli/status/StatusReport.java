@@ -137,12 +137,10 @@ final class StatusReport {
           node.cacheCount());
     }
     appendTable(stores);
-    TextTable registries = new TextTable("REGISTRY", "STATE", "ADDRESS");
+    TextTable registries = new TextTable("REGISTRY", "STATE");
     cluster
         .registryNodes()
-        .forEach(
-            node ->
-                registries.addRow(node.id(), node.leader() ? "leader" : "voter", node.address()));
+        .forEach(node -> registries.addRow(node.address(), node.leader() ? "leader" : "voter"));
     appendTable(registries);
   }
 
