@@ -81,6 +81,7 @@ public final class GatewayServer implements AutoCloseable {
             .maxRequestLength(Router.MAX_BODY_SIZE)
             .requestTimeout(REQUEST_TIMEOUT)
             .idleTimeout(IDLE_TIMEOUT)
+            .unloggedExceptionsReportInterval(Duration.ZERO)
             .errorHandler(new ErrorReplies())
             .decorator(new OriginCheck(address.getAddress().isLoopbackAddress()));
     Router router = new Router(builder, meters);

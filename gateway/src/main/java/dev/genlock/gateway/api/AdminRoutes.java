@@ -38,6 +38,14 @@ public final class AdminRoutes {
   private record ManifestBody(
       @Nullable List<String> features, boolean allowDifferences, @Nullable JsonNode manifest) {}
 
+  private record AdmissionBody(Map<String, String> deployments, @Nullable Double minCoverage) {}
+
+  private record RollbackBody(
+      @Nullable List<String> deployments,
+      @Nullable Long epoch,
+      @Nullable String to,
+      boolean revoke) {}
+
   private record RevokeBody(@Nullable List<String> deployments, boolean force) {}
 
   /** {@code deployments} maps names to manifest ids, or with {@code view} lists names. */
@@ -203,15 +211,15 @@ public final class AdminRoutes {
   }
 
   private static AdminRequest<?> parseAdmission(ApiRequest request) {
-    AdminRequest.Admit admission = request.parseBody(AdminRequest.Admit.class);
-    requireField("deployments", admission.deployments());
-    return admission;
+    AdmissionBody body = request.parseBody(AdmissionBody.class);
+    return new AdminRequest.Admit(
+        requireField("deployments", body.deployments()), body.minCoverage());
   }
 
   private static AdminRequest<?> parseRollback(ApiRequest request) {
-    AdminRequest.Rollback rollback = request.parseBody(AdminRequest.Rollback.class);
-    checkElements("deployments", rollback.deployments());
-    return rollback;
+    RollbackBody body = request.parseBody(RollbackBody.class);
+    checkElements("deployments", body.deployments());
+    return new AdminRequest.Rollback(body.deployments(), body.epoch(), body.to(), body.revoke());
   }
 
   private static AdminRequest<?> parsePromotion(ApiRequest request) {
