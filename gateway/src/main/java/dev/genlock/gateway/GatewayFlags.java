@@ -17,6 +17,12 @@ public final class GatewayFlags implements FlagsProvider {
     return TlsEngineType.JDK;
   }
 
+  /** Ratis's relocated Netty leaves a version file that Armeria would report as a conflict. */
+  @Override
+  public Boolean warnNettyVersions() {
+    return false;
+  }
+
   /** One client loop serves all reads, so more HTTP loops than this would only add threads. */
   @Override
   public Integer numCommonWorkers(TransportType transportType) {

@@ -38,15 +38,10 @@ public final class NodeCommand {
     @Parameters(paramLabel = "ID", description = "The store node.")
     String nodeId;
 
-    @Option(names = "--force", description = "Remove it although it holds replicas.")
-    boolean force;
-
     @Override
     protected void execute() {
       runChange(
-          "/v1/nodes/" + GatewayClient.encode(nodeId) + "/remove",
-          Map.of("force", force),
-          "remove " + nodeId);
+          "/v1/nodes/" + GatewayClient.encode(nodeId) + "/remove", Map.of(), "remove " + nodeId);
     }
   }
 }

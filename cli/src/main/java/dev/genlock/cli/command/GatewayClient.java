@@ -75,6 +75,8 @@ public final class GatewayClient {
       connection.setReadTimeout(READ_TIMEOUT_MILLIS);
       connection.setRequestMethod(method);
       connection.setRequestProperty("Accept", "application/json");
+      // A pooled connection that the gateway has closed would look like an unknown outcome.
+      connection.setRequestProperty("Connection", "close");
       headers.forEach(connection::setRequestProperty);
       if (body != null) {
         connection.setRequestProperty("Content-Type", "application/json");
