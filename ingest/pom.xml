@@ -22,5 +22,9 @@
       <groupId>dev.genlock</groupId>
       <artifactId>genlock-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+    </dependency>
   </dependencies>
 </project>

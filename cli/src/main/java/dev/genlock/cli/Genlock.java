@@ -20,6 +20,7 @@ import dev.genlock.cli.rollout.ManifestCommand;
 import dev.genlock.cli.rollout.PromoteCommand;
 import dev.genlock.cli.rollout.RollbackCommand;
 import dev.genlock.cli.row.GetCommand;
+import dev.genlock.cli.row.LoadCommand;
 import dev.genlock.cli.row.PushCommand;
 import dev.genlock.cli.status.HistoryCommand;
 import dev.genlock.cli.status.StatusCommand;
@@ -58,6 +59,7 @@ import tools.jackson.databind.node.ObjectNode;
       InitCommand.class,
       PlanCommand.class,
       ApplyCommand.class,
+      LoadCommand.class,
       PushCommand.class,
       ManifestCommand.class,
       AdmitCommand.class,

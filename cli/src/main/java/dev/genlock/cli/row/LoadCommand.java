@@ -1,0 +1,141 @@
+package dev.genlock.cli.row;
+
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.GatewayOptions;
+import dev.genlock.cli.command.Output;
+import dev.genlock.client.ClientOptions;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.load.ClusterLoadTarget;
+import dev.genlock.ingest.load.FileLoader;
+import dev.genlock.ingest.load.LoadMode;
+import dev.genlock.ingest.load.LoadProgress;
+import dev.genlock.ingest.load.LoadRequest;
+import dev.genlock.ingest.load.LoadResult;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Loads files into a source generation. Rows go straight to the store nodes. */
+@Command(
+    name = "load",
+    description =
+        "Load CSV, JSON Lines or Parquet files into a source, and seal the load. One invalid row refuses them all.")
+public final class LoadCommand implements Callable<Integer> {
+  @Mixin private GatewayOptions gatewayOptions;
+  @Mixin private Output output;
+
+  @Parameters(index = "0", paramLabel = "SOURCE@N", description = "The source generation.")
+  private String source;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "A file, a directory, or a glob such as 'exports/**/*.parquet'.")
+  private List<String> patterns;
+
+  @Option(
+      names = "--mode",
+      paramLabel = "merge|replace",
+      description =
+          "merge (the default) keeps stored rows that the files lack. replace deletes them, unless they are newer than the snapshot.")
+  private LoadMode mode = LoadMode.MERGE;
+
+  @Option(
+      names = "--expect-rows",
+      paramLabel = "N",
+      description = "Refuse the load unless the files have exactly N rows.")
+  private @Nullable Long expectedRowCount;
+
+  @Option(
+      names = "--as-of",
+      paramLabel = "TIME",
+      description = "When the snapshot was taken, in RFC 3339. Default: its newest event time.")
+  private @Nullable String asOf;
+
+  @Option(
+      names = "--revision",
+      paramLabel = "REVISION",
+      description = "Required if the source declares one.")
+  private @Nullable String revision;
+
+  @Option(
+      names = "--created-time-column",
+      paramLabel = "COLUMN",
+      description = "Orders a key's rows that have the same event time. Default: _created_time.")
+  private @Nullable String createdTimeColumn;
+
+  @Option(
+      names = "--null-value",
+      paramLabel = "TEXT",
+      description = "A CSV cell that means null, such as NA. May be repeated.")
+  private List<String> nullTexts = new ArrayList<>();
+
+  @Override
+  public Integer call() {
+    GenerationName generation = GenerationName.parse(source);
+    LoadRequest request =
+        new LoadRequest(
+            patterns,
+            mode,
+            expectedRowCount,
+            parseAsOf(),
+            createdTimeColumn,
+            Set.copyOf(nullTexts));
+    LoadResult result;
+    try (GenlockClient client =
+            GenlockClient.connect(gatewayOptions.fetchStoreAddresses(), ClientOptions.DEFAULT);
+        LoadProgressBar bar = new LoadProgressBar()) {
+      result =
+          FileLoader.loadFiles(
+              new ClusterLoadTarget(client, generation, revision),
+              request,
+              output.isInteractive() ? bar : LoadProgress.NONE);
+    }
+    result.warnings().forEach(warning -> output.printMessage("warning: " + warning));
+    output.printResult(result, () -> formatResult(generation, result));
+    return ExitCodes.SUCCESS;
+  }
+
+  private @Nullable Instant parseAsOf() {
+    try {
+      return asOf == null ? null : Timestamps.toInstant(Timestamps.parseMicros(asOf));
+    } catch (GenlockException e) {
+      throw e.withContext("--as-of");
+    }
+  }
+
+  private String formatResult(GenerationName generation, LoadResult result) {
+    StringBuilder text =
+        new StringBuilder(
+            "Loaded %s from %s into %s, and sealed the load.%n"
+                .formatted(
+                    formatCount(result.rowCount(), "row"),
+                    formatCount(result.fileCount(), "file"),
+                    generation));
+    if (mode == LoadMode.REPLACE) {
+      text.append(
+          "Deleted %s that the files lack.%n"
+              .formatted(formatCount(result.deletedRowCount(), "stored row")));
+    }
+    if (!result.ignoredColumns().isEmpty()) {
+      text.append("Ignored the columns that the source does not declare: ");
+      text.append(String.join(", ", result.ignoredColumns()).replaceAll("\\p{Cntrl}", " "));
+    }
+    return text.toString();
+  }
+
+  private static String formatCount(long count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
+  }
+}

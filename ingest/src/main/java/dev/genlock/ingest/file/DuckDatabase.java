@@ -1,0 +1,121 @@
+package dev.genlock.ingest.file;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import java.util.UUID;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
+
+/**
+ * Owns a private DuckDB instance that streams results, downloads no extension, and spills to a
+ * temporary directory above its memory limit. Thread-safe.
+ */
+public final class DuckDatabase implements AutoCloseable {
+  private static final String MEMORY_LIMIT = "2GiB";
+  private static final int MAX_THREAD_COUNT = 8;
+
+  private final DuckDBConnection root;
+  private final List<File> temporaryFiles = new CopyOnWriteArrayList<>();
+
+  public DuckDatabase() {
+    // DuckDB creates this directory when it first spills, and deletes it when it closes.
+    Path spillDirectory =
+        Path.of(System.getProperty("java.io.tmpdir"), "genlock-" + UUID.randomUUID());
+    Properties settings = new Properties();
+    settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+    settings.setProperty("memory_limit", MEMORY_LIMIT);
+    settings.setProperty("threads", Integer.toString(getThreadCount()));
+    settings.setProperty("temp_directory", spillDirectory.toString());
+    settings.setProperty("autoinstall_known_extensions", "false");
+    try {
+      root = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", settings);
+    } catch (SQLException e) {
+      throw createInternalError(e);
+    }
+  }
+
+  /** Returns how many queries are worth running at once. */
+  public static int getThreadCount() {
+    return Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Returns a new connection, which the caller closes. */
+  public DuckDBConnection openConnection() throws SQLException {
+    return root.duplicate();
+  }
+
+  /** Runs {@code sql} on a connection of its own, and gives each result row to {@code visitor}. */
+  public void runQuery(String sql, ResultVisitor visitor) throws SQLException {
+    try (DuckDBConnection connection = openConnection();
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        visitor.visitRow(result);
+      }
+    }
+  }
+
+  /** Returns a new file that only this user can read, and that {@link #close} deletes. */
+  Path createTemporaryFile() throws IOException {
+    Path file = Files.createTempFile("genlock-", ".txt");
+    file.toFile().deleteOnExit();
+    temporaryFiles.add(file.toFile());
+    return file;
+  }
+
+  public static String quoteText(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  public static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns a literal that names exactly {@code file}, although DuckDB treats it as a glob. */
+  public static String quotePath(Path file) {
+    return quoteText(file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
+  }
+
+  public static GenlockException createInternalError(SQLException cause) {
+    return new GenlockException(ErrorCode.INTERNAL, "DuckDB failed: " + cause.getMessage(), cause);
+  }
+
+  /** Reports DuckDB's diagnosis of {@code file}, without its advice about SQL options. */
+  static GenlockException createFileError(Path file, SQLException cause) {
+    String diagnosis =
+        String.valueOf(cause.getMessage())
+            .replaceFirst("(?s)^.*\nError: ", "")
+            .replaceFirst("(?s)\\s*(Possible (fixes|Solution)|LINE 1:|\n +file ?=|Try auto-).*", "")
+            .replaceAll(" in file \"[^\"]*\"", "")
+            .strip()
+            .replaceAll("\\s*\n\\s*", "; ");
+    return new GenlockException(ErrorCode.INVALID_ARGUMENT, file + ": " + diagnosis, cause);
+  }
+
+  @Override
+  public void close() {
+    temporaryFiles.forEach(File::delete);
+    try {
+      root.close();
+    } catch (SQLException e) {
+      throw createInternalError(e);
+    }
+  }
+
+  /** Receives a result set that is positioned at a row. */
+  @FunctionalInterface
+  public interface ResultVisitor {
+    void visitRow(ResultSet row) throws SQLException;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.genlock.ingest.file;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/**
+ * Matches a file's column names to fields: exactly, or else ignoring letter case and surrounding
+ * spaces, with inner spaces and hyphens read as underscores.
+ */
+final class FieldMatcher {
+  private static final int MAX_LISTED_NAME_COUNT = 30;
+
+  private final List<Field> fields;
+  private final Map<String, Integer> indexesByName = new HashMap<>();
+  private final Map<String, Integer> indexesByNormalName = new HashMap<>();
+
+  FieldMatcher(List<Field> fields) {
+    this.fields = List.copyOf(fields);
+    for (int index = 0; index < fields.size(); index++) {
+      indexesByName.put(fields.get(index).name(), index);
+      indexesByNormalName.merge(normalizeName(fields.get(index).name()), index, (_, _) -> -1);
+    }
+  }
+
+  List<Field> getFields() {
+    return fields;
+  }
+
+  /** Returns the index of the field that {@code columnName} matches, or -1. */
+  int findField(String columnName) {
+    Integer index = indexesByName.get(columnName);
+    return index != null ? index : indexesByNormalName.getOrDefault(normalizeName(columnName), -1);
+  }
+
+  /** Returns each field's index in {@code columnNames}, or -1 for an absent optional field. */
+  int[] matchColumns(Path file, List<String> columnNames) {
+    int[] columns = new int[fields.size()];
+    Arrays.fill(columns, -1);
+    for (int column = 0; column < columnNames.size(); column++) {
+      int field = findField(columnNames.get(column));
+      if (field >= 0 && columns[field] >= 0) {
+        throw invalidArgument(
+            "%s: columns %s and %s both match field %s"
+                .formatted(
+                    file,
+                    formatValue(columnNames.get(columns[field])),
+                    formatValue(columnNames.get(column)),
+                    fields.get(field).name()));
+      } else if (field >= 0) {
+        columns[field] = column;
+      }
+    }
+    checkRequiredFields(file, field -> columns[field] >= 0, columnNames);
+    return columns;
+  }
+
+  void checkRequiredFields(Path file, IntPredicate isPresent, Collection<String> columnNames) {
+    List<String> missingNames = new ArrayList<>();
+    for (int field = 0; field < fields.size(); field++) {
+      if (fields.get(field).required() && !isPresent.test(field)) {
+        missingNames.add(fields.get(field).name());
+      }
+    }
+    if (!missingNames.isEmpty()) {
+      throw invalidArgument(
+          "%s has no column %s; its columns are %s"
+              .formatted(
+                  file,
+                  String.join(", ", missingNames),
+                  columnNames.stream()
+                      .limit(MAX_LISTED_NAME_COUNT)
+                      .map(name -> formatValue(name))
+                      .toList()));
+    }
+  }
+
+  Set<String> listUnmatchedColumns(Collection<String> columnNames) {
+    Set<String> names = new LinkedHashSet<>(columnNames);
+    names.removeIf(name -> findField(name) >= 0);
+    return names;
+  }
+
+  private static String normalizeName(String name) {
+    return name.strip().toLowerCase(Locale.ROOT).replaceAll("[\\h-]+", "_");
+  }
+}

@@ -1,0 +1,70 @@
+package dev.genlock.ingest.load;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowBlockWriter;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Writes row blocks with a bounded number of bytes in flight, and counts the saved rows. */
+final class BlockUploader {
+  private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
+
+  private final LoadTarget target;
+  private final LoadProgress progress;
+  private final Semaphore freeBytes = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
+  private final AtomicLong savedRowCount = new AtomicLong();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  BlockUploader(LoadTarget target, LoadProgress progress) {
+    this.target = target;
+    this.progress = progress;
+  }
+
+  /** Waits for capacity and sends a copy of the block. Throws if an earlier write failed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback records the outcome.
+  void uploadBlock(RowBlockWriter block) {
+    int size = block.size();
+    int rowCount = block.getRowCount();
+    freeBytes.acquireUninterruptibly(size);
+    try {
+      checkFailure();
+      target
+          .writeBlock(block.toByteArray())
+          .whenComplete(
+              (_, error) -> {
+                if (error == null) {
+                  savedRowCount.addAndGet(rowCount);
+                  progress.onRowsProcessed(rowCount);
+                } else {
+                  failure.compareAndSet(null, error);
+                }
+                freeBytes.release(size);
+              });
+    } catch (RuntimeException e) {
+      freeBytes.release(size);
+      throw e;
+    }
+  }
+
+  /** Waits until every block is saved, and returns their row count. */
+  long awaitSavedRows() {
+    freeBytes.acquireUninterruptibly(MAX_BYTES_IN_FLIGHT);
+    freeBytes.release(MAX_BYTES_IN_FLIGHT);
+    checkFailure();
+    return savedRowCount.get();
+  }
+
+  private void checkFailure() {
+    Throwable error = failure.get();
+    if (error != null) {
+      throw (error instanceof CompletionException ? error.getCause() : error)
+              instanceof GenlockException known
+          ? known
+          : new GenlockException(ErrorCode.INTERNAL, "a write failed: " + error, error);
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.genlock.ingest.load;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.file.DataFiles;
+import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.ingest.file.FilePart;
+import dev.genlock.ingest.load.LoadProgress.Phase;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.SealLoadReply;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Runs one load: validates every row, writes them, deletes what a replace supersedes, and seals.
+ *
+ * <p>The files are read twice, so that nothing is written before all is valid and nothing is held
+ * in memory. Writes commute, so a load that fails later can simply be run again.
+ */
+public final class FileLoader {
+  private final DuckDatabase database;
+  private final LoadTarget target;
+  private final LoadRequest request;
+  private final LoadProgress progress;
+  private final SourceGeneration source;
+  private final SourceFields fields;
+  private final long loadTimeMicros;
+  private final List<FilePart> parts = new ArrayList<>();
+  private final Set<String> ignoredColumns = new LinkedHashSet<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  private FileLoader(
+      DuckDatabase database, LoadTarget target, LoadRequest request, LoadProgress progress) {
+    this.database = database;
+    this.target = target;
+    this.request = request;
+    this.progress = progress;
+    source = target.getSource();
+    fields = new SourceFields(source.definition(), request.createdTimeColumn());
+    loadTimeMicros = target.getClusterTimeMicros();
+  }
+
+  /**
+   * Loads the files and seals the load.
+   *
+   * @throws GenlockException if the input is invalid, which writes nothing, or a write fails
+   */
+  public static LoadResult loadFiles(
+      LoadTarget target, LoadRequest request, LoadProgress progress) {
+    try (DuckDatabase database = new DuckDatabase()) {
+      return new FileLoader(database, target, request, progress).runLoad();
+    } catch (SQLException e) {
+      throw DuckDatabase.createInternalError(e);
+    }
+  }
+
+  private LoadResult runLoad() throws SQLException {
+    if (request.asOf() != null) {
+      BlockEncoder.checkNotFuture("--as-of", Timestamps.toMicros(request.asOf()), loadTimeMicros);
+    }
+    List<Path> files = DataFiles.findFiles(database, request.patterns());
+    for (Path file : files) {
+      parts.addAll(DataFiles.openFile(database, file, fields.getFields(), request.nullTexts()));
+    }
+    RowStatistics validated = validateRows();
+    target.checkCapacity(validated.estimateKeyCount(), validated.estimateByteCount());
+
+    long savedRowCount;
+    long deletedRowCount = 0;
+    try {
+      if (request.mode() == LoadMode.REPLACE) {
+        AbsentKeyFinder finder = new AbsentKeyFinder(database);
+savedRowCount = writeRows(validated, finder::addFileRows);
+deletedRowCount = deleteAbsentRows(finder, validated.getNewestEventTimeMicros());
+      } else {
+        savedRowCount = writeRows(validated, _ -> {});
+      }
+    } catch (GenlockException e) {
+      throw e.withContext("the load is incomplete and not sealed; run it again");
+    }
+
+    SealLoadReply seal =
+        target.sealLoad(
+            new AdminRequest.SealLoad(
+                source.definition().name(),
+                source.number(),
+                savedRowCount,
+                validated.getRowCount(),
+                request.asOf(),
+                savedRowCount == 0
+                    ? null
+                    : Timestamps.toInstant(validated.getNewestEventTimeMicros()),
+                request.mode() == LoadMode.REPLACE));
+    warnings.addAll(seal.warnings());
+    return new LoadResult(
+        files.size(),
+        savedRowCount,
+        deletedRowCount,
+        List.copyOf(ignoredColumns),
+        seal.epoch(),
+        List.copyOf(warnings));
+  }
+
+  private RowStatistics validateRows() {
+    boolean countKnown = parts.stream().allMatch(part -> part.getDeclaredRowCount() >= 0);
+    progress.onPhaseStarted(
+        Phase.VALIDATE,
+        countKnown ? parts.stream().mapToLong(FilePart::getDeclaredRowCount).sum() : -1);
+    RowStatistics statistics = readParts(block -> progress.onRowsProcessed(block.getRowCount()));
+    long rowCount = statistics.getRowCount();
+    Long expectedRowCount = request.expectedRowCount();
+    if (expectedRowCount != null && expectedRowCount != rowCount) {
+      throw invalidArgument(
+          "the files have %d rows, but --expect-rows is %d".formatted(rowCount, expectedRowCount));
+    }
+    if (rowCount == 0 && expectedRowCount == null) {
+      throw invalidArgument("the files have no rows; pass --expect-rows 0 if that is intended");
+    }
+    Instant asOf = request.asOf();
+    if (rowCount == 0 && asOf == null && request.mode() == LoadMode.REPLACE) {
+      throw invalidArgument("a replace without rows needs --as-of, the time of the snapshot");
+    }
+    if (asOf != null && statistics.getNewestEventTimeMicros() > Timestamps.toMicros(asOf)) {
+      warnings.add(
+          "the files hold rows up to %s, later than --as-of %s"
+              .formatted(Timestamps.format(statistics.getNewestEventTimeMicros()), asOf));
+    }
+    return statistics;
+  }
+
+  private long writeRows(RowStatistics validated, Consumer<RowBlockWriter> observer) {
+    progress.onPhaseStarted(Phase.WRITE, validated.getRowCount());
+    BlockUploader uploader = new BlockUploader(target, progress);
+    RowStatistics written = readParts(observer.andThen(uploader::uploadBlock));
+    long savedRowCount = uploader.awaitSavedRows();
+    if (!written.hasSameRows(validated)) {
+      throw invalidArgument("the files changed during the load");
+    }
+    return savedRowCount;
+  }
+
+  /**
+   * Deletes the rows that the files lack, unless they are newer than the snapshot. Without a stated
+   * snapshot time, a tombstone takes its row's own event time, so that loading the row again undoes
+   * a mistaken replace.
+   */
+  private long deleteAbsentRows(AbsentKeyFinder finder, long newestEventTimeMicros)
+      throws SQLException {
+    progress.onPhaseStarted(Phase.DELETE, -1);
+    target.scanRows(block -> progress.onRowsProcessed(finder.addStoredRows(block)));
+    Instant asOf = request.asOf();
+    long snapshotMicros = asOf == null ? newestEventTimeMicros : Timestamps.toMicros(asOf);
+    BlockUploader uploader = new BlockUploader(target, LoadProgress.NONE);
+    BlockEncoder encoder = new BlockEncoder(source, fields, loadTimeMicros, uploader::uploadBlock);
+    AtomicLong keptRowCount = new AtomicLong();
+    finder.visitAbsentKeys(
+        (key, eventTimeMicros, createdTimeMicros) -> {
+          if (eventTimeMicros > snapshotMicros) {
+            keptRowCount.incrementAndGet();
+          } else {
+            encoder.addTombstone(
+                key,
+                asOf == null ? eventTimeMicros : snapshotMicros,
+                Math.max(loadTimeMicros, createdTimeMicros + 1));
+          }
+        });
+    encoder.flush();
+    if (keptRowCount.get() > 0) {
+      warnings.add(
+          "kept %d stored rows that the files lack, because they are newer than the snapshot (%s)"
+              .formatted(keptRowCount.get(), Timestamps.format(snapshotMicros)));
+    }
+    return uploader.awaitSavedRows();
+  }
+
+  /** Encodes all parts in parallel. Of several errors, it throws the first in file order. */
+  private RowStatistics readParts(Consumer<RowBlockWriter> blockConsumer) {
+    RowStatistics statistics = new RowStatistics();
+    AtomicBoolean stopped = new AtomicBoolean();
+    Consumer<RowBlockWriter> onBlock =
+        block -> {
+          if (stopped.get()) {
+            throw new CancellationException();
+          }
+          statistics.addBlock(block);
+          blockConsumer.accept(block);
+        };
+    try (ExecutorService workers = Executors.newFixedThreadPool(DuckDatabase.getThreadCount())) {
+      List<Future<Set<String>>> results =
+          parts.stream().map(part -> workers.submit(() -> readPart(part, onBlock))).toList();
+      try {
+        for (Future<Set<String>> result : results) {
+          ignoredColumns.addAll(result.get());
+        }
+      } finally {
+        stopped.set(true);
+        results.forEach(result -> result.cancel(false));
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof GenlockException known
+          ? known
+          : new GenlockException(ErrorCode.INTERNAL, "reading failed: " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new GenlockException(ErrorCode.UNAVAILABLE, "the load was interrupted", e);
+    }
+    return statistics;
+  }
+
+  private Set<String> readPart(FilePart part, Consumer<RowBlockWriter> onBlock) {
+    BlockEncoder encoder = new BlockEncoder(source, fields, loadTimeMicros, onBlock);
+    Set<String> unmatchedColumns = part.readRows(encoder);
+    encoder.flush();
+    return unmatchedColumns;
+  }
+}

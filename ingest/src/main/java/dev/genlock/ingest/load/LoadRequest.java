@@ -1,0 +1,29 @@
+package dev.genlock.ingest.load;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of one load.
+ *
+ * @param patterns files, directories and globs
+ * @param expectedRowCount the row count that the files must have, or null to trust them
+ * @param asOf the time of the snapshot, or null for the newest event time in the files
+ * @param createdTimeColumn the column that orders rows with equal event times, or null for {@code
+ *     _created_time} where a file has it
+ * @param nullTexts the CSV cells that mean null, besides an empty one
+ */
+public record LoadRequest(
+    List<String> patterns,
+    LoadMode mode,
+    @Nullable Long expectedRowCount,
+    @Nullable Instant asOf,
+    @Nullable String createdTimeColumn,
+    Set<String> nullTexts) {
+  /** Returns a merge with no other options. */
+  public static LoadRequest forPatterns(String... patterns) {
+    return new LoadRequest(List.of(patterns), LoadMode.MERGE, null, null, null, Set.of());
+  }
+}

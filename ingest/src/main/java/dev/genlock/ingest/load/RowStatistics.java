@@ -1,0 +1,65 @@
+package dev.genlock.ingest.load;
+
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+
+/** A summary of one pass through the files, independent of the order of blocks. Thread-safe. */
+final class RowStatistics {
+  /** One key in this many is remembered, to estimate the number of distinct keys. */
+  private static final int KEY_SAMPLING_INTERVAL = 1024;
+
+  private final AtomicLong rowCount = new AtomicLong();
+  private final AtomicLong rowBytes = new AtomicLong();
+  private final AtomicLong checksumSum = new AtomicLong();
+  private final AtomicLong newestEventTimeMicros = new AtomicLong(Long.MIN_VALUE);
+  private final Set<Long> sampledKeyHashes = ConcurrentHashMap.newKeySet();
+
+  void addBlock(RowBlockWriter block) {
+    byte[] bytes = block.getBuffer();
+    long newestMicros = Long.MIN_VALUE;
+    long byteCount = 0;
+    for (RowBlockReader row = new RowBlockReader(bytes, 0, block.size()); row.next(); ) {
+      newestMicros =
+          Math.max(newestMicros, RowHeader.getEventTimeMicros(bytes, row.getRowOffset()));
+      byteCount += row.getKeyLength() + row.getRowLength();
+      long hash = KeyHash.compute(bytes, row.getKeyOffset(), row.getKeyLength());
+      if (hash % KEY_SAMPLING_INTERVAL == 0) {
+        sampledKeyHashes.add(hash);
+      }
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, block.size());
+    checksumSum.addAndGet(checksum.getValue());
+    rowCount.addAndGet(block.getRowCount());
+    rowBytes.addAndGet(byteCount);
+    newestEventTimeMicros.accumulateAndGet(newestMicros, Math::max);
+  }
+
+  long getRowCount() {
+    return rowCount.get();
+  }
+
+  /** Returns {@code Long.MIN_VALUE} if there are no rows. */
+  long getNewestEventTimeMicros() {
+    return newestEventTimeMicros.get();
+  }
+
+  long estimateKeyCount() {
+    return Math.min(getRowCount(), (sampledKeyHashes.size() + 1L) * KEY_SAMPLING_INTERVAL);
+  }
+
+  /** Estimates the size of the distinct keys and their rows. */
+  long estimateByteCount() {
+    return rowBytes.get() / Math.max(1, getRowCount()) * estimateKeyCount();
+  }
+
+  boolean hasSameRows(RowStatistics other) {
+    return getRowCount() == other.getRowCount() && checksumSum.get() == other.checksumSum.get();
+  }
+}

@@ -1,0 +1,146 @@
+package dev.genlock.ingest.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class FileLoaderTest extends LoadFixture {
+  private final MemoryLoadTarget target = new MemoryLoadTarget(ValueType.INT64, "n:int64");
+
+  @Test
+  void mergeKeepsEachKeysNewestRowAndSeals() {
+    loadFiles(target, writeRows("1,2020-01-03,3", "1,2020-01-02,2", "2,2020-01-01,1"));
+    loadFiles(target, writeRows("1,2020-01-01,9", "3,2020-01-02,9"));
+    assertThat(listValues()).containsExactly("1=3", "2=1", "3=9");
+    assertThat(target.seals.getFirst())
+        .isEqualTo(
+            new AdminRequest.SealLoad(
+                "stats", 1, 3, 3, null, Instant.parse("2020-01-03T00:00:00Z"), false));
+  }
+
+  @Test
+  void replaceDeletesOnlyOlderRowsThatTheFilesLack() {
+    loadFiles(
+        target, writeRows("1,2020-01-01,1", "2,2020-01-05,2", "3,2020-01-09,3", "4,2020-01-04,4"));
+    LoadResult result = replaceRows(null, "4,2020-01-02,9", "5,2020-01-05,5");
+    assertThat(listValues()).containsExactly("3=3", "4=4", "5=5");
+    assertThat(result.deletedRowCount()).isEqualTo(2);
+    assertThat(result.warnings()).singleElement().asString().contains("kept 1 stored rows");
+    assertThat(target.seals.getLast().full()).isTrue();
+  }
+
+  @Test
+  void reloadingUndoesAReplaceWithoutAsOf() {
+    loadFiles(target, writeRows("1,2020-01-01,1"));
+    replaceRows(null, "2,2020-01-05,2");
+    assertThat(listValues()).containsExactly("2=2");
+    replaceRows(null, "1,2020-01-01,1", "2,2020-01-05,2");
+    assertThat(listValues()).containsExactly("1=1", "2=2");
+  }
+
+  @Test
+  void replaceWithAsOfAlsoSupersedesLateRowsBeforeThatTime() {
+    loadFiles(target, writeRows("1,2020-01-03,1", "2,2020-01-03,2"));
+    replaceRows(Instant.parse("2020-01-05T00:00:00Z"), "3,2020-01-01,3");
+    loadFiles(target, writeRows("1,2020-01-04,7", "2,2020-01-06,8"));
+    assertThat(listValues()).containsExactly("2=8", "3=3");
+  }
+
+  @Test
+  void futureAsOfIsRefused() {
+    assertThatThrownBy(() -> replaceRows(Instant.parse("2028-01-01T00:00:00Z"), "1,2020-01-01,1"))
+        .hasMessageContaining("--as-of: 2028-01-01");
+  }
+
+  @Test
+  void wrongOrZeroRowCountWritesNothing() {
+    assertThatThrownBy(() -> loadExpecting(2, "1,2020-01-01,1"))
+        .hasMessage("the files have 1 rows, but --expect-rows is 2");
+    assertThatThrownBy(() -> loadFiles(target, writeRows())).hasMessageContaining("no rows");
+    assertThat(target.getKeyCount()).isZero();
+    assertThat(target.seals).isEmpty();
+    assertThat(loadExpecting(0).rowCount()).isZero();
+    assertThat(target.seals).hasSize(1);
+  }
+
+  @Test
+  void loadThatFailsMidwaySealsNothingAndCanBeRunAgain() {
+    writeText("out/a.csv", "id,time,n\n1,2020-01-01,1\n");
+    writeText("out/b.csv", "id,time,n\n2,2020-01-01,2\n");
+    target.remainingWriteCount = 1;
+    assertThatThrownBy(() -> loadFiles(target, directory + "/out"))
+        .isInstanceOfSatisfying(
+            GenlockException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
+        .hasMessageContaining("not sealed");
+    assertThat(target.seals).isEmpty();
+    target.remainingWriteCount = 2;
+    loadFiles(target, directory + "/out");
+    assertThat(listValues()).containsExactly("1=1", "2=2");
+  }
+
+  @Test
+  void fileThatChangesAfterValidationIsNotSealed() {
+    target.onCapacityCheck = () -> writeRows("1,2020-01-01,2");
+    assertThatThrownBy(() -> loadFiles(target, writeRows("1,2020-01-01,1")))
+        .hasMessageContaining("changed during the load");
+    assertThat(target.seals).isEmpty();
+  }
+
+  @Test
+  void globsAndDirectoriesSkipMarkersAndReadEachFileOnce() {
+    String first = writeText("out/day=1/a.csv", "id,time,n\n1,2020-01-01,1\n");
+    writeText("out/day=2/part-0", "{\"id\": 2, \"time\": \"2020-01-01\", \"n\": 2}");
+    writeText("out/_SUCCESS", "");
+    writeText("out/_temporary/b.csv", "incomplete");
+    LoadResult result = loadFiles(target, directory + "/**/*.csv", first, directory + "/out");
+    assertThat(result.fileCount()).isEqualTo(2);
+    assertThat(result.rowCount()).isEqualTo(2);
+    assertThatThrownBy(() -> loadFiles(target, first, directory + "/*.parquet"))
+        .hasMessageContaining("*.parquet: no such file");
+  }
+
+  @Test
+  void createdTimeColumnBreaksTiesAndDeleteFlagWritesATombstone() {
+    String file =
+        writeText(
+            "a.csv",
+            """
+            id,time,n,created,_delete
+            1,2020-01-01,1,2020-01-03,
+            1,2020-01-01,2,2020-01-02,
+            2,2020-01-01,2,2020-01-02,false
+            2,2020-01-02,,2020-01-02,true
+            """);
+    loadFiles(
+        target, new LoadRequest(List.of(file), LoadMode.MERGE, null, null, "created", Set.of()));
+    assertThat(listValues()).containsExactly("1=1");
+  }
+
+  private String writeRows(String... lines) {
+    return writeText("rows.csv", "id,time,n\n" + String.join("\n", lines));
+  }
+
+  private LoadResult replaceRows(Instant asOf, String... lines) {
+    return loadFiles(
+        target,
+        new LoadRequest(List.of(writeRows(lines)), LoadMode.REPLACE, null, asOf, null, Set.of()));
+  }
+
+  private LoadResult loadExpecting(long rowCount, String... lines) {
+    return loadFiles(
+        target,
+        new LoadRequest(List.of(writeRows(lines)), LoadMode.MERGE, rowCount, null, null, Set.of()));
+  }
+
+  private List<String> listValues() {
+    return target.formatRows().stream().map(row -> row.replaceFirst("\\|.*\\|", "=")).toList();
+  }
+}

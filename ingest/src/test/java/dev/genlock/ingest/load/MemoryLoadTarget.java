@@ -1,0 +1,132 @@
+package dev.genlock.ingest.load;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.SealLoadReply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Keeps each key's newest row, as the store does. Its source has {@code id} and {@code time}. */
+final class MemoryLoadTarget implements LoadTarget {
+  private static final Comparator<byte[]> ROW_ORDER =
+      Comparator.<byte[]>comparingLong(row -> RowHeader.getEventTimeMicros(row, 0))
+          .thenComparingLong(row -> RowHeader.getCreatedTimeMicros(row, 0))
+          .thenComparing(Arrays::compareUnsigned);
+
+  final List<AdminRequest.SealLoad> seals = new ArrayList<>();
+  int remainingWriteCount = Integer.MAX_VALUE;
+  Runnable onCapacityCheck = () -> {};
+  long estimatedKeyCount;
+
+  private final SourceDefinition definition;
+  private final Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compare);
+  private long clusterTimeMicros = Timestamps.parseMicros("2027-01-01");
+
+  /** Each column is written {@code name:type}. */
+  MemoryLoadTarget(ValueType keyType, String... columns) {
+    definition =
+        new SourceDefinition(
+            "stats",
+            List.of(new EntityDefinition("store", "id", keyType)),
+            "time",
+            null,
+            Stream.of(columns)
+                .map(column -> column.split(":", 2))
+                .map(parts -> ColumnDefinition.of(parts[0], ValueType.parse(parts[1])))
+                .toList(),
+            InitialLoad.REQUIRED,
+            null,
+            null,
+            null);
+  }
+
+  /** Returns the sorted rows as text: key, event time and columns. Tombstones are left out. */
+  List<String> formatRows() {
+    RowLayout layout = RowLayout.of(definition);
+    KeyCodec keyCodec = KeyCodec.of(definition.entities());
+    List<String> lines = new ArrayList<>();
+    rows.forEach(
+        (key, row) -> {
+          if (!RowHeader.isTombstone(row, 0)) {
+            List<Object> cells = new ArrayList<>(keyCodec.decode(key, 0, key.length));
+            cells.add(Timestamps.format(RowHeader.getEventTimeMicros(row, 0)));
+            for (int column = 0; column < layout.getColumnCount(); column++) {
+              Object value = layout.getValue(row, 0, column);
+              cells.add(value instanceof byte[] bytes ? Arrays.toString(bytes) : value);
+            }
+            lines.add(String.join("|", cells.stream().map(String::valueOf).toList()));
+          }
+        });
+    return lines.stream().sorted().toList();
+  }
+
+  int getKeyCount() {
+    return rows.size();
+  }
+
+  @Override
+  public SourceGeneration getSource() {
+    return new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of());
+  }
+
+  @Override
+  public long getClusterTimeMicros() {
+    return clusterTimeMicros++;
+  }
+
+  @Override
+  public void checkCapacity(long keyCount, long byteCount) {
+    estimatedKeyCount = keyCount;
+    onCapacityCheck.run();
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> writeBlock(byte[] block) {
+    if (remainingWriteCount-- <= 0) {
+      return CompletableFuture.failedFuture(new GenlockException(ErrorCode.UNAVAILABLE, "timeout"));
+    }
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+      rows.merge(
+          Arrays.copyOfRange(block, row.getKeyOffset(), row.getRowOffset()),
+          Arrays.copyOfRange(block, row.getRowOffset(), row.getRowOffset() + row.getRowLength()),
+          BinaryOperator.maxBy(ROW_ORDER));
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void scanRows(Consumer<byte[]> consumer) {
+    RowBlockWriter block = new RowBlockWriter();
+    rows.forEach((key, row) -> block.append(5, key, 0, key.length, row, 0, row.length));
+    // A scan may repeat rows after a failover.
+    consumer.accept(block.toByteArray());
+    consumer.accept(block.toByteArray());
+  }
+
+  @Override
+  public SealLoadReply sealLoad(AdminRequest.SealLoad request) {
+    seals.add(request);
+    return new SealLoadReply(9, true, List.of());
+  }
+}

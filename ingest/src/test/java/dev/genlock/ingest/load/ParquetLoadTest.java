@@ -1,0 +1,85 @@
+package dev.genlock.ingest.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.definition.ValueType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class ParquetLoadTest extends LoadFixture {
+  private final MemoryLoadTarget target = new MemoryLoadTarget(ValueType.INT64, "n:int64");
+
+  @Test
+  void convertsEveryPhysicalType() throws SQLException {
+    var typed =
+        new MemoryLoadTarget(
+            ValueType.STRING,
+            "zoned:timestamp",
+            "day:timestamp",
+            "price:float64",
+            "count:int32",
+            "data:bytes",
+            "vector:list<float32>",
+            "times:list<timestamp>",
+            "tags:list<string>",
+            "flag:bool",
+            "token:string",
+            "absent:timestamp");
+    loadFiles(
+        typed,
+        writeParquet(
+            """
+            SELECT 7 AS id, TIMESTAMP_NS '2020-03-08 02:30:00.123456' AS "TIME",
+              TIMESTAMPTZ '2020-01-01 00:00:00+02' AS zoned, DATE '1500-01-02' AS day,
+              1.25::DECIMAL(9, 2) AS price, 3.0::DOUBLE AS count, '\\x01\\x02'::BLOB AS data,
+              [0.5, 2]::DOUBLE[] AS vector, [TIMESTAMP '2020-01-01'] AS times, ['a', ' b'] AS tags,
+              true AS flag, '00000000-0000-0000-0000-000000000001'::UUID AS token,
+              NULL::TIMESTAMP AS absent
+            """));
+    assertThat(typed.formatRows())
+        .containsExactly(
+            "7|2020-03-08T02:30:00.123456Z|2019-12-31T22:00:00Z|1500-01-02T00:00:00Z|1.25|3|[1, 2]"
+                + "|[0.5, 2.0]|[2020-01-01T00:00:00Z]|[a,  b]|true"
+                + "|00000000-0000-0000-0000-000000000001|null");
+  }
+
+  @Test
+  void readsEachRowOfALargeFileOnce() throws SQLException {
+    String file =
+        writeParquet(
+            "SELECT i % 50000 AS id, make_timestamp(i) AS time, i AS n FROM range(1200000) t(i)");
+    assertThat(loadFiles(target, file).rowCount()).isEqualTo(1_200_000);
+    assertThat(target.formatRows()).hasSize(50_000).contains("0|1970-01-01T00:00:01.150Z|1150000");
+    assertThat(target.estimatedKeyCount).isBetween(30_000L, 75_000L);
+  }
+
+  @Test
+  void invalidLastRowPreventsEveryWrite() throws SQLException {
+    String file =
+        writeParquet(
+            """
+            SELECT if(i = 699999, 1.9, i)::DOUBLE AS id, make_timestamp(i) AS time, i AS n
+            FROM range(700000) t(i)
+            """);
+    assertRefused(target, file, "row 700000", "column id: 1.9");
+  }
+
+  @Test
+  void timeWithoutAUnitOrAFiniteValueIsRefused() throws SQLException {
+    assertRefused(target, writeParquet("SELECT 1 id, 1585699200 AS time, 1 n"), "time: 1585699200");
+    assertRefused(
+        target, writeParquet("SELECT 1 id, 'infinity'::TIMESTAMP AS time, 1 n"), "column time");
+  }
+
+  @Test
+  void truncatedFileIsRefused() throws IOException, SQLException {
+    Path file = Path.of(writeParquet("SELECT 1 id, DATE '2020-01-01' AS time, 1 n"));
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length - 10));
+    assertRefused(target, file.toString(), "magic bytes");
+  }
+}
