@@ -23,6 +23,7 @@ final class CsvFile implements FilePart {
   private final Set<String> nullTexts;
   private final CsvHeader header;
   private final String fileArguments;
+  private final long expectedRecordCount;
   private final int[] columnsByField;
 
   CsvFile(DuckDatabase database, TextFile file, FieldMatcher matcher, Set<String> nullTexts) {
@@ -36,6 +37,7 @@ final class CsvFile implements FilePart {
     // DuckDB silently drops everything after a quote that is never closed.
     RecordCounter counter = new RecordCounter(Long.MAX_VALUE);
     file.findLine(counter);
+    expectedRecordCount = Long.MAX_VALUE - counter.remainingRecords;
     if (counter.insideQuotes) {
       throw invalidArgument(
           "%s, line %d: a quote is never closed".formatted(file.path(), counter.recordLineNumber));
@@ -49,6 +51,7 @@ final class CsvFile implements FilePart {
     try {
       database.runQuery(
           createQuery(),
+          expectedRecordCount,
           row -> {
             recordCount[0]++;
             if (readValues(row, values)) {

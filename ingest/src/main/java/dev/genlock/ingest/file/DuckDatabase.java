@@ -6,14 +6,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 
@@ -55,14 +55,43 @@ public final class DuckDatabase implements AutoCloseable {
     return root.duplicate();
   }
 
-  /** Runs {@code sql} on a connection of its own, and gives each result row to {@code visitor}. */
+  /** Gives each row of {@code sql} to {@code visitor}. The query must be repeatable. */
   public void runQuery(String sql, ResultVisitor visitor) throws SQLException {
+    runQuery(sql, FilePart.UNKNOWN_ROW_COUNT, visitor);
+  }
+
+  /**
+   * Like {@link #runQuery(String, ResultVisitor)}.
+   *
+   * <p>The driver loses an error that occurs while it streams: the result ends early, or fails
+   * without the cause. So unless the stream has {@code expectedRowCount} rows, the query runs again
+   * as an aggregate, which gives either the true count or the error.
+   */
+  void runQuery(String sql, long expectedRowCount, ResultVisitor visitor) throws SQLException {
+    long rowCount = 0;
     try (DuckDBConnection connection = openConnection();
         Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
-      while (result.next()) {
+      for (; result.next(); rowCount++) {
         visitor.visitRow(result);
       }
+    } catch (SQLException e) {
+      countRows(sql);
+      throw e;
+    }
+    if (rowCount != expectedRowCount && rowCount != countRows(sql)) {
+      throw new SQLException("reading stopped after " + rowCount + " rows, or the data changed");
+    }
+  }
+
+  private long countRows(String sql) throws SQLException {
+    // Counting each column makes DuckDB decode it.
+    try (DuckDBConnection connection = openConnection();
+        Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery("SELECT count(*), count(COLUMNS(*)) FROM (" + sql + ")")) {
+      result.next();
+      return result.getLong(1);
     }
   }
 

@@ -40,9 +40,7 @@ final class JsonFile implements FilePart {
     String query =
         "SELECT json::VARCHAR FROM read_json_objects(%s, format = '%s', maximum_object_size = %d)"
             .formatted(
-                fileArguments,
-                isArray ? "array" : "newline_delimited",
-                DataFiles.MAX_RECORD_BYTES);
+                fileArguments, isArray ? "array" : "newline_delimited", DataFiles.MAX_RECORD_BYTES);
     try {
       database.runQuery(query, row -> consumer.acceptRow(decoder.decodeObject(row.getString(1))));
     } catch (SQLException e) {

@@ -36,6 +36,7 @@ final class ParquetFile {
     List<String> columnTypes = new ArrayList<>();
     runQuery(
         "DESCRIBE FROM " + table,
+        FilePart.UNKNOWN_ROW_COUNT,
         row -> {
           columnNames.add(row.getString(1));
           columnTypes.add(row.getString(2));
@@ -56,6 +57,7 @@ final class ParquetFile {
     runQuery(
         "SELECT any_value(row_group_num_rows) FROM parquet_metadata(%s) GROUP BY row_group_id ORDER BY row_group_id"
             .formatted(DuckDatabase.quotePath(path)),
+        FilePart.UNKNOWN_ROW_COUNT,
         row -> groupSizes.add(row.getLong(1)));
     // A real column of this name hides DuckDB's virtual one.
     boolean divisible = columnNames.stream().noneMatch(ROW_NUMBER_COLUMN::equalsIgnoreCase);
@@ -104,9 +106,9 @@ final class ParquetFile {
     };
   }
 
-  private void runQuery(String sql, DuckDatabase.ResultVisitor visitor) {
+  private void runQuery(String sql, long expectedRowCount, DuckDatabase.ResultVisitor visitor) {
     try {
-      database.runQuery(sql, visitor);
+      database.runQuery(sql, expectedRowCount, visitor);
     } catch (SQLException e) {
       throw DuckDatabase.createFileError(path, e);
     }
@@ -136,6 +138,7 @@ final class ParquetFile {
       long[] rowNumber = {firstRow};
       runQuery(
           "SELECT " + selectList + " FROM " + table + (filtered ? filter : ""),
+          getDeclaredRowCount(),
           row -> {
             rowNumber[0]++;
             try {

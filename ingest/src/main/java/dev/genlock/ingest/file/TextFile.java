@@ -26,14 +26,15 @@ record TextFile(Path path) {
   }
 
   /**
-   * Returns the arguments that make a DuckDB function read this file. DuckDB refuses mixed line ends
-   * and, in JSON, a byte order mark, so such a file is read from a copy without them.
+   * Returns the arguments that make a DuckDB function read this file. DuckDB refuses mixed line
+   * ends and, in JSON, a byte order mark, so such a file is read from a copy without them.
    */
   String prepareArguments(DuckDatabase database) {
     String format = "%s, hive_partitioning = false, compression = '%s'";
     try {
       if (isReadableInPlace()) {
-        return format.formatted(DuckDatabase.quotePath(path), isCompressed() ? "gzip" : "uncompressed");
+        return format.formatted(
+            DuckDatabase.quotePath(path), isCompressed() ? "gzip" : "uncompressed");
       }
       Path copy = database.createTemporaryFile();
       // ISO 8859-1 maps each byte to itself, so invalid UTF-8 is still found later.

@@ -43,7 +43,7 @@ final class AbsentKeyFinder {
   int addStoredRows(byte[] block) {
     int rowCount = 0;
     try (DuckDBConnection connection = database.openConnection();
- DuckDBAppender storedKeys = connection.createAppender("stored_keys")) {
+        DuckDBAppender storedKeys = connection.createAppender("stored_keys")) {
       for (var row = new RowBlockReader(block); row.next(); rowCount++) {
         if (!RowHeader.isTombstone(block, row.getRowOffset())) {
           storedKeys
@@ -54,7 +54,7 @@ final class AbsentKeyFinder {
               .endRow();
         }
       }
- storedKeys.flush();
+      storedKeys.flush();
     } catch (SQLException e) {
       throw DuckDatabase.createInternalError(e);
     }

@@ -88,8 +88,8 @@ public final class FileLoader {
     try {
       if (request.mode() == LoadMode.REPLACE) {
         AbsentKeyFinder finder = new AbsentKeyFinder(database);
-savedRowCount = writeRows(validated, finder::addFileRows);
-deletedRowCount = deleteAbsentRows(finder, validated.getNewestEventTimeMicros());
+        savedRowCount = writeRows(validated, finder::addFileRows);
+        deletedRowCount = deleteAbsentRows(finder, validated.getNewestEventTimeMicros());
       } else {
         savedRowCount = writeRows(validated, _ -> {});
       }

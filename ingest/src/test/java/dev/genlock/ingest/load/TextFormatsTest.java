@@ -107,6 +107,14 @@ class TextFormatsTest extends LoadFixture {
   }
 
   @Test
+  void invalidUtf8AtTheEndOfALargeFileIsNotReadAsItsEnd() throws IOException {
+    String text =
+        CSV.replace('é', 'e') + "x,2020-01-01,1,1,n\n".repeat(200_000) + "é,2020-01-01,1,1,n";
+    Path file = Files.writeString(directory.resolve("a.csv"), text, ISO_8859_1);
+    assertRefused(target, file.toString(), "200004", "utf-8");
+  }
+
+  @Test
   void otherEncodingsAreRefused() throws IOException {
     assertRefused(
         target, Files.writeString(directory.resolve("a.csv"), CSV, UTF_16).toString(), "UTF-8");
