@@ -22,6 +22,7 @@ import dev.genlock.cli.rollout.RollbackCommand;
 import dev.genlock.cli.row.GetCommand;
 import dev.genlock.cli.row.LoadCommand;
 import dev.genlock.cli.row.PushCommand;
+import dev.genlock.cli.simulation.SimulateCommand;
 import dev.genlock.cli.status.HistoryCommand;
 import dev.genlock.cli.status.StatusCommand;
 import dev.genlock.core.error.ErrorCode;
@@ -55,6 +56,7 @@ import tools.jackson.databind.node.ObjectNode;
     },
     subcommands = {
       ClusterCommand.class,
+      SimulateCommand.class,
       ServerCommand.class,
       InitCommand.class,
       PlanCommand.class,

@@ -9,8 +9,8 @@ import dev.genlock.protocol.admin.AdminRequest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -92,8 +92,8 @@ final class EligibilityChecker {
     }
   }
 
-  private static SortedSet<GenerationName> listNewlyRouted(Change change) {
-    SortedSet<GenerationName> generations = new TreeSet<>();
+  private static Set<GenerationName> listNewlyRouted(Change change) {
+    Set<GenerationName> generations = new TreeSet<>();
     for (String name : change.after().deployments().keySet()) {
       DeploymentState before = change.before().getDeployment(name);
       DeploymentState after = change.after().getDeployment(name);
@@ -104,7 +104,11 @@ final class EligibilityChecker {
                 boolean activated =
                     manifestId.equals(after.activeManifestId())
                         && !manifestId.equals(before.activeManifestId());
-                String replacedId = activated ? before.activeManifestId() : manifestId;
+                // A manifest that is activated or newly admitted is compared with the active route.
+                String replacedId =
+                    activated || !before.routes().containsKey(manifestId)
+                        ? before.activeManifestId()
+                        : manifestId;
                 List<GenerationName> replaced =
                     replacedId == null
                         ? List.of()

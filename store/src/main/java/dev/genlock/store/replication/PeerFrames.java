@@ -27,7 +27,7 @@ import java.util.Objects;
  * Encodes replication frames: the frame type, the sender's cluster id, node id and incarnation, and
  * then any number of messages, each as a kind, shard id, term and its other fields.
  */
-final class PeerFrames {
+public final class PeerFrames {
   private static final byte APPEND = 1;
   private static final byte ACK = 2;
   private static final byte COMMIT_QUERY = 3;
@@ -99,6 +99,11 @@ final class PeerFrames {
         putBytes(reply.diskId().getBytes(UTF_8));
       }
     }
+  }
+
+  /** Describes the messages of a frame, for traces. */
+  public static String formatFrame(byte[] frame) {
+    return decode(frame, 0, frame.length).messages().toString();
   }
 
   static Frame decode(byte[] buffer, int offset, int length) {

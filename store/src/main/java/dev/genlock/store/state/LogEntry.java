@@ -108,6 +108,11 @@ public final class LogEntry {
     return bytes[HAS_SOURCE_ROWS_OFFSET] != 0;
   }
 
+  @Override
+  public String toString() {
+    return "entry " + getIndex() + " of term " + getTerm();
+  }
+
   public long getTerm() {
     return LittleEndian.getLong(bytes, TERM_OFFSET);
   }

@@ -1,0 +1,171 @@
+package dev.genlock.harness.scenario;
+
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.harness.history.Operation;
+import dev.genlock.harness.history.Operation.Admin;
+import dev.genlock.harness.history.Operation.Call;
+import dev.genlock.harness.history.Operation.Generation;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.admin.EpochReply;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.admin.ViewReply;
+import dev.genlock.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client on its event loop, with the means to record its calls. The actors of a scenario run
+ * only on that loop.
+ *
+ * @param name unique among all callers of a history
+ * @param clock the history's time in nanoseconds since the Unix epoch, which also dates rows
+ * @param recorder receives each completed operation, on the loop
+ */
+public record Caller(
+    String name,
+    GenlockClient client,
+    EventLoop loop,
+    LongSupplier clock,
+    Consumer<Operation> recorder) {
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** Returns a clock that starts at the wall time and ignores later steps of it. */
+  public static LongSupplier createRealClock() {
+    long offsetNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
+    return () -> System.nanoTime() + offsetNanos;
+  }
+
+  RandomGenerator getRandom() {
+    return loop.getRandom();
+  }
+
+  <T> T pickElement(List<T> elements) {
+    return elements.get(getRandom().nextInt(elements.size()));
+  }
+
+  /** Returns a key below {@code keyCount}. Low keys are much more frequent. */
+  long pickKey(int keyCount) {
+    return (long) (Math.pow(getRandom().nextDouble(), 3) * keyCount);
+  }
+
+  /** Completes after an exponentially distributed delay. */
+  CompletableFuture<Void> delayRandomly(Duration mean) {
+    CompletableFuture<Void> timer = new CompletableFuture<>();
+    long delayNanos = (long) (mean.toNanos() * Math.min(4, getRandom().nextExponential()));
+    loop.schedule(delayNanos, () -> timer.complete(null));
+    return timer;
+  }
+
+  void recordCall(long invokeNanos, Call call, @Nullable Throwable failure) {
+    recorder.accept(new Operation(name, invokeNanos, clock.getAsLong(), call, getCode(failure)));
+  }
+
+  /** Repeats {@code step}, one run after another, until it yields true. */
+  CompletableFuture<Void> repeatUntil(Supplier<CompletableFuture<Boolean>> step) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    runStep(step, result);
+    return result;
+  }
+
+  private void runStep(Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> result) {
+    CompletableFuture.completedFuture(null)
+        .thenComposeAsync(_ -> step.get(), loop::execute)
+        .whenComplete(
+            (done, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              } else if (done) {
+                result.complete(null);
+              } else {
+                runStep(step, result);
+              }
+            });
+  }
+
+  /** Repeats {@code attempt} while it fails with a code that {@code isRetried} accepts. */
+  <T> CompletableFuture<T> retryCall(
+      Supplier<CompletableFuture<T>> attempt, Predicate<ErrorCode> isRetried) {
+    return attempt
+        .get()
+        .exceptionallyCompose(
+            failure ->
+                isRetried.test(Objects.requireNonNull(getCode(failure)))
+                    ? delayRandomly(RETRY_DELAY).thenCompose(_ -> retryCall(attempt, isRetried))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Calls the registry until the outcome is known, and records that. A refusal yields empty. */
+  <R> CompletableFuture<Optional<R>> callAdmin(AdminRequest<R> request) {
+    long invokeNanos = clock.getAsLong();
+    AdminOptions options =
+        AdminOptions.DEFAULT
+            .withCaller(name)
+            .withIdempotencyKey(name + "-" + Long.toHexString(getRandom().nextLong()));
+    return retryCall(() -> client.callAdminAsync(request, options), ErrorCode::isRetryable)
+        .handle(
+            (reply, failure) -> {
+              recordCall(invokeNanos, describeCall(request, reply), failure);
+              return Optional.ofNullable(reply);
+            });
+  }
+
+  private static Admin describeCall(AdminRequest<?> request, @Nullable Object reply) {
+    List<Generation> generations = new ArrayList<>();
+    long epoch = 0;
+    String manifestId = null;
+    switch (reply) {
+      case EpochReply change -> epoch = change.epoch();
+      case RolloutReply rollout -> epoch = rollout.epoch();
+      case ViewReply view ->
+          generations.add(new Generation(view.name(), view.generation(), view.fingerprint()));
+      case DefinitionsReply definitions -> {
+        epoch = definitions.epoch();
+        for (DefinitionsReply.View view : definitions.views()) {
+          generations.add(new Generation(view.name(), view.generation(), view.fingerprint()));
+        }
+      }
+      case Manifest manifest -> {
+        manifestId = manifest.id();
+        for (ViewBinding binding : manifest.views()) {
+          for (AcceptedGeneration accepted : binding.generations()) {
+            generations.add(
+                new Generation(binding.view(), accepted.number(), accepted.fingerprint()));
+          }
+        }
+      }
+      case null, default -> {}
+    }
+    return new Admin(request, epoch, generations, manifestId);
+  }
+
+  /** Returns the code of a failed call. Any other exception is a defect, and is rethrown. */
+  static @Nullable ErrorCode getCode(@Nullable Throwable failure) {
+    return switch (failure) {
+      case null -> null;
+      case GenlockException error -> error.getCode();
+      case CompletionException wrapper -> getCode(wrapper.getCause());
+      default -> throw new CompletionException(failure);
+    };
+  }
+}

@@ -1,0 +1,281 @@
+package dev.genlock.harness.scenario;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.harness.scenario.ScenarioSchema.View;
+import dev.genlock.protocol.admin.AdminRequest.Admit;
+import dev.genlock.protocol.admin.AdminRequest.Apply;
+import dev.genlock.protocol.admin.AdminRequest.BackfillView;
+import dev.genlock.protocol.admin.AdminRequest.CreateManifest;
+import dev.genlock.protocol.admin.AdminRequest.DefinitionFile;
+import dev.genlock.protocol.admin.AdminRequest.GetView;
+import dev.genlock.protocol.admin.AdminRequest.PromoteDeployments;
+import dev.genlock.protocol.admin.AdminRequest.PromoteView;
+import dev.genlock.protocol.admin.AdminRequest.RetireView;
+import dev.genlock.protocol.admin.AdminRequest.RevokeManifest;
+import dev.genlock.protocol.admin.AdminRequest.Rollback;
+import dev.genlock.protocol.admin.AdminRequest.StopView;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.serving.RouteKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes administrative changes, one at a time and at random. It does not track what is allowed, so
+ * many of its requests must be refused; the checker judges the ones that were accepted.
+ */
+final class Operator implements Actor {
+  /** The deployments that start with the initial manifest, which is never revoked in the first. */
+  static final int INITIAL_DEPLOYMENT_COUNT = 2;
+
+  private static final double ANY_COVERAGE = 0;
+  private static final int MAX_MAINTAINED_GENERATIONS = 6;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final Caller caller;
+  private final ScenarioSchema schema;
+  private final ScenarioSettings settings;
+  private final Writer writer;
+  private final Consumer<RouteKey> announceRoute;
+  private final Map<View, Integer> generationCounts = new HashMap<>();
+  private final List<Manifest> manifests = new ArrayList<>();
+  private final List<GenerationName> stoppedGenerations = new ArrayList<>();
+  private final CompletableFuture<Void> setup = new CompletableFuture<>();
+
+  Operator(
+      Caller caller,
+      ScenarioSchema schema,
+      ScenarioSettings settings,
+      Consumer<RouteKey> announceRoute) {
+    this.caller = caller;
+    this.schema = schema;
+    this.settings = settings;
+    this.announceRoute = announceRoute;
+    writer = new Writer(caller, schema, settings);
+  }
+
+  /** Completes when the initial deployments are promoted. */
+  CompletableFuture<Void> getSetup() {
+    return setup;
+  }
+
+  @Override
+  public CompletableFuture<Void> run(BooleanSupplier stopped) {
+    return createDeployments()
+        .thenRun(() -> setup.complete(null))
+        .thenCompose(
+            _ ->
+                caller.repeatUntil(
+                    () ->
+                        makeRandomChange()
+                            .thenCompose(_ -> caller.delayRandomly(settings.changeInterval()))
+                            .thenApply(_ -> stopped.getAsBoolean())));
+  }
+
+  /** Looks up every generation, then takes a new one through backfill, promotion and rollback. */
+  @Override
+  public CompletableFuture<Void> runFinalCalls() {
+    CompletableFuture<?> calls = CompletableFuture.completedFuture(null);
+    for (View view : schema.getViews()) {
+      for (int number = 1; number <= getGenerationCount(view); number++) {
+        GetView query = new GetView(view.name(), number);
+        calls = calls.thenCompose(_ -> caller.callAdmin(query));
+      }
+    }
+    View view = schema.getViews().getFirst();
+    List<String> deployments = List.of(schema.getDeployment(INITIAL_DEPLOYMENT_COUNT));
+    String feature = view.name() + "@" + (getGenerationCount(view) + 1) + ":*";
+    return calls
+        .thenCompose(_ -> applyNextGeneration(view))
+        .thenCompose(_ -> waitUntilReady(view))
+        .thenCompose(_ -> promoteManifest(deployments, manifests.getFirst(), ANY_COVERAGE))
+        .thenCompose(_ -> caller.callAdmin(new CreateManifest(List.of(feature), false)))
+        .thenCompose(manifest -> promoteManifest(deployments, manifest.orElseThrow(), ANY_COVERAGE))
+        .thenCompose(_ -> caller.callAdmin(new Rollback(deployments, null, null, false)))
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<?> createDeployments() {
+    CompletableFuture<?> calls = CompletableFuture.completedFuture(null);
+    for (View view : schema.getViews()) {
+      calls = calls.thenCompose(_ -> applyNextGeneration(view));
+    }
+    for (View view : schema.getViews()) {
+      calls = calls.thenCompose(_ -> waitUntilReady(view));
+    }
+    return calls
+        .thenCompose(_ -> caller.callAdmin(new CreateManifest(schema.getInitialFeatures(), false)))
+        .thenAccept(manifest -> manifests.add(manifest.orElseThrow()))
+        .thenCompose(_ -> promoteManifest(listDeployments(), manifests.getFirst(), ANY_COVERAGE))
+        .thenApply(Optional::orElseThrow);
+  }
+
+  private CompletableFuture<?> makeRandomChange() {
+    RandomGenerator random = caller.getRandom();
+    View view = caller.pickElement(schema.getViews());
+    int generation = pickGeneration(view);
+    List<String> deployments =
+        random.nextInt(4) == 0 ? listDeployments() : List.of(caller.pickElement(listDeployments()));
+    Double minCoverage = random.nextInt(4) == 0 ? null : ANY_COVERAGE;
+    return switch (random.nextInt(20)) {
+      case 0, 1, 2 -> applyNextGeneration(view);
+      case 3, 4, 5, 6 -> createAndPromoteManifest(deployments, minCoverage);
+      case 7 -> promoteManifest(deployments, pickManifest(), minCoverage);
+      case 8 -> {
+        String id = pickManifest().id();
+        yield caller
+            .callAdmin(new Admit(Map.of(deployments.getFirst(), id), minCoverage))
+            .thenRun(() -> announceRoute.accept(new RouteKey(deployments.getFirst(), id)));
+      }
+      case 9, 10 -> promoteView(random.nextBoolean() ? null : deployments, minCoverage);
+      case 11, 12, 13 ->
+          caller.callAdmin(
+              new Rollback(
+                  deployments,
+                  null,
+                  null,
+                  random.nextInt(3) == 0 && !deployments.contains(schema.getDeployment(0))));
+      case 14 -> {
+        Manifest manifest = pickManifest();
+        List<String> targets =
+            manifest.equals(manifests.getFirst()) ? List.of(schema.getDeployment(1)) : null;
+        yield caller.callAdmin(new RevokeManifest(manifest.id(), targets, false));
+      }
+      case 15, 16 -> stopGeneration(view, generation);
+      case 17 -> backfillStoppedGeneration();
+      default -> {
+        View revised = schema.getViews().getLast();
+        yield writer.advanceSource(revised, pickGeneration(revised));
+      }
+    };
+  }
+
+  /** Applies the next generation. With too many maintained, it retires the oldest but the first. */
+  private CompletableFuture<?> applyNextGeneration(View view) {
+    int generation = getGenerationCount(view) + 1;
+    DefinitionFile file =
+        new DefinitionFile(
+            view.name() + ".yaml", ScenarioSchema.formatDefinition(view, generation));
+    CompletableFuture<?> applied =
+        caller
+            .callAdmin(new Apply(List.of(file)))
+            .thenAccept(
+                reply -> {
+                  int number = reply.orElseThrow().views().getFirst().generation();
+                  if (number != generation) {
+                    throw new IllegalStateException(
+                        view.name() + " got generation " + number + ", expected " + generation);
+                  }
+                  generationCounts.put(view, generation);
+                });
+    int expired = generation - MAX_MAINTAINED_GENERATIONS;
+    return expired <= 1
+        ? applied
+        : applied.thenCompose(_ -> caller.callAdmin(new RetireView(view.name(), expired, true)));
+  }
+
+  private CompletableFuture<Void> waitUntilReady(View view) {
+    GetView query = new GetView(view.name(), getGenerationCount(view));
+    return caller.repeatUntil(
+        () ->
+            caller
+                .callAdmin(query)
+                .thenCompose(
+                    reply ->
+                        reply.orElseThrow().state() == GenerationState.READY
+                            ? CompletableFuture.completedFuture(true)
+                            : caller.delayRandomly(POLL_INTERVAL).thenApply(_ -> false)));
+  }
+
+  private CompletableFuture<?> createAndPromoteManifest(
+      List<String> deployments, @Nullable Double minCoverage) {
+    List<String> features = new ArrayList<>();
+    for (View view : schema.getViews()) {
+      if (caller.getRandom().nextInt(3) > 0) {
+        int trained = pickGeneration(view);
+        int other = pickGeneration(view);
+        features.add(view.name() + "@" + trained + (other == trained ? "" : "," + other) + ":*");
+      }
+    }
+    return caller
+        .callAdmin(new CreateManifest(features, true))
+        .thenCompose(
+            manifest -> {
+              if (manifest.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              manifests.add(manifest.get());
+              return promoteManifest(deployments, manifest.get(), minCoverage);
+            });
+  }
+
+  private CompletableFuture<Optional<RolloutReply>> promoteManifest(
+      List<String> deployments, Manifest manifest, @Nullable Double minCoverage) {
+    Map<String, String> manifestIds = new TreeMap<>();
+    deployments.forEach(deployment -> manifestIds.put(deployment, manifest.id()));
+    return caller
+        .callAdmin(new PromoteDeployments(manifestIds, minCoverage))
+        .thenApply(
+            reply -> {
+              announceRoute.accept(new RouteKey(deployments.getFirst(), manifest.id()));
+              return reply;
+            });
+  }
+
+  private CompletableFuture<?> promoteView(
+      @Nullable List<String> deployments, @Nullable Double minCoverage) {
+    ViewBinding binding = caller.pickElement(pickManifest().views());
+    int generation = binding.generations().getLast().number();
+    return caller.callAdmin(new PromoteView(binding.view(), generation, deployments, minCoverage));
+  }
+
+  /** The first generations are never forced, so the first model must be served throughout. */
+  private CompletableFuture<?> stopGeneration(View view, int generation) {
+    boolean force = generation > 1 && caller.getRandom().nextBoolean();
+    return caller
+        .callAdmin(new StopView(view.name(), generation, force))
+        .thenAccept(
+            reply ->
+                reply.ifPresent(
+                    _ -> stoppedGenerations.add(new GenerationName(view.name(), generation))));
+  }
+
+  private CompletableFuture<?> backfillStoppedGeneration() {
+    if (stoppedGenerations.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    GenerationName generation = stoppedGenerations.removeLast();
+    return caller.callAdmin(new BackfillView(generation.name(), generation.number(), false));
+  }
+
+  private List<String> listDeployments() {
+    return IntStream.range(0, INITIAL_DEPLOYMENT_COUNT).mapToObj(schema::getDeployment).toList();
+  }
+
+  private Manifest pickManifest() {
+    return manifests.get(Math.max(0, manifests.size() - 1 - caller.getRandom().nextInt(4)));
+  }
+
+  /** Returns one of the three newest generations. */
+  private int pickGeneration(View view) {
+    int count = getGenerationCount(view);
+    return count - caller.getRandom().nextInt(Math.min(count, 3));
+  }
+
+  private int getGenerationCount(View view) {
+    return generationCounts.getOrDefault(view, 0);
+  }
+}

@@ -1,0 +1,217 @@
+package dev.genlock.harness.scenario;
+
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.FeatureVector;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.harness.history.Operation;
+import dev.genlock.harness.history.Operation.Read;
+import dev.genlock.harness.history.Operation.RowRead;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.serving.RouteKey;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+
+/**
+ * A model server that holds several models at once. It keeps its first model for the whole run,
+ * opens each manifest that it is told of or that becomes active, and keeps reading the ones that
+ * were replaced or revoked.
+ */
+final class Reader implements Actor {
+  /** The keys above the scenario's range that only the final calls write. */
+  static final int FINAL_KEY_COUNT = 8;
+
+  private static final int MAX_MODEL_COUNT = 8;
+  private static final int MAX_IN_FLIGHT_COUNT = 256;
+  private static final int FINAL_BATCH_SIZE = 100;
+
+  private final Caller caller;
+  private final ScenarioSchema schema;
+  private final ScenarioSettings settings;
+  private final List<Model> models = new ArrayList<>();
+  private final ArrayDeque<RouteKey> unopenedRoutes = new ArrayDeque<>();
+  private final Set<String> watchedDeployments = new HashSet<>();
+
+  private record Model(RouteKey key, Manifest manifest, FeatureReader reader) {}
+
+  Reader(Caller caller, ScenarioSchema schema, ScenarioSettings settings) {
+    this.caller = caller;
+    this.schema = schema;
+    this.settings = settings;
+  }
+
+  @Override
+  public CompletableFuture<Void> run(BooleanSupplier stopped) {
+    return caller
+        .repeatUntil(this::tryOpenInitialModel)
+        .thenCompose(
+            _ ->
+                new CallStream(caller, MAX_IN_FLIGHT_COUNT)
+                    .run(settings.readInterval(), stopped, this::startCall));
+  }
+
+  /** Reads every key through every model. */
+  @Override
+  public CompletableFuture<Void> runFinalCalls() {
+    Iterator<Supplier<CompletableFuture<Void>>> calls =
+        List.copyOf(models).stream()
+            .<Supplier<CompletableFuture<Void>>>flatMap(
+                model ->
+                    LongStream.range(0, settings.keyCount() + FINAL_KEY_COUNT)
+                        .boxed()
+                        .gather(Gatherers.windowFixed(FINAL_BATCH_SIZE))
+                        .map(keys -> () -> readVectors(model, keys, keys)))
+            .iterator();
+    return caller.repeatUntil(() -> calls.next().get().thenApply(_ -> !calls.hasNext()));
+  }
+
+  /** Makes this reader open a manifest soon. */
+  void announceRoute(RouteKey key) {
+    if (!unopenedRoutes.contains(key)) {
+      unopenedRoutes.add(key);
+    }
+  }
+
+  private CompletableFuture<Boolean> tryOpenInitialModel() {
+    return caller
+        .delayRandomly(Duration.ofMillis(200))
+        .thenCompose(
+            _ ->
+                caller.callAdmin(
+                    new AdminRequest.CreateManifest(schema.getInitialFeatures(), false)))
+        .thenCompose(
+            manifest ->
+                manifest
+                    .map(value -> openInitialModel(value))
+                    .orElse(CompletableFuture.completedFuture(null)))
+        .thenApply(_ -> !models.isEmpty());
+  }
+
+  private CompletableFuture<Void> openInitialModel(Manifest manifest) {
+    for (int index = 1; index < Operator.INITIAL_DEPLOYMENT_COUNT; index++) {
+      announceRoute(new RouteKey(schema.getDeployment(index), manifest.id()));
+    }
+    return openModel(schema.getDeployment(0), manifest);
+  }
+
+  private CompletableFuture<Void> startCall() {
+    RouteKey key = unopenedRoutes.poll();
+    if (key != null && models.stream().noneMatch(model -> model.key.equals(key))) {
+      return caller
+          .callAdmin(new AdminRequest.GetManifest(key.manifestId()))
+          .thenCompose(manifest -> openModel(key.deployment(), manifest.orElseThrow()));
+    }
+    List<Long> firstKeys = new ArrayList<>();
+    List<Long> otherKeys = new ArrayList<>();
+    do {
+      firstKeys.add(caller.pickKey(settings.keyCount()));
+      otherKeys.add(caller.pickKey(settings.keyCount()));
+    } while (caller.getRandom().nextInt(3) == 0);
+    return readVectors(caller.pickElement(models), firstKeys, otherKeys);
+  }
+
+  private CompletableFuture<Void> openModel(String deployment, Manifest manifest) {
+    long invokeNanos = caller.clock().getAsLong();
+    return caller
+        .client()
+        .openReaderAsync(deployment, manifest)
+        .handle(
+            (reader, failure) -> {
+              if (failure == null) {
+                addModel(new Model(new RouteKey(deployment, manifest.id()), manifest, reader));
+              } else {
+                Read read = new Read(deployment, manifest.id(), 0, List.of());
+                caller.recordCall(invokeNanos, read, failure);
+              }
+              return null;
+            });
+  }
+
+  private void addModel(Model model) {
+    if (models.size() == MAX_MODEL_COUNT) {
+      int index = caller.getRandom().nextInt(1, MAX_MODEL_COUNT);
+      FeatureReader unloaded = models.remove(index).reader;
+      caller.loop().schedule(TimeUnit.SECONDS.toNanos(30), unloaded::close);
+    }
+    models.add(model);
+    String deployment = model.key.deployment();
+    if (watchedDeployments.add(deployment)) {
+      model.reader.addActiveManifestListener(id -> announceRoute(new RouteKey(deployment, id)));
+    }
+  }
+
+  /** Reads with {@code firstKeys} in the first key column and {@code otherKeys} in the rest. */
+  private CompletableFuture<Void> readVectors(
+      Model model, List<Long> firstKeys, List<Long> otherKeys) {
+    List<ViewBinding> bindings = model.manifest.views();
+    String firstField = bindings.getFirst().keyFields().getFirst();
+    List<Map<String, Long>> keys = new ArrayList<>();
+    for (int i = 0; i < firstKeys.size(); i++) {
+      Map<String, Long> vectorKeys = new TreeMap<>();
+      for (ViewBinding binding : bindings) {
+        String field = binding.keyFields().getFirst();
+        vectorKeys.put(field, (field.equals(firstField) ? firstKeys : otherKeys).get(i));
+      }
+      keys.add(vectorKeys);
+    }
+    long invokeNanos = caller.clock().getAsLong();
+    return model
+        .reader
+        .getVectorsAsync(keys)
+        .handle(
+            (batch, failure) -> {
+              long completeNanos = caller.clock().getAsLong();
+              Read read =
+                  new Read(
+                      model.key.deployment(),
+                      model.key.manifestId(),
+                      batch == null ? 0 : batch.getEpoch(),
+                      batch == null ? List.of() : describeRows(bindings, keys, batch));
+              ErrorCode error = Caller.getCode(failure);
+              caller
+                  .recorder()
+                  .accept(new Operation(caller.name(), invokeNanos, completeNanos, read, error));
+              return null;
+            });
+  }
+
+  private static List<RowRead> describeRows(
+      List<ViewBinding> bindings, List<Map<String, Long>> keys, FeatureBatch batch) {
+    List<RowRead> rows = new ArrayList<>();
+    for (int vectorIndex = 0; vectorIndex < keys.size(); vectorIndex++) {
+      FeatureVector vector = batch.getVector(vectorIndex);
+      int featureIndex = 0;
+      for (ViewBinding binding : bindings) {
+        FeatureStatus status = vector.getStatus(featureIndex);
+        boolean present = status != FeatureStatus.NOT_FOUND && status != FeatureStatus.STALE;
+        rows.add(
+            new RowRead(
+                binding.view(),
+                vector.getGeneration(featureIndex),
+                Objects.requireNonNull(keys.get(vectorIndex).get(binding.keyFields().getFirst())),
+                present ? FeatureStatus.PRESENT : status,
+                vector.getEventTimeMicros(featureIndex),
+                present ? ScenarioSchema.computeDigest(vector, featureIndex) : 0));
+        featureIndex += ScenarioSchema.FEATURE_COUNT;
+      }
+    }
+    return rows;
+  }
+}

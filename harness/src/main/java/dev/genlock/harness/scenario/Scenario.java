@@ -1,0 +1,107 @@
+package dev.genlock.harness.scenario;
+
+import dev.genlock.harness.history.Operation.QuietPeriod;
+import dev.genlock.protocol.serving.RouteKey;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actors of one process. A history has exactly one operator, and any number of readers and
+ * writers in any number of processes that use the same schema and key count.
+ *
+ * <p>Add the actors, inject faults, let the cluster recover, call {@link #finish}, and give the
+ * recorded operations and the schema to {@link HistoryChecker}. Use an instance from one thread.
+ */
+public final class Scenario {
+  private final ScenarioSchema schema;
+  private final ScenarioSettings settings;
+  private final List<Member> members = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private volatile boolean stopped;
+
+  private record Member(Caller caller, Actor actor, CompletableFuture<Void> run) {}
+
+  public Scenario(ScenarioSchema schema, ScenarioSettings settings) {
+    this.schema = schema;
+    this.settings = settings;
+  }
+
+  /** Starts the operator. The result completes once it has created the initial deployments. */
+  public CompletableFuture<Void> startOperator(Caller caller) {
+    Operator operator = new Operator(caller, schema, settings, this::announceRoute);
+    startActor(caller, operator);
+    return operator.getSetup();
+  }
+
+  public void startReader(Caller caller) {
+    startActor(caller, new Reader(caller, schema, settings));
+  }
+
+  public void startWriter(Caller caller) {
+    startActor(caller, new Writer(caller, schema, settings));
+  }
+
+  /** Completes after {@link #finish}, or as soon as an actor fails. */
+  public CompletableFuture<Void> getCompletion() {
+    return completion;
+  }
+
+  /**
+   * Declares that the cluster has had time to recover from all faults. It ends the random calls,
+   * and then writes, rolls out a generation, rolls it back and reads every key, all of which must
+   * succeed. The caller applies the timeout.
+   */
+  public CompletableFuture<Void> finish() {
+    Caller first = members.getFirst().caller;
+    long startNanos = first.clock().getAsLong();
+    stopped = true;
+    awaitAll(members.stream().map(Member::run))
+        .thenCompose(_ -> runFinalCalls(actor -> !(actor instanceof Reader)))
+        .thenCompose(_ -> runFinalCalls(actor -> actor instanceof Reader))
+        .thenRunAsync(
+            () -> first.recordCall(startNanos, new QuietPeriod(), null), first.loop()::execute)
+        .thenRun(() -> completion.complete(null))
+        .exceptionally(this::reportFailure);
+    return completion;
+  }
+
+  private void startActor(Caller caller, Actor actor) {
+    CompletableFuture<Void> run = runOnLoop(caller, () -> actor.run(() -> stopped));
+    run.exceptionally(this::reportFailure);
+    members.add(new Member(caller, actor, run));
+  }
+
+  private CompletableFuture<Void> runFinalCalls(Predicate<Actor> isSelected) {
+    return awaitAll(
+        members.stream()
+            .filter(member -> isSelected.test(member.actor))
+            .map(member -> runOnLoop(member.caller, member.actor::runFinalCalls)));
+  }
+
+  private void announceRoute(RouteKey key) {
+    for (Member member : members) {
+      if (member.actor instanceof Reader reader) {
+        member.caller.loop().execute(() -> reader.announceRoute(key));
+      }
+    }
+  }
+
+  private @Nullable Void reportFailure(Throwable failure) {
+    completion.completeExceptionally(failure);
+    return null;
+  }
+
+  private static CompletableFuture<Void> runOnLoop(
+      Caller caller, Supplier<CompletableFuture<Void>> action) {
+    return CompletableFuture.supplyAsync(action, caller.loop()::execute).thenCompose(run -> run);
+  }
+
+  private static CompletableFuture<Void> awaitAll(Stream<CompletableFuture<Void>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+}

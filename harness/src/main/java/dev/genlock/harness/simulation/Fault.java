@@ -1,0 +1,39 @@
+package dev.genlock.harness.simulation;
+
+/** The kinds of disturbance. Each seed draws its own weights, and leaves about half of them out. */
+enum Fault {
+  /** Kills a node or cuts its power, and restarts it. */
+  CRASH,
+  /** Cuts the power of every store node, and sometimes of the registry nodes too. */
+  TOTAL_POWER_LOSS,
+  /** Restarts a store node with an older copy of its disk, or with an empty one. */
+  BAD_DISK,
+  /** Delays a store node's syncs. */
+  DISK_STALL,
+  /** Cuts a node off from some kinds of hosts, in one or both directions. */
+  ISOLATION,
+  /** Splits the nodes in two, with the registry leader in the minority. Clients reach all. */
+  PARTITION,
+  /** Cuts one direction between two hosts. */
+  LINK_CUT,
+  /** Loses, duplicates, delays and reorders frames and registry appends. */
+  LOSSY_NETWORK,
+  /** Closes connections. */
+  CONNECTION_RESET,
+  /** Stops a whole node or client. */
+  PROCESS_PAUSE,
+  /** Stops one thread of a store node. */
+  LOOP_PAUSE,
+  /** Stops a thread or a process in the middle of a call. */
+  SUSPENSION,
+  /** Steps the wall clock of one host, the same throughout a run. */
+  WALL_CLOCK_STEP,
+  /** Elects a registry leader. */
+  ELECTION,
+  /** Starts another store node. */
+  NODE_ADDITION,
+  /** Drains a store node, or cancels that. */
+  DRAIN,
+  /** Gives shards random voters, caches and primaries, as an erratic placement planner would. */
+  SHARD_MOVE
+}

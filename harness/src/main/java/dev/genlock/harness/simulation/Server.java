@@ -1,0 +1,28 @@
+package dev.genlock.harness.simulation;
+
+import dev.genlock.harness.simulation.machine.Scheduler;
+import dev.genlock.harness.simulation.machine.SimulatedHost;
+
+/** A node of the simulated cluster, which can be stopped and started again. */
+interface Server {
+  SimulatedHost getHost();
+
+  /** Starts a new process on a host that has none. */
+  void start();
+
+  /** Ends the process, if there is one, and makes sure that one runs after {@code downNanos}. */
+  default void crash(boolean powerLoss, long downNanos) {
+    SimulatedHost host = getHost();
+    Scheduler scheduler = host.getScheduler();
+    scheduler.trace(host.getName(), () -> powerLoss ? "loses power" : "is killed");
+    host.stopProcess(powerLoss);
+    scheduler.schedule(
+        downNanos,
+        () -> {
+          if (host.findProcess() == null) {
+            scheduler.trace(host.getName(), () -> "restarts");
+            start();
+          }
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package dev.genlock.harness.simulation;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.harness.simulation.machine.SimulatedConsensus;
+import dev.genlock.harness.simulation.machine.SimulatedHost;
+import dev.genlock.harness.simulation.machine.SimulatedLoop;
+import dev.genlock.harness.simulation.machine.SimulatedNetwork;
+import dev.genlock.harness.simulation.machine.SimulatedProcess;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.registry.catalog.ReplicatedCatalog;
+import dev.genlock.registry.node.RegistryNode;
+import dev.genlock.registry.node.RegistryNodeSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a production {@link RegistryNode} and its catalog on the simulated consensus log. */
+final class SimulatedRegistryServer implements Server {
+  private final SimulatedNetwork network;
+  private final RegistryNodeSettings settings;
+  private final SimulatedHost host;
+  private final SimulatedConsensus.Member member;
+  private @Nullable RegistryNode node;
+
+  SimulatedRegistryServer(
+      SimulatedNetwork network, SimulatedConsensus consensus, RegistryNodeSettings settings) {
+    this.network = network;
+    this.settings = settings;
+    host = network.createHost(settings.address().host());
+    member = consensus.addMember(host, settings.address());
+  }
+
+  @Override
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  @Override
+  public void start() {
+    SimulatedProcess process = host.startProcess();
+    SimulatedLoop loop = process.createLoop();
+    Network sockets = network.attach(process);
+    RegistryNode started =
+        member.start(
+            loop, log -> new RegistryNode(settings, loop, sockets, log, ReplicatedCatalog::new));
+    started.start();
+    sockets.listen(settings.address(), List.of(loop), started::accept);
+    node = started;
+  }
+
+  /** Returns the image of the newest process, even if that has stopped. */
+  ClusterImage getImage() {
+    return node == null ? ClusterImage.EMPTY : node.getImage();
+  }
+}

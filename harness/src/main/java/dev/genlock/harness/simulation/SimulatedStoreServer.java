@@ -1,0 +1,149 @@
+package dev.genlock.harness.simulation;
+
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.image.Address;
+import dev.genlock.harness.simulation.machine.SimulatedDisk;
+import dev.genlock.harness.simulation.machine.SimulatedHost;
+import dev.genlock.harness.simulation.machine.SimulatedLoop;
+import dev.genlock.harness.simulation.machine.SimulatedProcess;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.materialization.TransformCompiler;
+import dev.genlock.store.node.StoreNode;
+import dev.genlock.store.node.StoreNodeSettings;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.table.TableMemory;
+import dev.genlock.transform.ViewTransform;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Runs a production {@link StoreNode}, with its real off-heap tables, on a simulated disk. */
+final class SimulatedStoreServer implements Server {
+  private static final int CLIENT_PORT = 1;
+  private static final int PEER_PORT = 2;
+  private static final int ZONE_COUNT = 3;
+  private static final long MEMORY_LIMIT_BYTES = 1L << 32;
+  private static final long MAX_COMPILE_NANOS = 100_000_000;
+  private static final long RESTART_DELAY_NANOS = 100_000_000;
+
+  /** Compiled transforms are immutable, so all simulations share them. */
+  private static final Map<ViewDefinition, ViewTransform> TRANSFORMS = new ConcurrentHashMap<>();
+
+  private final SimulatedCluster cluster;
+  private final SimulatedHost host;
+  private final StoreNodeSettings settings;
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+
+  /** A killed process may still be suspended inside a call, so its tables are freed at the end. */
+  private final List<TableMemory> memories = new ArrayList<>();
+
+  private SimulatedDisk disk;
+  private SimulatedDisk oldDisk;
+  private int diskCount;
+
+  SimulatedStoreServer(SimulatedCluster cluster, int number) {
+    this.cluster = cluster;
+    String name = "store-" + number;
+    host = cluster.network.createHost(name);
+    int batchBytes = cluster.shape.batchBytes();
+    settings =
+        new StoreNodeSettings(
+            name,
+            "zone-" + number % ZONE_COUNT,
+            new Address(name, CLIENT_PORT),
+            new Address(name, PEER_PORT),
+            cluster.registryAddresses,
+            MEMORY_LIMIT_BYTES,
+            new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes));
+    disk = createDisk();
+    oldDisk = disk.copy();
+  }
+
+  @Override
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  @Override
+  public void start() {
+    SimulatedProcess process = host.startProcess();
+    SimulatedLoop loop = process.createLoop();
+    List<EventLoop> readLoops =
+        Stream.<EventLoop>generate(process::createLoop)
+            .limit(cluster.shape.readLoopCount())
+            .toList();
+    Network sockets = cluster.network.attach(process);
+    TableMemory memory = new TableMemory();
+    memories.add(memory);
+    TransformCompiler compiler =
+        (view, onCompiled) ->
+            loop.schedule(
+                loop.getRandom().nextLong(MAX_COMPILE_NANOS),
+                () -> onCompiled.accept(TRANSFORMS.computeIfAbsent(view, ViewTransform::compile)));
+    StoreNode.Host environment =
+        new StoreNode.Host(
+            loop, sockets, disk.open(loop), memory, compiler, meters, this::restartRejected);
+    loop.execute(
+        () -> {
+          StoreNode node = new StoreNode(settings, environment);
+          node.start();
+          if (process.isRunning()) {
+            sockets.listen(settings.peerAddress(), List.of(loop), node::acceptPeer);
+            sockets.listen(settings.clientAddress(), readLoops, node::acceptClient);
+          }
+        });
+  }
+
+  Address getClientAddress() {
+    return settings.clientAddress();
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Remembers the present contents of the disk for {@link #replaceDisk}. */
+  void copyDisk() {
+    oldDisk = disk.copy();
+  }
+
+  /** Gives the next process an empty disk or the last copy. No process may be running. */
+  void replaceDisk(boolean empty) {
+    disk = empty ? createDisk() : oldDisk.copy();
+  }
+
+  /** Frees the tables, and adds the node's own counters to those of the run. */
+  void close() {
+    memories.forEach(TableMemory::close);
+    meters.forEachMeter(
+        meter -> {
+          if (meter instanceof Counter counter && counter.count() > 0) {
+            String code = meter.getId().getTag("code");
+            String name = meter.getId().getName().replace("genlock.", "");
+            cluster.scheduler.addToCounter(
+                code == null ? name : name + "." + code, (long) counter.count());
+          }
+        });
+  }
+
+  /** A service manager restarts a process that the registry told to stop. */
+  private void restartRejected(String reason) {
+    cluster.scheduler.incrementCounter("store.rejected");
+    cluster.scheduler.trace(host.getName(), () -> "is rejected: " + reason);
+    crash(false, RESTART_DELAY_NANOS);
+  }
+
+  private SimulatedDisk createDisk() {
+    return new SimulatedDisk(
+        cluster.scheduler,
+        host.getName() + "-disk-" + ++diskCount,
+        cluster.shape.maxSyncNanos(),
+        cluster.shape.maxLogLength());
+  }
+}

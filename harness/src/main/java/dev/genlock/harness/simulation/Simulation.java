@@ -1,0 +1,138 @@
+package dev.genlock.harness.simulation;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.harness.history.History;
+import dev.genlock.harness.history.HistoryChecker;
+import dev.genlock.harness.history.Operation;
+import dev.genlock.harness.history.Operation.Admin;
+import dev.genlock.harness.history.Operation.Call;
+import dev.genlock.harness.history.Operation.Read;
+import dev.genlock.harness.history.Violation;
+import dev.genlock.harness.scenario.Caller;
+import dev.genlock.harness.scenario.Scenario;
+import dev.genlock.harness.scenario.ScenarioSchema;
+import dev.genlock.harness.scenario.ScenarioSettings;
+import dev.genlock.harness.simulation.machine.Scheduler;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run: a scenario on a simulated cluster, a period of faults, a period of recovery, the
+ * scenario's final calls, and the check of the history. The seed determines all of it.
+ */
+public final class Simulation {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  /** The time after the last fault from which every call must succeed. */
+  private static final long RECOVERY_NANOS = 15 * SECOND_NANOS;
+
+  /** The limit on the setup without faults, and on the final calls. */
+  private static final long PHASE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
+
+  private final Scheduler scheduler;
+  private final ScenarioSchema schema = new ScenarioSchema("sim");
+  private final List<Operation> operations = new ArrayList<>();
+
+  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+    scheduler = new Scheduler(seed, traceOutput);
+  }
+
+  /**
+   * Runs one seed on the calling thread.
+   *
+   * @param traceOutput receives a line for each fault, frame, roster change and call, if not null
+   */
+  public static SimulationResult run(long seed, @Nullable Consumer<String> traceOutput) {
+    Simulation simulation = new Simulation(seed, traceOutput);
+    simulation.runCluster();
+    History history = new History(0, simulation.operations);
+    return new SimulationResult(
+        seed, simulation.listFailures(history), history, simulation.scheduler.getCounters());
+  }
+
+  private void runCluster() {
+    RandomGenerator random = scheduler.splitRandom();
+    ClusterShape shape = ClusterShape.draw(random);
+    ScenarioSettings settings =
+        new ScenarioSettings(
+            4 << random.nextInt(5),
+            Duration.ofMillis(random.nextInt(30, 120)),
+            Duration.ofMillis(random.nextInt(40, 200)),
+            Duration.ofMillis(random.nextInt(100, 1500)));
+    scheduler.trace("simulator", () -> shape + " " + settings);
+    try (SimulatedCluster cluster = new SimulatedCluster(scheduler, shape)) {
+      cluster.network.setFrameFormatter(FrameFormatter::formatFrame);
+      Scenario scenario = new Scenario(schema, settings);
+      scenario.getCompletion().exceptionally(this::reportFailure);
+      Caller operator = cluster.startCaller("operator", this::recordOperation);
+      CompletableFuture<Void> setup = scenario.startOperator(operator);
+      for (int number = 1; number <= 3; number++) {
+        scenario.startReader(cluster.startCaller("reader-" + number, this::recordOperation));
+      }
+      for (int number = 1; number <= 2; number++) {
+        scenario.startWriter(cluster.startCaller("writer-" + number, this::recordOperation));
+      }
+      FaultInjector injector = new FaultInjector(cluster, operator);
+      new RosterObserver(cluster, injector::handleRosterChange).poll();
+      if (random.nextInt(10) > 0) {
+        runUntilDone(setup, "the setup");
+      }
+      long faultNanos = random.nextLong(8 * SECOND_NANOS, 30 * SECOND_NANOS);
+      injector.start(faultNanos);
+      scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
+      scheduler.trace("simulator", () -> "the quiet period begins");
+      runUntilDone(scenario.finish(), "the final calls");
+    }
+  }
+
+  private void runUntilDone(CompletableFuture<Void> phase, String name) {
+    long deadlineNanos = scheduler.getNowNanos() + PHASE_TIMEOUT_NANOS;
+    while (!phase.isDone() && scheduler.getFailure() == null) {
+      scheduler.runUntil(scheduler.getNowNanos() + SECOND_NANOS / 10);
+      if (scheduler.getNowNanos() > deadlineNanos) {
+        reportFailure(new IllegalStateException("LIVENESS: " + name + " did not end in 30 s"));
+      }
+    }
+  }
+
+  private @Nullable Void reportFailure(Throwable failure) {
+    scheduler.reportFailure(failure);
+    return null;
+  }
+
+  private void recordOperation(Operation operation) {
+    operations.add(operation);
+    scheduler.trace(operation.caller(), operation::toString);
+    String kind =
+        switch (operation.call()) {
+          case Admin admin -> admin.request().getClass().getSimpleName();
+          case Call call -> call.getClass().getSimpleName();
+        };
+    scheduler.incrementCounter("call." + kind + "." + Objects.toString(operation.error(), "OK"));
+    if (operation.call() instanceof Read read) {
+      read.rows().forEach(row -> scheduler.incrementCounter("row." + row.status()));
+    }
+    if (operation.error() == ErrorCode.INTERNAL) {
+      reportFailure(new IllegalStateException("a call failed with INTERNAL: " + operation));
+    }
+  }
+
+  /** After an exception the history may lack writes in flight, so it is not checked. */
+  private List<String> listFailures(History history) {
+    Throwable failure = scheduler.getFailure();
+    if (failure == null) {
+      return HistoryChecker.check(history, schema).stream().map(Violation::toString).toList();
+    }
+    StringWriter stackTrace = new StringWriter();
+    failure.printStackTrace(new PrintWriter(stackTrace));
+    return List.of(stackTrace.toString());
+  }
+}

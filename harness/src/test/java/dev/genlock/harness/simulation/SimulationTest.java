@@ -1,0 +1,64 @@
+package dev.genlock.harness.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 60;
+
+  @Test
+  void keepsEveryPromiseUnderFaults() {
+    List<String> failures = new ArrayList<>();
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(
+            1,
+            SEED_COUNT,
+            2,
+            1,
+            result ->
+                result
+                    .failures()
+                    .forEach(text -> failures.add("seed " + result.seed() + ": " + text)));
+    assertThat(failures).isEmpty();
+    assertThat(summary.seedCount()).isEqualTo(SEED_COUNT);
+    assertThat(summary.coverage())
+        .containsKeys(
+            "roster.failover",
+            "roster.cold_recovery",
+            "roster.cache_joined",
+            "roster.replica_moved",
+            "disk.unsynced_change_lost",
+            "disk.reverted",
+            "disk.emptied",
+            "store.snapshots.installed",
+            "store.log.truncations",
+            "store.commit.queries",
+            "store.refusals.LEASE_EXPIRED",
+            "consensus.append_by_deposed_leader",
+            "consensus.snapshot_installed",
+            "fault.pause_inside_call",
+            "call.Rollback.OK",
+            "call.Rollback.GENERATION_NOT_MAINTAINED",
+            "call.Read.MANIFEST_NOT_ADMITTED",
+            "row.STALE");
+  }
+
+  @Test
+  void sameSeedGivesSameHistoryAndTrace() {
+    for (long seed = 1; seed <= 3; seed++) {
+      List<String> firstTrace = new ArrayList<>();
+      List<String> secondTrace = new ArrayList<>();
+      SimulationResult first = Simulation.run(seed, firstTrace::add);
+      Simulation.run(seed, secondTrace::add);
+      assertThat(Arrays.mismatch(firstTrace.toArray(), secondTrace.toArray()))
+          .as("index of the first differing trace line of seed %d", seed)
+          .isEqualTo(-1);
+      assertThat(Simulation.run(seed, null)).isEqualTo(first);
+      assertThat(Simulation.run(seed + 100, null).history()).isNotEqualTo(first.history());
+    }
+  }
+}
