@@ -1,0 +1,238 @@
+package dev.genlock.registry.catalog;
+
+import static dev.genlock.core.error.ErrorCode.CONFLICT;
+import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
+import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
+import static dev.genlock.core.error.ErrorCode.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest.DeleteDeployment;
+import dev.genlock.protocol.admin.AdminRequest.DrainNode;
+import dev.genlock.protocol.admin.AdminRequest.GetHistory;
+import dev.genlock.protocol.admin.AdminRequest.GetStatus;
+import dev.genlock.protocol.admin.AdminRequest.RevokeManifest;
+import dev.genlock.protocol.admin.AdminRequest.Rollback;
+import dev.genlock.protocol.admin.AdminRequest.SealLoad;
+import dev.genlock.protocol.admin.AdminRequest.StopView;
+import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.admin.StatusReply;
+import dev.genlock.protocol.control.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Retries, dry runs, unreachable shards and changes of leader. */
+class CoordinatorTest extends CatalogFixture {
+  private static final AdminOptions KEYED = AdminOptions.DEFAULT.withIdempotencyKey("key-1");
+
+  private final List<String> manifests = new ArrayList<>();
+
+  @BeforeEach
+  void promoteThreeManifests() {
+    apply(formatSource("initial_load: none, max_lag: 10m"));
+    for (int generation = 1; generation <= 3; generation++) {
+      applyAndBackfill(formatView("prep", generation, "2h"));
+      manifests.add(createManifest("prep@" + generation + ":time"));
+      promote("eta", manifests.getLast());
+    }
+  }
+
+  @Test
+  void retryWithTheSameKeyReturnsTheFirstReplyOnAnyLeader() {
+    RolloutReply first = call(createRollback("eta"), KEYED);
+    host.catalog.onLeadershipChanged(false);
+    host.catalog.restoreSnapshot(host.catalog.takeSnapshot());
+    host.catalog.onLeadershipChanged(true);
+
+    assertThat(call(createRollback("eta"), KEYED)).isEqualTo(first);
+    assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(1));
+  }
+
+  @Test
+  void retrySucceedsAlthoughTheRequestWouldNowBeRefused() {
+    Rollback rollback = new Rollback(null, host.getImage().epoch(), null, false);
+    AdminOptions options = KEYED.withExpectedEpoch(host.getImage().epoch());
+    assertThat(call(rollback, options)).isEqualTo(call(rollback, options));
+  }
+
+  @Test
+  void keyOfAnotherRequestIsRefused() {
+    call(createRollback("eta"), KEYED);
+    assertRefused(CONFLICT, () -> call(new StopView("prep", 3, true), KEYED)).contains("key-1");
+  }
+
+  @Test
+  void keysAreForgottenAfterADay() {
+    call(createRollback("eta"), KEYED);
+    advanceTime(DAY.plus(MINUTE));
+    call(new DrainNode("store-1", false), KEYED.withIdempotencyKey("key-2"));
+    call(new DrainNode("store-1", true), KEYED);
+    assertThat(host.getImage().nodes().get("store-1").draining()).isFalse();
+  }
+
+  @Test
+  void commandThatTheLogCommitsTwiceIsAppliedOnce() {
+    rollBack("eta");
+    byte[] command = host.log.getLast();
+    for (Duration delay : List.of(Duration.ZERO, SECOND.multipliedBy(10), SECOND, DAY)) {
+      advanceTime(delay);
+      assertRefused(UNAVAILABLE, () -> host.commit(command));
+    }
+  }
+
+  @Test
+  void refusedCommandIsNotDecidedAgainByASecondCommit() {
+    assertRefused(GENERATION_IN_USE, new StopView("prep", 1, false));
+    byte[] command = host.log.getLast();
+    call(new DeleteDeployment("eta", false));
+    assertRefused(UNAVAILABLE, () -> host.commit(command));
+  }
+
+  @Test
+  void dryRunChecksEverythingAndChangesNothing() {
+    AdminOptions dryRun = KEYED.withDryRun(true);
+    ClusterImage image = host.getImage();
+    int entryCount = host.log.size();
+
+    RolloutReply preview = call(createRollback("eta"), dryRun);
+    assertRefused(GENERATION_IN_USE, () -> call(new StopView("prep", 1, false), dryRun));
+
+    assertThat(preview.deployments().getFirst().activeManifest()).isEqualTo(manifests.get(1));
+    assertThat(host.getImage()).isSameAs(image);
+    assertThat(host.log).hasSize(entryCount);
+    call(createRollback("eta"), KEYED.withExpectedEpoch(preview.epoch()));
+    assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(1));
+  }
+
+  @Test
+  void changeAtAnotherEpochThanExpectedIsRefused() {
+    AdminOptions options = AdminOptions.DEFAULT.withExpectedEpoch(host.getImage().epoch() - 1);
+    assertRefused(CONFLICT, () -> call(createRollback("eta"), options)).contains("expected epoch");
+  }
+
+  @Test
+  void shardWithoutAnAnsweringPrimaryMakesGatesUnavailable() {
+    host.silentNodeIds.add("store-1");
+    assertRefused(UNAVAILABLE, createRollback("eta")).contains("shards 2");
+    assertRefused(UNAVAILABLE, new SealLoad("stats", 1, 0, 0, null, null, false));
+    assertThat(getStatus().warnings()).singleElement().asString().contains("shards 2");
+  }
+
+  @Test
+  void primaryOfAnotherTermDoesNotCoverItsShard() {
+    host.reportedTerms.put("store-2", 0L);
+    assertRefused(UNAVAILABLE, createRollback("eta")).contains("shards 3");
+  }
+
+  @Test
+  void rollbackOutlastsAShortChangeOfPrimary() {
+    host.reportedTerms.put("store-2", 0L);
+    host.loop.schedule(500_000_000, host.reportedTerms::clear);
+    assertThat(rollBack("eta")).isEqualTo(manifests.get(1));
+  }
+
+  @Test
+  void permanentRefusalOutranksAnUnavailableShard() {
+    call(new StopView("prep", 2, true));
+    host.silentNodeIds.add("store-1");
+    assertRefused(GENERATION_NOT_MAINTAINED, createRollback("eta")).contains("stopped");
+  }
+
+  @Test
+  void revocationNeedsNoShard() {
+    host.silentNodeIds.addAll(FakeHost.NODE_IDS);
+    call(new RevokeManifest(manifests.getFirst(), null, false));
+    assertThat(host.getImage().deployments().get("eta").routes()).hasSize(2);
+  }
+
+  @Test
+  void evidenceThatAgedBeforeItsCommitIsRefused() {
+    push(1);
+    host.holdCommits = true;
+    Supplier<RolloutReply> rollback = send(createRollback("eta"), AdminOptions.DEFAULT);
+    host.loop.pauseForMillis(HOUR.toMillis());
+    host.heldCommits.remove().run();
+    assertRefused(UNAVAILABLE, rollback::get).contains("out of date");
+    assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(2));
+  }
+
+  @Test
+  void promotionWhoseReplacedRouteChangedMeanwhileNeedsNewEvidence() {
+    host.holdCommits = true;
+    Supplier<RolloutReply> promotion =
+        send(createPromotion("eta", manifests.get(0)), AdminOptions.DEFAULT);
+    host.holdCommits = false;
+    rollBack("eta");
+    host.heldCommits.remove().run();
+    assertRefused(UNAVAILABLE, promotion::get).contains("prep@2");
+  }
+
+  @Test
+  void otherCommandsProceedWhileDefinitionsAreCheckedInTheBackground() {
+    host.holdBackgroundTasks = true;
+    Supplier<DefinitionsReply> apply =
+        send(createApply(formatView("prep", 4, "2h")), AdminOptions.DEFAULT);
+    assertThat(rollBack("eta")).isEqualTo(manifests.get(1));
+    assertThat(host.getImage().views()).hasSize(3);
+
+    host.heldBackgroundTasks.forEach(Runnable::run);
+
+    assertThat(apply.get().views().getFirst().generation()).isEqualTo(4);
+  }
+
+  @Test
+  void requestIsNotSubmittedAfterLeadershipEnds() {
+    host.holdBackgroundTasks = true;
+    Supplier<DefinitionsReply> apply =
+        send(createApply(formatView("prep", 4, "2h")), AdminOptions.DEFAULT);
+    host.catalog.onLeadershipChanged(false);
+    host.heldBackgroundTasks.forEach(Runnable::run);
+    assertRefused(UNAVAILABLE, apply::get);
+  }
+
+  @Test
+  void historyNamesTheCallerOfEachChangeAndFiltersBySubject() {
+    long epoch = call(createRollback("eta"), AdminOptions.DEFAULT.withCaller("on-call")).epoch();
+
+    HistoryReply.Entry last = call(new GetHistory(null, 1)).entries().getFirst();
+
+    assertThat(last.epoch()).isEqualTo(epoch);
+    assertThat(last.caller()).isEqualTo("on-call");
+    assertThat(last.summary()).isEqualTo("eta=" + manifests.get(1) + " (prep@2)");
+    assertThat(call(new GetHistory("prep@2", 0)).entries())
+        .extracting(HistoryReply.Entry::action)
+        .containsExactly("rollback", "promote", "ready", "apply");
+    assertThat(call(new GetHistory("stats", 0)).entries()).hasSize(1);
+  }
+
+  @Test
+  void statusShowsProcessesAndRollbackTargetOfTheSelectedDeployments() {
+    promote("other", manifests.getFirst());
+    host.routeUses.add(new NodeStatus.RouteUse("eta", manifests.get(2), 7, 0));
+
+    StatusReply status = call(new GetStatus(List.of(), List.of("prep@2"), List.of("eta")));
+
+    assertThat(status.sources()).isEmpty();
+    assertThat(status.views()).extracting(StatusReply.View::generation).containsExactly(2);
+    assertThat(status.deployments()).hasSize(1);
+    assertThat(status.deployments().getFirst().rollbackManifest()).isEqualTo(manifests.get(1));
+    assertThat(status.deployments().getFirst().manifests())
+        .extracting(StatusReply.AdmittedManifest::processCount)
+        .containsExactly(0, 0, 7);
+  }
+
+  @Test
+  void snapshotOfAnUnknownVersionIsRefused() {
+    byte[] snapshot = host.catalog.takeSnapshot();
+    snapshot[0]++;
+    assertThatThrownBy(() -> host.catalog.restoreSnapshot(snapshot)).hasMessageContaining("format");
+  }
+}

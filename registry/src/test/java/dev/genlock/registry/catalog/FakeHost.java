@@ -1,0 +1,228 @@
+package dev.genlock.registry.catalog;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.testing.ManualLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * A registry node and three store nodes on virtual time. Each keyspace has one shard on each store
+ * node. A second catalog applies the same log after a restore from the first one's snapshot, and
+ * must reach the same result, so every test also checks determinism and the snapshot format.
+ */
+final class FakeHost implements CatalogHost {
+  static final List<String> NODE_IDS = List.of("store-0", "store-1", "store-2");
+
+  /** The rows of one source generation, which all lie on the first node's shard. */
+  static final class SourceRows {
+    final List<NodeStatus.Interval> activity = new ArrayList<>();
+    long rowCount;
+    long newestEventMicros = Long.MIN_VALUE;
+  }
+
+  final ManualLoop loop = new ManualLoop();
+  final ReplicatedCatalog catalog = new ReplicatedCatalog(this);
+  final Map<Integer, SourceRows> sourceRows = new HashMap<>();
+  final Map<Integer, Long> freshRowCounts = new HashMap<>();
+  final List<NodeStatus.RouteUse> routeUses = new ArrayList<>();
+  final Set<String> silentNodeIds = new HashSet<>();
+  final Map<String, Long> reportedTerms = new HashMap<>();
+  final List<byte[]> log = new ArrayList<>();
+  final ArrayDeque<Runnable> heldCommits = new ArrayDeque<>();
+  final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
+  boolean holdCommits;
+  boolean holdBackgroundTasks;
+  boolean checkReplica = true;
+  long freeBytes = 1L << 30;
+  private ClusterImage image;
+
+  FakeHost() {
+    ImageEditor editor = new ImageEditor(ClusterImage.EMPTY);
+    Address address = new Address("localhost", 1);
+    for (String id : NODE_IDS) {
+      editor.nodes.put(new NodeInfo(id, 1, "disk", "zone", address, address, 0, true, false));
+    }
+    image = ClusterImage.EMPTY.apply(editor.toDelta());
+    catalog.onLeadershipChanged(true);
+  }
+
+  /** Applies one log entry, as the log does for each commit. */
+  byte[] commit(byte[] command) {
+    log.add(command);
+    byte[] snapshot = checkReplica ? catalog.takeSnapshot() : null;
+    ImageEditor editor = new ImageEditor(image);
+    byte[] reply = catalog.apply(command, editor, getClusterTimeMicros());
+    if (snapshot != null) {
+      ReplicatedCatalog replica = new ReplicatedCatalog(this, Duration.ZERO);
+      replica.restoreSnapshot(snapshot);
+      ImageEditor replicaEditor = new ImageEditor(image);
+      if (!Arrays.equals(reply, replica.apply(command, replicaEditor, getClusterTimeMicros()))
+          || !editor.toDelta().equals(replicaEditor.toDelta())
+          || !Arrays.equals(catalog.takeSnapshot(), replica.takeSnapshot())) {
+        throw new AssertionError("a replica restored from a snapshot diverged");
+      }
+    }
+    if (editor.hasChanges()) {
+      image = image.apply(editor.toDelta());
+    }
+    return reply;
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public ClusterImage getImage() {
+    return image;
+  }
+
+  @Override
+  public long getClusterTimeMicros() {
+    return loop.getTrueTimeMicros();
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return holdBackgroundTasks ? heldBackgroundTasks::add : loop::execute;
+  }
+
+  @Override
+  public NodesReply describeNodes() {
+    return new NodesReply(
+        "cluster",
+        image.epoch(),
+        List.of(),
+        NODE_IDS.stream()
+            .map(id -> new NodesReply.StoreNode(id, "zone", "", true, false, 0, freeBytes, 0, 0, 0))
+            .toList(),
+        new NodesReply.ShardHealth(image.rosters().size(), 0, 0, 0));
+  }
+
+  @Override
+  public void submit(
+      byte[] command, Consumer<byte[]> onApplied, Consumer<GenlockException> onFailure) {
+    Runnable commit =
+        () -> {
+          byte[] reply;
+          try {
+            reply = commit(command);
+          } catch (GenlockException e) {
+            onFailure.accept(e);
+            return;
+          }
+          onApplied.accept(reply);
+        };
+    if (holdCommits) {
+      heldCommits.add(commit);
+    } else {
+      loop.execute(commit);
+    }
+  }
+
+  @Override
+  public void runAfterBarrier(Runnable onPassed, Consumer<GenlockException> onFailure) {
+    loop.execute(onPassed);
+  }
+
+  @Override
+  public void requestStatus(
+      String nodeId, RegistryMessage.StatusRequest request, Consumer<NodeStatus> onReply) {
+    if (silentNodeIds.contains(nodeId)) {
+      loop.schedule(2_000_000_000L, () -> onReply.accept(null));
+    } else {
+      loop.execute(() -> onReply.accept(createStatus(nodeId, request)));
+    }
+  }
+
+  @Override
+  public List<Integer> createShards(ImageEditor editor, int keyspaceId) {
+    List<Integer> shardIds = new ArrayList<>();
+    for (String primary : NODE_IDS) {
+      int shardId = editor.rosters.getAll().size() + 1;
+      shardIds.add(shardId);
+      editor.rosters.put(
+          new Roster(
+              shardId,
+              keyspaceId,
+              1,
+              1,
+              primary,
+              false,
+              List.of(),
+              NODE_IDS,
+              List.of(),
+              List.of(),
+              new Roster.Target(primary, NODE_IDS, List.of())));
+    }
+    return shardIds;
+  }
+
+  @Override
+  public void setDraining(ImageEditor editor, String nodeId, boolean draining) {
+    NodeInfo node = editor.nodes.find(nodeId);
+    Address address = node.clientAddress();
+    editor.nodes.put(new NodeInfo(nodeId, 1, "disk", "zone", address, address, 0, true, draining));
+  }
+
+  @Override
+  public void removeNode(ImageEditor editor, String nodeId) {
+    editor.nodes.remove(nodeId);
+  }
+
+  @Override
+  public void forceRecovery(ImageEditor editor, int shardId) {
+    editor.requireNewEpoch();
+  }
+
+  private NodeStatus createStatus(String nodeId, RegistryMessage.StatusRequest request) {
+    List<NodeStatus.Shard> shards = new ArrayList<>();
+    for (Roster roster : image.rosters().values()) {
+      long term = reportedTerms.getOrDefault(nodeId, roster.term());
+      boolean leading = roster.primary().equals(nodeId);
+      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0));
+    }
+    List<NodeStatus.Source> sources = new ArrayList<>();
+    List<NodeStatus.View> views = new ArrayList<>();
+    if (!nodeId.equals(NODE_IDS.getFirst())) {
+      return new NodeStatus(image.epoch(), shards, sources, views, List.of());
+    }
+    for (int id : Objects.requireNonNullElse(request.sourceIds(), image.sources().keySet())) {
+      SourceRows rows = sourceRows.getOrDefault(id, new SourceRows());
+      List<NodeStatus.Interval> lastIntervals =
+          rows.activity.reversed().stream().limit(16).toList();
+      sources.add(
+          new NodeStatus.Source(
+              id, rows.rowCount, rows.rowCount * 100, rows.newestEventMicros, lastIntervals));
+    }
+    for (int id : Objects.requireNonNullElse(request.viewIds(), image.views().keySet())) {
+      long rowCount =
+          sourceRows.getOrDefault(image.views().get(id).sourceId(), new SourceRows()).rowCount;
+      long freshRowCount = request.sampleCoverage() ? freshRowCounts.getOrDefault(id, 100L) : -1;
+      views.add(new NodeStatus.View(id, rowCount, rowCount * 50, freshRowCount));
+    }
+    return new NodeStatus(
+        image.epoch(), shards, sources, views, request.includeRoutes() ? routeUses : List.of());
+  }
+}
