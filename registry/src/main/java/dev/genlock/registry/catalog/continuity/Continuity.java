@@ -89,7 +89,7 @@ public record Continuity(
   }
 
   private boolean isLate(long progressMicros) {
-    return nowMicros - progressMicros > SourceProgress.getMaxLagMicros(source.definition());
+    return nowMicros - progressMicros > source.getMaxLagMicros();
   }
 
   private String formatMaxLag() {

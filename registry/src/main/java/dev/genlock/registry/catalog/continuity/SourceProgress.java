@@ -1,14 +1,11 @@
 package dev.genlock.registry.catalog.continuity;
 
-import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.protocol.control.NodeStatus.Interval;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,12 +69,6 @@ public record SourceProgress(
         null,
         null,
         new TreeMap<>());
-  }
-
-  /** Returns the {@code max_lag} of {@code definition}, or {@code Long.MAX_VALUE} for never. */
-  public static long getMaxLagMicros(SourceDefinition definition) {
-    Duration maxLag = definition.maxLag();
-    return maxLag == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(maxLag);
   }
 
   /** Returns the end of the last proof, or {@link #NONE} before the first write. */

@@ -176,7 +176,7 @@ final class ShardSurvey {
       newestEventMicros = Math.max(newestEventMicros, part.newestEventTimeMicros());
       activity.addAll(part.activity());
     }
-    long maxLagMicros = SourceProgress.getMaxLagMicros(source.definition());
+    long maxLagMicros = source.getMaxLagMicros();
     return new NodeStatus.Source(
         source.id(),
         rowCount,

@@ -154,7 +154,7 @@ public final class CatalogEditor {
 
   /** Changes the progress of one source generation. */
   public void editProgress(int sourceId, Consumer<ProgressEditor> edit) {
-    long maxLagMicros = SourceProgress.getMaxLagMicros(getSource(sourceId).definition());
+    long maxLagMicros = getSource(sourceId).getMaxLagMicros();
     ProgressEditor editor = new ProgressEditor(getProgress(sourceId), maxLagMicros, nowMicros);
     edit.accept(editor);
     progress = progress.plus(sourceId, editor.toProgress());
