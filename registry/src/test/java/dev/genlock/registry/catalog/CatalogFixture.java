@@ -32,7 +32,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.assertj.core.api.AbstractStringAssert;
 
 /** The steps that catalog tests share. They reach the catalog only through encoded requests. */
@@ -42,6 +41,12 @@ abstract class CatalogFixture {
   static final Duration HOUR = Duration.ofHours(1);
   static final Duration DAY = Duration.ofDays(1);
   static final String ENTITY = "entities: [{name: restaurant, key: restaurant_id, type: int64}]\n";
+
+  /** The reply to a request that has been sent. */
+  interface PendingReply<R> {
+    /** Runs the loop until the reply arrives, and returns it or throws its failure. */
+    R await();
+  }
 
   final FakeHost host = new FakeHost();
 
@@ -66,8 +71,7 @@ abstract class CatalogFixture {
         .formatted(name, maxStaleness, divisor);
   }
 
-  /** Sends a request, and returns its reply once the loop has run. */
-  <R> Supplier<R> send(AdminRequest<R> request, AdminOptions options) {
+  <R> PendingReply<R> send(AdminRequest<R> request, AdminOptions options) {
     List<byte[]> replies = new ArrayList<>();
     host.catalog.handleAdminRequest(AdminCodec.encodeRequest(request, options), replies::add);
     host.loop.runForMillis(0);
@@ -79,7 +83,7 @@ abstract class CatalogFixture {
   }
 
   <R> R call(AdminRequest<R> request, AdminOptions options) {
-    return send(request, options).get();
+    return send(request, options).await();
   }
 
   <R> R call(AdminRequest<R> request) {

@@ -25,7 +25,6 @@ import dev.genlock.protocol.control.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -157,45 +156,45 @@ class CoordinatorTest extends CatalogFixture {
   void evidenceThatAgedBeforeItsCommitIsRefused() {
     push(1);
     host.holdCommits = true;
-    Supplier<RolloutReply> rollback = send(createRollback("eta"), AdminOptions.DEFAULT);
+    PendingReply<RolloutReply> rollback = send(createRollback("eta"), AdminOptions.DEFAULT);
     host.loop.pauseForMillis(HOUR.toMillis());
     host.heldCommits.remove().run();
-    assertRefused(UNAVAILABLE, rollback::get).contains("out of date");
+    assertRefused(UNAVAILABLE, rollback::await).contains("out of date");
     assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(2));
   }
 
   @Test
   void promotionWhoseReplacedRouteChangedMeanwhileNeedsNewEvidence() {
     host.holdCommits = true;
-    Supplier<RolloutReply> promotion =
+    PendingReply<RolloutReply> promotion =
         send(createPromotion("eta", manifests.get(0)), AdminOptions.DEFAULT);
     host.holdCommits = false;
     rollBack("eta");
     host.heldCommits.remove().run();
-    assertRefused(UNAVAILABLE, promotion::get).contains("prep@2");
+    assertRefused(UNAVAILABLE, promotion::await).contains("prep@2");
   }
 
   @Test
   void otherCommandsProceedWhileDefinitionsAreCheckedInTheBackground() {
     host.holdBackgroundTasks = true;
-    Supplier<DefinitionsReply> apply =
+    PendingReply<DefinitionsReply> apply =
         send(createApply(formatView("prep", 4, "2h")), AdminOptions.DEFAULT);
     assertThat(rollBack("eta")).isEqualTo(manifests.get(1));
     assertThat(host.getImage().views()).hasSize(3);
 
     host.heldBackgroundTasks.forEach(Runnable::run);
 
-    assertThat(apply.get().views().getFirst().generation()).isEqualTo(4);
+    assertThat(apply.await().views().getFirst().generation()).isEqualTo(4);
   }
 
   @Test
   void requestIsNotSubmittedAfterLeadershipEnds() {
     host.holdBackgroundTasks = true;
-    Supplier<DefinitionsReply> apply =
+    PendingReply<DefinitionsReply> apply =
         send(createApply(formatView("prep", 4, "2h")), AdminOptions.DEFAULT);
     host.catalog.onLeadershipChanged(false);
     host.heldBackgroundTasks.forEach(Runnable::run);
-    assertRefused(UNAVAILABLE, apply::get);
+    assertRefused(UNAVAILABLE, apply::await);
   }
 
   @Test

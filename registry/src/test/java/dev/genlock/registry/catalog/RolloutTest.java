@@ -32,7 +32,6 @@ import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -317,13 +316,13 @@ class RolloutTest extends CatalogFixture {
     call(new RevokeManifest(first, null, false));
     advanceTime(DAY.multipliedBy(8));
     host.holdCommits = true;
-    Supplier<RolloutReply> rollback = send(createRollback("eta"), AdminOptions.DEFAULT);
+    PendingReply<RolloutReply> rollback = send(createRollback("eta"), AdminOptions.DEFAULT);
     host.holdCommits = false;
 
     call(new CollectGarbage());
     host.heldCommits.remove().run();
 
-    assertRefused(GENERATION_NOT_MAINTAINED, rollback::get).contains("prep@1 is retired");
+    assertRefused(GENERATION_NOT_MAINTAINED, rollback::await).contains("prep@1 is retired");
     assertThat(getActiveManifest("eta")).isEqualTo(second);
   }
 
@@ -333,13 +332,13 @@ class RolloutTest extends CatalogFixture {
     call(new RevokeManifest(first, null, false));
     advanceTime(DAY.multipliedBy(8));
     host.holdCommits = true;
-    Supplier<GarbageReply> collection = send(new CollectGarbage(), AdminOptions.DEFAULT);
+    PendingReply<GarbageReply> collection = send(new CollectGarbage(), AdminOptions.DEFAULT);
     host.holdCommits = false;
 
     rollBack("eta");
     host.heldCommits.remove().run();
 
-    assertThat(collection.get().generations()).noneMatch(GarbageReply.Generation::retired);
+    assertThat(collection.await().generations()).noneMatch(GarbageReply.Generation::retired);
     assertThat(getServed("eta", first)).containsExactly("prep@1");
   }
 
