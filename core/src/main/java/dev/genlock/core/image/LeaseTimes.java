@@ -8,6 +8,15 @@ public final class LeaseTimes {
   /** No lease on an older epoch outlives the commit of an epoch by more than this. */
   public static final long FENCE_NANOS = 3_100_000_000L;
 
+  /**
+   * A node reads its tables only this long after a request that the leader or a majority of
+   * witnesses granted.
+   */
+  public static final long READER_LEASE_NANOS = 1_200_000_000L;
+
+  /** No reader lease outlives its grant by more than this. */
+  public static final long READER_FENCE_NANOS = 1_240_000_000L;
+
   /** The interval between a store node's lease requests, which are also its heartbeats. */
   public static final long RENEWAL_INTERVAL_NANOS = 250_000_000L;
 

@@ -48,6 +48,19 @@ public sealed interface NodeMessage {
       List<CompletedBackfill> completedBackfills)
       implements NodeMessage {}
 
+  /**
+   * Asks any registry node to extend the reader lease while the leader's grants are late. Answered
+   * by {@link RegistryMessage.WitnessGrant}, or not at all.
+   */
+  record WitnessRequest(long requestId, String nodeId, long incarnation, long knownEpoch)
+      implements NodeMessage {}
+
+  /**
+   * Sent by the registry leader to the other registry nodes, about processes that are failed at
+   * {@code epoch}. Answered by {@link RegistryMessage.WitnessReport}.
+   */
+  record WitnessQuery(long epoch, List<Roster.Reader> processes) implements NodeMessage {}
+
   /** The shards that have committed the end of one backfill. */
   record CompletedBackfill(int viewId, long backfillEpoch, List<Integer> shardIds) {}
 

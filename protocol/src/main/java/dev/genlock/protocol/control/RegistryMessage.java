@@ -3,6 +3,7 @@ package dev.genlock.protocol.control;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.Roster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,19 @@ public sealed interface RegistryMessage {
    * @param deltas consecutive deltas from the request's {@code knownEpoch}, or one whole image
    */
   record LeaseGrant(long requestId, long epoch, long clusterTimeMicros, List<ImageDelta> deltas)
+      implements RegistryMessage {}
+
+  /**
+   * One of the {@code witnessCount} registry nodes knows of no failure that the node has not seen.
+   */
+  record WitnessGrant(long requestId, Address witness, int witnessCount)
+      implements RegistryMessage {}
+
+  /**
+   * The processes that hold no reader lease from {@code witness}, and will get none under an image
+   * older than their failure.
+   */
+  record WitnessReport(Address witness, long epoch, List<Roster.Reader> fenced)
       implements RegistryMessage {}
 
   /** A hint to renew at once. */

@@ -131,6 +131,12 @@ final class Leader {
     }
   }
 
+  void submitUnlessPending(Command command) {
+    if (!isPending(command.getClass())) {
+      submit(command);
+    }
+  }
+
   void onReshardReady(NodeMessage.ReshardReady message) {
     planner.recordReshardReady(message);
   }

@@ -5,6 +5,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
 import java.util.HashMap;
@@ -18,10 +19,17 @@ final class LeaseGranter {
   private final Proposer proposer;
   private final ImageHistory history;
   private final ClusterClock clock;
+  private final Witness witness;
   private final Map<Long, GrantFrame> framesByKnownEpoch = new HashMap<>();
   private long frameEpoch;
 
-  LeaseGranter(RegistryState state, Proposer proposer, ImageHistory history, ClusterClock clock) {
+  LeaseGranter(
+      RegistryState state,
+      Proposer proposer,
+      ImageHistory history,
+      ClusterClock clock,
+      Witness witness) {
+    this.witness = witness;
     this.state = state;
     this.proposer = proposer;
     this.history = history;
@@ -54,6 +62,7 @@ final class LeaseGranter {
       frame = new GrantFrame(image.epoch(), deltas);
       framesByKnownEpoch.put(request.knownEpoch(), frame);
     }
+    witness.recordGrant(new ProcessRef(request.nodeId(), request.incarnation()), image);
     connection.sendGrant(frame.getFrame(request.requestId(), clock.getTimeMicros()));
   }
 

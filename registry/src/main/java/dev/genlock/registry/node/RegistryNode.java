@@ -57,6 +57,8 @@ public final class RegistryNode implements LogListener {
   private final Proposer proposer;
   private final ImageHistory history;
   private final LeaseGranter leaseGranter;
+  private final Witness witness;
+  private final ReaderFencer readerFencer;
   private final ConnectedNodes connectedNodes;
   private final Catalog catalog;
   private final Map<Long, NodeConnection> storeConnections = new TreeMap<>();
@@ -91,7 +93,19 @@ public final class RegistryNode implements LogListener {
     clockExchange = new ClockExchange(loop, network, clock, peers);
     proposer = new Proposer(loop, log, clock);
     history = new ImageHistory(loop);
-    leaseGranter = new LeaseGranter(state, proposer, history, clock);
+    witness = new Witness(loop, settings);
+    readerFencer =
+        new ReaderFencer(
+            loop,
+            network,
+            settings,
+            witness,
+            command -> {
+              if (leader != null) {
+                leader.submitUnlessPending(command);
+              }
+            });
+    leaseGranter = new LeaseGranter(state, proposer, history, clock, witness);
     connectedNodes = new ConnectedNodes(loop);
     catalog =
         createCatalog.apply(
@@ -159,6 +173,7 @@ public final class RegistryNode implements LogListener {
     ImageDelta delta = outcome.delta();
     if (delta != null) {
       history.record(delta);
+      witness.recordDelta(delta);
       if (leader != null) {
         connectedNodes.announceEpoch(delta.epoch());
       }
@@ -176,6 +191,7 @@ public final class RegistryNode implements LogListener {
     state.restoreSnapshot(snapshot, catalog);
     clock.observeCommittedTime(state.getClusterTimeMicros());
     history.reset(state.getImage());
+    witness.recordSnapshot(state.getImage());
   }
 
   @Override
@@ -209,6 +225,7 @@ public final class RegistryNode implements LogListener {
     long fencedEpoch = history.advanceFencedEpoch();
     if (leader != null) {
       leader.runTick(fencedEpoch);
+      readerFencer.runTick(getImage());
     } else {
       startTakeover();
     }
@@ -236,6 +253,7 @@ public final class RegistryNode implements LogListener {
           state.getReplicationFactor());
     }
     leader = new Leader(loop, state, proposer, connectedNodes, settings.replacementDelay());
+    readerFencer.startLeading();
     catalog.onLeadershipChanged(true);
     while (!heldMessages.isEmpty()) {
       HeldMessage held = heldMessages.removeFirst();
@@ -244,6 +262,19 @@ public final class RegistryNode implements LogListener {
   }
 
   private void handleMessage(NodeConnection connection, NodeMessage message) {
+    switch (message) {
+      case NodeMessage.WitnessRequest request -> {
+        RegistryMessage.WitnessGrant grant = witness.tryGrant(request, getImage());
+        if (grant != null) {
+          connection.send(grant);
+        }
+      }
+      case NodeMessage.WitnessQuery query -> connection.send(witness.report(query, getImage()));
+      default -> handleLeaderMessage(connection, message);
+    }
+  }
+
+  private void handleLeaderMessage(NodeConnection connection, NodeMessage message) {
     if (leader == null) {
       if (!isNamedLeader()) {
         connection.send(new RegistryMessage.NotLeader(leaderAddress));
@@ -262,6 +293,7 @@ public final class RegistryNode implements LogListener {
       }
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
+      case NodeMessage.WitnessRequest _, NodeMessage.WitnessQuery _ -> {}
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);
       case NodeMessage.AdminCall call ->
           catalog.handleAdminRequest(

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Brings rosters in line with the liveness of the nodes, within one command.
@@ -79,12 +80,12 @@ public final class RosterRepair {
     return chosen;
   }
 
-  /** Removes the departing readers of all epochs up to {@code fencedEpoch}. */
-  public void clearDeparting(long fencedEpoch) {
+  /** Removes the departing readers that can no longer be reading. */
+  public void clearDeparting(Predicate<Roster.Departing> isFenced) {
     for (Roster roster : editor.rosters.getAll().values()) {
       if (!roster.departing().isEmpty()) {
         RosterDraft draft = new RosterDraft(roster);
-        draft.departing.removeIf(member -> member.epoch() <= fencedEpoch);
+        draft.departing.removeIf(isFenced);
         editor.rosters.put(draft.buildIfChanged());
       }
     }

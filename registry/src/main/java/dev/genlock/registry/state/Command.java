@@ -1,6 +1,7 @@
 package dev.genlock.registry.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.placement.ReshardStep;
@@ -27,6 +28,9 @@ public sealed interface Command {
 
   /** States that a fence time has passed since {@code fencedEpoch} committed. */
   record ClearDeparting(long fencedEpoch) implements Command {}
+
+  /** States that {@code processes}, which were failed at {@code epoch}, hold no reader lease. */
+  record ClearFailedReaders(long epoch, List<Roster.Reader> processes) implements Command {}
 
   /** Applies the decisions of the placement planner. */
   record SetTargets(List<TargetChange> changes) implements Command {}

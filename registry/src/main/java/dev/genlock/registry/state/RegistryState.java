@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.membership.NodeDirectory;
@@ -95,8 +96,16 @@ public final class RegistryState {
           command.proposals().forEach(new RosterProposals(editor, replicationFactor)::apply);
       case Command.ClearDeparting command -> {
         fencedEpoch = Math.max(fencedEpoch, command.fencedEpoch());
-        new RosterRepair(editor).clearDeparting(fencedEpoch);
+        new RosterRepair(editor).clearDeparting(member -> member.epoch() <= fencedEpoch);
       }
+      case Command.ClearFailedReaders command ->
+          new RosterRepair(editor)
+              .clearDeparting(
+                  member ->
+                      member.epoch() <= command.epoch()
+                          && command
+                              .processes()
+                              .contains(new Roster.Reader(member.nodeId(), member.incarnation())));
       case Command.SetTargets command -> command.changes().forEach(change -> change.apply(editor));
       case Command.ChangeShards command -> command.step().apply(editor, replicationFactor);
       case Command.CatalogCommand command -> {

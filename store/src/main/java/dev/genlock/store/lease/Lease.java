@@ -5,11 +5,22 @@ import dev.genlock.core.image.LeaseTimes;
 /**
  * The right to answer under {@code epoch} until {@code deadlineNanos} on this process's monotonic
  * clock, with an estimate of cluster time.
+ *
+ * @param readerDeadlineNanos until when commits are certain to wait for this process, so that its
+ *     tables are current
  */
 public record Lease(
-    long epoch, long deadlineNanos, long anchorNanos, long anchorClusterTimeMicros) {
+    long epoch,
+    long deadlineNanos,
+    long readerDeadlineNanos,
+    long anchorNanos,
+    long anchorClusterTimeMicros) {
   public boolean isValid(long nowNanos) {
     return deadlineNanos - nowNanos > 0;
+  }
+
+  public boolean mayRead(long nowNanos) {
+    return isValid(nowNanos) && readerDeadlineNanos - nowNanos > 0;
   }
 
   public long getClusterTimeMicros(long nowNanos) {
@@ -21,7 +32,7 @@ public record Lease(
    * current at some time after that, so the deadline also holds for any newer {@code newEpoch}.
    */
   Lease renew(long newEpoch, long sentNanos, long nowNanos, long grantedClusterTimeMicros) {
-    long grantedDeadline = sentNanos + LeaseTimes.LEASE_NANOS;
+
     // The registry read its clock between the request and the grant. A slow grant bounds cluster
     // time only loosely, so the earlier estimate is kept if it lies within those bounds.
     long clusterTimeMicros =
@@ -32,9 +43,24 @@ public record Lease(
                 grantedClusterTimeMicros,
                 grantedClusterTimeMicros + (nowNanos - sentNanos) / 1000);
     return new Lease(
-        newEpoch,
-        grantedDeadline - deadlineNanos > 0 ? grantedDeadline : deadlineNanos,
-        nowNanos,
-        clusterTimeMicros);
+            newEpoch,
+            getLater(deadlineNanos, sentNanos + LeaseTimes.LEASE_NANOS),
+            readerDeadlineNanos,
+            nowNanos,
+            clusterTimeMicros)
+        .extendReading(sentNanos);
+  }
+
+  Lease extendReading(long sentNanos) {
+    return new Lease(
+        epoch,
+        deadlineNanos,
+        getLater(readerDeadlineNanos, sentNanos + LeaseTimes.READER_LEASE_NANOS),
+        anchorNanos,
+        anchorClusterTimeMicros);
+  }
+
+  private static long getLater(long firstNanos, long secondNanos) {
+    return firstNanos - secondNanos > 0 ? firstNanos : secondNanos;
   }
 }

@@ -71,6 +71,10 @@ final class RegistryConnections {
     }
   }
 
+  void sendToAll(NodeMessage message) {
+    addresses.forEach(address -> sendTo(address, message));
+  }
+
   void sendTo(Address address, NodeMessage message) {
     channels
         .computeIfAbsent(address, Channel::new)
@@ -112,7 +116,8 @@ final class RegistryConnections {
     }
 
     private void handleMessage(RegistryMessage message) {
-      waiting = false;
+      // A witness answers even if it cannot lead.
+      waiting &= message instanceof RegistryMessage.WitnessGrant;
       if (!(message instanceof RegistryMessage.NotLeader redirection)) {
         if (message instanceof RegistryMessage.LeaseGrant
             || message instanceof RegistryMessage.Registered) {

@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class RegistrySession {
   private static final long MIN_REQUEST_INTERVAL_NANOS = 10_000_000;
   private static final long RETRY_NANOS = 50_000_000;
+
+  /**
+   * Witnesses are asked once the reader lease is older than this, which a timely grant prevents.
+   */
+  private static final long WITNESS_DELAY_NANOS = LeaseTimes.RENEWAL_INTERVAL_NANOS * 3 / 2;
+
   private static final long RENEWAL_TIMEOUT_NANOS = 2_000_000_000L;
   private static final long ADMIN_TIMEOUT_NANOS = 60_000_000_000L;
 
@@ -35,6 +41,7 @@ public final class RegistrySession {
   private final TreeMap<Long, Long> sentNanosByRequestId = new TreeMap<>();
   private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
+  private final WitnessGrants witnessGrants = new WitnessGrants();
   private ClusterImage image = ClusterImage.EMPTY;
   private Lease lease;
   private Roster.Reader self;
@@ -75,7 +82,7 @@ public final class RegistrySession {
     self = new Roster.Reader(registration.nodeId(), 0);
     nextRequestId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     lastRequestNanos = loop.getNanoTime();
-    lease = new Lease(0, lastRequestNanos, lastRequestNanos, 0);
+    lease = new Lease(0, lastRequestNanos, lastRequestNanos, lastRequestNanos, 0);
     connections =
         new RegistryConnections(
             loop,
@@ -176,9 +183,30 @@ public final class RegistrySession {
       sentNanosByRequestId.values().removeIf(sent -> now - sent > 10 * LeaseTimes.LEASE_NANOS);
       sentNanosByRequestId.put(requestId, now);
       connections.sendHeartbeat(listener.createLeaseRequest(requestId));
+      askWitnessesIfLate(now);
     }
     releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0);
     failAdminCalls(call -> now - call.deadlineNanos >= 0);
+  }
+
+  private void askWitnessesIfLate(long nowNanos) {
+    long ageNanos = nowNanos - lease.readerDeadlineNanos() + LeaseTimes.READER_LEASE_NANOS;
+    if (ageNanos > WITNESS_DELAY_NANOS && lease.isValid(nowNanos)) {
+      long requestId = nextRequestId++;
+      sentNanosByRequestId.put(requestId, nowNanos);
+      connections.sendToAll(
+          new NodeMessage.WitnessRequest(
+              requestId, self.nodeId(), self.incarnation(), image.epoch()));
+    }
+  }
+
+  private void handleWitnessGrant(RegistryMessage.WitnessGrant grant) {
+    Long sentNanos = sentNanosByRequestId.get(grant.requestId());
+    Long majoritySentNanos = sentNanos == null ? null : witnessGrants.record(grant, sentNanos);
+    if (majoritySentNanos != null) {
+      lease = lease.extendReading(majoritySentNanos);
+      listener.onLease(image, List.of());
+    }
   }
 
   private void handleMessage(Address sender, RegistryMessage message) {
@@ -211,7 +239,8 @@ public final class RegistrySession {
           call.callback.accept(result.reply());
         }
       }
-      case RegistryMessage.NotLeader _ -> {}
+      case RegistryMessage.WitnessGrant grant -> handleWitnessGrant(grant);
+      case RegistryMessage.NotLeader _, RegistryMessage.WitnessReport _ -> {}
     }
   }
 

@@ -215,7 +215,10 @@ public final class ClientService {
 
   private ClientReply.ScanPage readPage(ClientRequest.Scan scan) {
     ShardReplica replica = replicas.find(scan.shardId());
-    if (replica == null || !replica.isLeading() || !view.isReader(replica.getState())) {
+    if (replica == null
+        || !session.getLease().mayRead(loop.getNanoTime())
+        || !replica.isLeading()
+        || !view.isReader(replica.getState())) {
       throw new GenlockException(
           ErrorCode.NOT_PRIMARY, "the node does not lead shard " + scan.shardId());
     }

@@ -229,12 +229,10 @@ final class ReadExecutor {
       int start = i == 0 ? 0 : replyEnds[i - 1];
       ServingRoute route = routes[i];
       Lease lease = route.lastLease == null ? view.getLease() : route.lastLease;
-      if (!lease.isValid(nowNanos)) {
-        sendError(
-            view,
-            requestIds[i],
-            route.lastLease == null ? ErrorCode.LEASE_EXPIRED : ErrorCode.ROUTE_UNKNOWN,
-            sink);
+      if (!view.getLease().mayRead(nowNanos)) {
+        sendError(view, requestIds[i], ErrorCode.LEASE_EXPIRED, sink);
+      } else if (!lease.isValid(nowNanos)) {
+        sendError(view, requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
       } else if (replyEnds[i] - start > ReadFrames.MAX_REPLY_BYTES) {
         sendError(view, requestIds[i], ErrorCode.LIMIT_EXCEEDED, sink);
       } else {
