@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class VectorRoutes {
   private static final int MAX_VALUE_COUNT = 1_000_000;
 
+  /** Covers a scalar in the store's reply, and three copies of its JSON with status and time. */
+  private static final long HEAP_BYTES_PER_VALUE = 200;
+
   private record VectorsBody(
       String deployment,
       String manifest,
@@ -47,7 +50,7 @@ public final class VectorRoutes {
     String manifestId = requireField("manifest", body.manifest());
     List<Map<String, Object>> entities = requireField("entities", body.entities());
     ApiRequest.checkElements("features", body.features());
-    return read(readers.getReader(deployment, manifestId, body.features()), entities);
+    return read(request, readers.getReader(deployment, manifestId, body.features()), entities);
   }
 
   private byte[] readViewVectors(ApiRequest request) {
@@ -56,7 +59,7 @@ public final class VectorRoutes {
         requireField("entities", request.parseBody(ViewVectorsBody.class).entities());
     checkReady(view);
     try (FeatureReader reader = client.openViewReader(view.name(), view.number())) {
-      return read(reader, entities);
+      return read(request, reader, entities);
     }
   }
 
@@ -76,13 +79,15 @@ public final class VectorRoutes {
     }
   }
 
-  private static byte[] read(FeatureReader reader, List<Map<String, Object>> entities) {
+  private static byte[] read(
+      ApiRequest request, FeatureReader reader, List<Map<String, Object>> entities) {
     int featureCount = reader.getFeatures().size();
     if ((long) entities.size() * featureCount > MAX_VALUE_COUNT) {
       throw GenlockException.limitExceeded(
           "%d entities with %d features each exceed the limit of %d values"
               .formatted(entities.size(), featureCount, MAX_VALUE_COUNT));
     }
+    request.reserveMemory((entities.size() + 1) * featureCount * HEAP_BYTES_PER_VALUE);
     return VectorJson.encode(reader.getVectors(entities));
   }
 }

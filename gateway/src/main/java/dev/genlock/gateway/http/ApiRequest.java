@@ -25,10 +25,15 @@ public final class ApiRequest {
 
   private final ServiceRequestContext context;
   private final AggregatedHttpRequest request;
+  private final MemoryBudget.Reservation reservation;
 
-  ApiRequest(ServiceRequestContext context, AggregatedHttpRequest request) {
+  ApiRequest(
+      ServiceRequestContext context,
+      AggregatedHttpRequest request,
+      MemoryBudget.Reservation reservation) {
     this.context = context;
     this.request = request;
+    this.reservation = reservation;
   }
 
   /** Returns a required field of a parsed body, after checking that it has no null elements. */
@@ -90,6 +95,11 @@ public final class ApiRequest {
         getCaller(),
         Boolean.parseBoolean(dryRun),
         findInteger("expect_epoch", Long.MAX_VALUE));
+  }
+
+  /** Reserves heap for the parsed body and {@code replyBytes} more, or throws OVERLOADED. */
+  public void reserveMemory(long replyBytes) {
+    reservation.growTo(Router.estimateHeapBytes(request.content().length()) + replyBytes);
   }
 
   public byte[] getBody() {

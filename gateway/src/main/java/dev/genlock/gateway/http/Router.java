@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -29,14 +28,16 @@ import org.slf4j.LoggerFactory;
  * Registers JSON routes and runs their handlers. Each request gets a virtual thread, so a handler
  * may wait for the cluster or parse a large body without blocking an event loop.
  *
- * <p>Requests in progress share a budget of bytes. Each is charged its Content-Length or a minimum,
- * and one that does not fit is rejected with OVERLOADED before its body is read.
+ * <p>Requests in progress share half of the heap. Each reserves an estimate from its
+ * Content-Length, and one that does not fit is rejected with OVERLOADED before its body is read.
  */
 public final class Router {
   public static final int MAX_BODY_SIZE = 16 << 20;
-  private static final int BUDGET_BYTES = 128 << 20;
-  private static final int MIN_CHARGE_BYTES = 16 << 10;
-  private static final int UNKNOWN_LENGTH_CHARGE_BYTES = 1 << 20;
+  private static final int MIN_RESERVED_BYTES = 64 << 10;
+
+  /** An upper estimate of the heap that one byte of JSON takes once it is parsed into maps. */
+  private static final long PARSED_BYTES_PER_BODY_BYTE = 24;
+
   private static final List<String> CHANGE_PARAMETERS = List.of("dry_run", "expect_epoch");
   private static final Duration[] LATENCY_BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 100, 1000, 10_000)
@@ -52,7 +53,7 @@ public final class Router {
 
   private final ServerBuilder builder;
   private final MeterRegistry meters;
-  private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+  private final MemoryBudget budget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
   private final Executor executor = Thread::startVirtualThread;
 
   public Router(ServerBuilder builder, MeterRegistry meters) {
@@ -75,6 +76,10 @@ public final class Router {
     addPost(path, CHANGE_PARAMETERS, handler);
   }
 
+  static long estimateHeapBytes(long bodySize) {
+    return MIN_RESERVED_BYTES + Math.clamp(bodySize, 0, MAX_BODY_SIZE) * PARSED_BYTES_PER_BODY_BYTE;
+  }
+
   private void add(HttpMethod method, String path, List<String> parameters, Handler handler) {
     builder.route().methods(method).path(path).build(new RouteService(path, parameters, handler));
   }
@@ -94,30 +99,29 @@ public final class Router {
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
       long startNanos = System.nanoTime();
-      long length = request.headers().contentLength();
-      int charge =
-          length < 0 && request.method() == HttpMethod.POST
-              ? UNKNOWN_LENGTH_CHARGE_BYTES
-              : Math.clamp(length, MIN_CHARGE_BYTES, MAX_BODY_SIZE);
-      if (!budget.tryAcquire(charge)) {
-        return recordReply(
-            ErrorReplies.create(
-                ErrorCode.OVERLOADED, "the gateway has too many requests in progress"),
-            startNanos);
+      MemoryBudget.Reservation reservation = budget.createReservation();
+      try {
+        reservation.growTo(estimateHeapBytes(request.headers().contentLength()));
+      } catch (GenlockException e) {
+        return recordReply(ErrorReplies.create(e.getCode(), e.getMessage()), startNanos);
       }
       return HttpResponse.of(
           request
               .aggregate()
               .thenApplyAsync(
                   aggregated ->
-                      recordReply(callHandler(new ApiRequest(context, aggregated)), startNanos),
+                      recordReply(
+                          callHandler(new ApiRequest(context, aggregated, reservation)),
+                          startNanos),
                   executor)
-              .whenComplete((reply, error) -> budget.release(charge)));
+              .whenComplete((reply, error) -> reservation.release()));
     }
 
     private AggregatedHttpResponse callHandler(ApiRequest request) {
       try {
         request.checkParameters(parameters);
+        // A chunked body has no Content-Length, so its size is known only now.
+        request.reserveMemory(0);
         Object reply = handler.handle(request);
         byte[] json =
             reply instanceof byte[] bytes ? bytes : JsonCodec.getMapper().writeValueAsBytes(reply);

@@ -1,0 +1,45 @@
+package dev.genlock.gateway.http;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import java.util.concurrent.Semaphore;
+
+/** Bounds the estimated heap use of the requests in progress. Thread-safe. */
+final class MemoryBudget {
+  private static final int UNIT_BYTES = 1024;
+
+  private final int capacityUnits;
+  private final Semaphore availableUnits;
+
+  MemoryBudget(long capacityBytes) {
+    capacityUnits = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
+    availableUnits = new Semaphore(capacityUnits);
+  }
+
+  /** One request's share. It is used by one thread at a time. */
+  final class Reservation {
+    private int units;
+
+    /**
+     * Raises the share to {@code byteCount}, or throws OVERLOADED. A share is capped at the whole
+     * budget, so that any request within the size limits succeeds on an idle gateway.
+     */
+    void growTo(long byteCount) {
+      int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, capacityUnits);
+      if (!availableUnits.tryAcquire(requiredUnits - units)) {
+        throw new GenlockException(
+            ErrorCode.OVERLOADED, "the gateway's memory for requests in progress is in use; retry");
+      }
+      units = requiredUnits;
+    }
+
+    void release() {
+      availableUnits.release(units);
+      units = 0;
+    }
+  }
+
+  Reservation createReservation() {
+    return new Reservation();
+  }
+}
