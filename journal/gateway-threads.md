@@ -18,3 +18,5 @@ No request failed. The gateway has not been profiled. A reply is 6.7 KB, of whic
 
 The first admission limit counted only request bodies. That was wrong: a 150 KB request can ask for a reply of about 40 MB. Each request now reserves an
 estimate of its parsed body and of its reply from half of the heap.
+With a 1.2 GB heap, 32 threads sent 120 requests near the limits (14 MB of rows, or 12,000 vectors) without pausing: 3 succeeded, 117 got `OVERLOADED`, and the gateway
+served both kinds afterwards.
