@@ -64,7 +64,7 @@ final class Operator implements Actor {
     this.schema = schema;
     this.settings = settings;
     this.announceRoute = announceRoute;
-    writer = new Writer(caller, schema, settings);
+    writer = new Writer(caller, schema, settings, _ -> {});
   }
 
   /** Completes when the initial deployments are promoted. */

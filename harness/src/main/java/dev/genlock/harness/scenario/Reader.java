@@ -82,6 +82,13 @@ final class Reader implements Actor {
     return caller.repeatUntil(() -> calls.next().get().thenApply(_ -> !calls.hasNext()));
   }
 
+  /** Reads one key through the first model, if that is open. */
+  CompletableFuture<Void> readKey(long key) {
+    return models.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : readVectors(models.getFirst(), List.of(key), List.of(key));
+  }
+
   /** Makes this reader open a manifest soon. */
   void announceRoute(RouteKey key) {
     if (!unopenedRoutes.contains(key)) {

@@ -43,7 +43,12 @@ public final class Scenario {
   }
 
   public void startWriter(Caller caller) {
-    startActor(caller, new Writer(caller, schema, settings));
+    startActor(caller, new Writer(caller, schema, settings, key -> announceKey(caller, key)));
+  }
+
+  /** Ends the random calls early, so that no later write conceals a lost one. */
+  public void stopRandomCalls() {
+    stopped = true;
   }
 
   /** Completes after {@link #finish}, or as soon as an actor fails. */
@@ -59,8 +64,8 @@ public final class Scenario {
   public CompletableFuture<Void> finish() {
     Caller first = members.getFirst().caller;
     long startNanos = first.clock().getAsLong();
-    stopped = true;
-    awaitAll(members.stream().map(Member::run))
+    stopRandomCalls();
+awaitAll(members.stream().map(Member::run))
         .thenCompose(_ -> runFinalCalls(actor -> !(actor instanceof Reader)))
         .thenCompose(_ -> runFinalCalls(actor -> actor instanceof Reader))
         .thenRunAsync(
@@ -88,6 +93,14 @@ public final class Scenario {
       if (member.actor instanceof Reader reader) {
         member.caller.loop().execute(() -> reader.announceRoute(key));
       }
+    }
+  }
+
+  /** A read right after an acknowledgement is the most likely to find a replica that lacks it. */
+  private void announceKey(Caller writer, long key) {
+    Member member = writer.pickElement(members);
+    if (member.actor instanceof Reader reader) {
+      member.caller.loop().execute(() -> reader.readKey(key).exceptionally(this::reportFailure));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.harness.scenario;
 
+import java.util.function.LongConsumer;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
@@ -27,11 +28,14 @@ final class Writer implements Actor {
 
   private final Caller caller;
   private final ScenarioSettings settings;
-  private final List<View> streamedViews;
+  private final LongConsumer onKeySaved;
+private final List<View> streamedViews;
   private final Map<GenerationName, CompletableFuture<SourceWriter>> writers = new HashMap<>();
   private final Map<String, RowWrite> lastRowsBySource = new HashMap<>();
 
-  Writer(Caller caller, ScenarioSchema schema, ScenarioSettings settings) {
+  /** {@code onKeySaved} receives one key of each acknowledged write. */
+Writer(Caller caller, ScenarioSchema schema, ScenarioSettings settings, LongConsumer onKeySaved) {
+this.onKeySaved = onKeySaved;
     this.caller = caller;
     this.settings = settings;
     streamedViews = schema.getViews().stream().filter(view -> !view.revised()).toList();
@@ -119,6 +123,7 @@ final class Writer implements Actor {
                   .handle(
                       (_, failure) -> {
                         caller.recordCall(invokeNanos, new Write(source, rows), failure);
+if (failure == null) { onKeySaved.accept(rows.getLast().key()); }
                         return null;
                       });
             });

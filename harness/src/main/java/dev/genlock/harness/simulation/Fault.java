@@ -35,5 +35,7 @@ enum Fault {
   /** Drains a store node, or cancels that. */
   DRAIN,
   /** Gives shards random voters, caches and primaries, as an erratic placement planner would. */
-  SHARD_MOVE
+  SHARD_MOVE,
+  /** Replaces the shards of a keyspace by another number of them. */
+  RESHARD
 }

@@ -1,5 +1,7 @@
 package dev.genlock.harness.simulation;
 
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
@@ -131,6 +133,7 @@ final class FaultInjector {
         administrator.client().callAdminAsync(request);
       }
       case SHARD_MOVE -> moveShards();
+case RESHARD -> startReshard();
     }
   }
 
@@ -287,7 +290,20 @@ final class FaultInjector {
       Roster.Target target = new Roster.Target(pickElement(voters), voters, caches);
       changes.add(new TargetChange(roster.shardId(), roster.target(), target));
     }
-    cluster.consensus.submit(new LogEntry(0, 0, 0, new Command.SetTargets(changes)).encode());
+    submitCommand(new Command.SetTargets(changes));
+  }
+
+  private void startReshard() {
+    List<Keyspace> keyspaces = List.copyOf(cluster.getImage().keyspaces().values());
+    if (!keyspaces.isEmpty()) {
+      Keyspace keyspace = pickElement(keyspaces);
+      int firstShardId = keyspace.shardIds().getFirst();
+      submitCommand(new Command.ChangeShards(new ReshardStep.Start(keyspace.id(), firstShardId, 1 + random.nextInt(8))));
+    }
+  }
+
+  private void submitCommand(Command command) {
+    cluster.consensus.submit(new LogEntry(0, 0, 0, command).encode());
   }
 
   /** Returns the leader three times in four, if there is one. */

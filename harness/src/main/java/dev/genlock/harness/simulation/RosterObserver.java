@@ -1,5 +1,8 @@
 package dev.genlock.harness.simulation;
 
+import dev.genlock.core.image.Keyspace;
+import java.util.Objects;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Roster;
 import java.util.function.Consumer;
@@ -31,6 +34,15 @@ final class RosterObserver {
           countTransition(previous, roster);
           onChange.accept(roster);
         }
+      }
+    }
+    for (Keyspace keyspace : next.keyspaces().values()) {
+      Keyspace previous = image.keyspaces().get(keyspace.id());
+      if (previous != null && !previous.equals(keyspace)) {
+        cluster.scheduler.trace("epoch-" + next.epoch(), keyspace::toString);
+        Reshard reshard = keyspace.reshard();
+        cluster.scheduler.incrementCounter("reshard." + (reshard == null ? "ENDED" : reshard.phase()));
+        onChange.accept(Objects.requireNonNull(next.rosters().get(keyspace.shardIds().getFirst())));
       }
     }
     image = next;

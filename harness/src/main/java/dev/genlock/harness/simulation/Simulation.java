@@ -64,9 +64,9 @@ public final class Simulation {
     ScenarioSettings settings =
         new ScenarioSettings(
             4 << random.nextInt(5),
-            Duration.ofMillis(random.nextInt(30, 120)),
-            Duration.ofMillis(random.nextInt(40, 200)),
-            Duration.ofMillis(random.nextInt(100, 1500)));
+            Duration.ofMillis(random.nextInt(50, 200)),
+            Duration.ofMillis(random.nextInt(60, 300)),
+            Duration.ofMillis(random.nextInt(200, 1500)));
     scheduler.trace("simulator", () -> shape + " " + settings);
     try (SimulatedCluster cluster = new SimulatedCluster(scheduler, shape)) {
       cluster.network.setFrameFormatter(FrameFormatter::formatFrame);
@@ -85,8 +85,11 @@ public final class Simulation {
       if (random.nextInt(10) > 0) {
         runUntilDone(setup, "the setup");
       }
-      long faultNanos = random.nextLong(8 * SECOND_NANOS, 30 * SECOND_NANOS);
+      long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
+      if (random.nextInt(4) > 0) {
+        scheduler.schedule(faultNanos + random.nextLong(5 * SECOND_NANOS), scenario::stopRandomCalls);
+      }
       scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
       scheduler.trace("simulator", () -> "the quiet period begins");
       runUntilDone(scenario.finish(), "the final calls");

@@ -1,5 +1,7 @@
 package dev.genlock.harness.simulation.machine;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
@@ -26,7 +28,7 @@ public final class Scheduler {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
-  private final SortedMap<String, Long> counters = new TreeMap<>();
+  private final Map<String, Long> counters = new HashMap<>();
   private final @Nullable Consumer<String> traceOutput;
   private long nowNanos = START_NANOS;
   private long eventCount;
@@ -122,7 +124,7 @@ public final class Scheduler {
   }
 
   public SortedMap<String, Long> getCounters() {
-    return counters;
+    return new TreeMap<>(counters);
   }
 
   public boolean isTracing() {

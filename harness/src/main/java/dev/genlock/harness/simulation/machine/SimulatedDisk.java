@@ -173,9 +173,9 @@ public final class SimulatedDisk {
 
     @Override
     public List<Integer> listShardsToCheckpoint() {
-      return shards.keySet().stream()
-          .filter(shardId -> getShard(shardId).entries.size() > maxLogLength)
-          .toList();
+      List<Integer> shardIds = new ArrayList<>();
+      shards.forEach((shardId, shard) -> { if (shard.entries.size() > maxLogLength) { shardIds.add(shardId); } });
+      return shardIds;
     }
 
     @Override

@@ -100,7 +100,10 @@ public final class SimulatedLoop implements EventLoop {
         process.toTrueDuration(Math.min(delayNanos, Long.MAX_VALUE >> 8)),
         () -> {
           if (!timer.cancelled) {
-            execute(timer);
+            tasks.add(timer);
+            if (!wakeupScheduled && !executing) {
+              runNext();
+            }
           }
         });
     return timer;
@@ -121,17 +124,24 @@ public final class SimulatedLoop implements EventLoop {
 
   private void runNext() {
     wakeupScheduled = false;
-    if (process.isRunning() && scheduler.getNowNanos() >= pausedUntilNanos) {
+    while (hasWork() && process.isRunning() && scheduler.getNowNanos() >= pausedUntilNanos) {
       boolean runsTask = ioEvents.isEmpty() || (!tasks.isEmpty() && schedulingRandom.nextBoolean());
       executing = true;
       scheduler.currentLoop = this;
       (runsTask ? tasks : ioEvents).remove().run();
       scheduler.currentLoop = null;
       executing = false;
+      if (schedulingRandom.nextInt(3) == 0) {
+        break;
+      }
     }
-    if (!tasks.isEmpty() || !ioEvents.isEmpty()) {
+    if (hasWork()) {
       scheduleWakeup();
     }
+  }
+
+  private boolean hasWork() {
+    return !tasks.isEmpty() || !ioEvents.isEmpty();
   }
 
   private static final class ScheduledTask implements Timer, Runnable {
