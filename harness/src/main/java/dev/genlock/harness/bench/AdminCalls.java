@@ -5,6 +5,7 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.harness.workload.DefinitionText;
 import dev.genlock.harness.workload.WorkloadDeployment;
@@ -49,6 +50,13 @@ public final class AdminCalls {
       replies.add(client.callAdminAsync(request));
     }
     return replies.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Resolves all sources at once, because each resolution waits for a renewal of a lease. */
+  List<SourceGeneration> getSources(List<WorkloadView> views) {
+    List<CompletableFuture<SourceGeneration>> sources =
+        views.stream().map(view -> client.getSourceAsync(view.getSourceName(), 1)).toList();
+    return sources.stream().map(CompletableFuture::join).toList();
   }
 
   public DefinitionsReply applyDefinitions(String text) {
@@ -111,9 +119,7 @@ public final class AdminCalls {
     List<AdminRequest.CreateManifest> requests = new ArrayList<>();
     for (WorkloadDeployment deployment : deployments) {
       List<String> references =
-          deployment.views().stream()
-              .map(view -> view.formatReference(generationOf.applyAsInt(deployment, view)))
-              .toList();
+          deployment.formatReferences(view -> generationOf.applyAsInt(deployment, view));
       requests.add(new AdminRequest.CreateManifest(references, false));
     }
     return callAll(requests);

@@ -44,8 +44,7 @@ public final class ClusterSetup {
         int to = Math.min(views.size(), from + VIEWS_PER_APPLY);
         admin.applyGenerations(mapToFirstGeneration(views.subList(from, to)));
       }
-      List<SourceGeneration> sources =
-          views.stream().map(view -> client.getSource(view.getSourceName(), 1)).toList();
+      List<SourceGeneration> sources = admin.getSources(views);
 
       progress.accept("Loading");
       long eventTimeMicros = client.getClusterTimeMicros();

@@ -15,6 +15,7 @@ import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +48,13 @@ final class GenlockTarget implements Target {
   @Override
   public CompletableFuture<ReadClient> openReadClient(
       EventLoop loop, int clientIndex, List<WorkloadDeployment> deployments) {
-    Map<String, Manifest> active = manifests.fetchActive(deployments);
+    // The set-up's manifests stay admitted, and each reader then follows the active one.
+    Map<WorkloadDeployment, String> manifestIds = new HashMap<>();
+    for (WorkloadDeployment deployment : deployments) {
+      Manifest manifest = deployment.createManifest(view -> 1);
+      manifests.add(manifest);
+      manifestIds.put(deployment, manifest.id());
+    }
     GenlockClient client = createClient(loop);
     ModelServer server = new ModelServer(workload, client, loop, manifests, events);
     return client
@@ -55,11 +62,8 @@ final class GenlockTarget implements Target {
         .thenComposeAsync(
             connected ->
                 CompletableFuture.allOf(
-                    deployments.stream()
-                        .map(
-                            d ->
-                                server.openModel(
-                                    d, Objects.requireNonNull(active.get(d.name())).id()))
+                    manifestIds.entrySet().stream()
+                        .map(entry -> server.openModel(entry.getKey(), entry.getValue()))
                         .toArray(CompletableFuture<?>[]::new)),
             loop::execute)
         .thenApply(opened -> server);
@@ -68,13 +72,13 @@ final class GenlockTarget implements Target {
   @Override
   public CompletableFuture<WriteClient> openWriteClient(EventLoop loop) {
     Map<WorkloadView, Source> sources = new HashMap<>();
-    for (WorkloadView view : workload.getViews()) {
-      if (view.isStreaming()) {
-        SourceGeneration source = adminClient.getSource(view.getSourceName(), 1);
-        sources.put(
-            view,
-            new Source(source.keyspaceId(), new RowEncoder(view, Oracle.SOURCE, source.id())));
-      }
+    List<WorkloadView> views =
+        workload.getViews().stream().filter(WorkloadView::isStreaming).toList();
+    Iterator<SourceGeneration> resolved = new AdminCalls(adminClient).getSources(views).iterator();
+    for (WorkloadView view : views) {
+      SourceGeneration source = resolved.next();
+      sources.put(
+          view, new Source(source.keyspaceId(), new RowEncoder(view, Oracle.SOURCE, source.id())));
     }
     GenlockClient client = createClient(loop);
     RowBlockWriter block = new RowBlockWriter();

@@ -14,12 +14,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * One client instance, acting as a model server: it reads each of its deployments under the active
  * manifest, and swaps readers after a promotion or rollback. Used only on its loop.
  */
 final class ModelServer implements Target.ReadClient {
+  /** Opening a reader verifies its manifest, which a model server does off its serving threads. */
+  private static final ExecutorService MODEL_LOADER =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("bench-model-loader").daemon().factory());
+
   private final Workload workload;
   private final GenlockClient client;
   private final EventLoop loop;
@@ -54,7 +61,8 @@ final class ModelServer implements Target.ReadClient {
     }
     return manifests
         .get(manifestId)
-        .thenCompose(manifest -> client.openReaderAsync(deployment.name(), manifest))
+        .thenComposeAsync(
+            manifest -> client.openReaderAsync(deployment.name(), manifest), MODEL_LOADER)
         .thenAcceptAsync(reader -> installReader(deployment, reader), loop::execute);
   }
 
