@@ -163,6 +163,17 @@ class GenlockTest {
     runCommand("cluster", "status", "--data-dir", directory).assertFailure(1, "holds no cluster");
   }
 
+  @Test
+  void serverRefusesInvalidOptionsBeforeItStarts() {
+    runCommand("server", "--role=store", "--data-dir", directory).assertFailure(2, "--registry");
+    runCommand("server", "--role=gateway", "--stores=localhost").assertFailure(2, "host:port");
+    runCommand("server", "--role=gateway", "--memory=lots").assertFailure(2, "--memory", "lots");
+    runCommand("server", "--role=gateway", "--memory=1.5m").assertFailure(1, "--memory", "1.5 MiB");
+    runCommand("server", "--role=gateway", "--host=0.0.0.0").assertFailure(1, "--insecure");
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
   private static void assertHelpIsShown(CommandLine command, List<String> path) {
     Object[] arguments = Stream.concat(path.stream(), Stream.of("--help")).toArray();
     assertThat(runCommand(arguments).assertSuccess().stdout())

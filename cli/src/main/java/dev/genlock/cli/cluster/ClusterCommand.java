@@ -41,7 +41,7 @@ public final class ClusterCommand {
       URI metricsUrl,
       String logFile) {}
 
-  /** Options that are absent keep the values of an existing cluster. */
+  /** Options that are absent keep the values of an existing cluster, which never shrinks. */
   static final class Size {
     @Option(
         names = "--base-port",
@@ -59,7 +59,7 @@ public final class ClusterCommand {
         names = "--store-nodes",
         paramLabel = "N",
         description =
-            "At least this many, up to 50. A cluster created with fewer than 3 keeps one replica. Default: 3.")
+            "Up to 50. A cluster created with fewer than 3 keeps one replica. Default: 3.")
     @Nullable Integer storeNodeCount;
 
     @Option(
@@ -70,16 +70,17 @@ public final class ClusterCommand {
 
     ClusterOptions resolve(Optional<ClusterOptions> existing) {
       ClusterOptions defaults = existing.orElse(ClusterOptions.DEFAULT);
-      int requestedStoreCount =
-          Objects.requireNonNullElse(storeNodeCount, defaults.storeNodeCount());
       return new ClusterOptions(
           Objects.requireNonNullElse(basePort, defaults.basePort()),
-          Objects.requireNonNullElse(registryNodeCount, defaults.registryNodeCount()),
-          existing.isPresent()
-              ? Math.max(requestedStoreCount, defaults.storeNodeCount())
-              : requestedStoreCount,
+          resolveCount(registryNodeCount, defaults.registryNodeCount(), existing.isPresent()),
+          resolveCount(storeNodeCount, defaults.storeNodeCount(), existing.isPresent()),
           Objects.requireNonNullElse(jvmOptions, defaults.jvmOptions()),
           defaults.cpusByRole());
+    }
+
+    private static int resolveCount(
+        @Nullable Integer requested, int current, boolean clusterExists) {
+      return requested == null || (clusterExists && requested < current) ? current : requested;
     }
   }
 

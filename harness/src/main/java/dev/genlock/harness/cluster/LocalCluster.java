@@ -6,9 +6,6 @@ import dev.genlock.core.image.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -74,7 +72,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Creates or extends the cluster in {@code directory}, starts each node that is not running, and
-   * returns when all serve. On failure it stops the nodes that it started.
+   * returns when all serve. If a node fails to start, it stops those that it started.
    */
   public static LocalCluster start(Path directory, ClusterOptions options) {
     LocalCluster cluster = new LocalCluster(directory, options, false);
@@ -142,6 +140,7 @@ public final class LocalCluster implements AutoCloseable {
             throw error;
           }
         });
+    waitUntilShardsServe();
   }
 
   /** Starts a node unless it is running, and returns when it serves. */
@@ -210,21 +209,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void checkCompatible(ClusterOptions existing) {
-    checkUnchanged("base port", existing.basePort(), options.basePort());
-    checkUnchanged(
-        "registry node count", existing.registryNodeCount(), options.registryNodeCount());
-    if (options.storeNodeCount() < existing.storeNodeCount()) {
+    if (options.basePort() != existing.basePort()) {
       throw GenlockException.invalidArgument(
-          "the cluster in %s has %d store nodes, which cannot be reduced to %d"
-              .formatted(directory, existing.storeNodeCount(), options.storeNodeCount()));
+          "the cluster in %s has base port %d, which cannot be changed to %d"
+              .formatted(directory, existing.basePort(), options.basePort()));
     }
-  }
-
-  private void checkUnchanged(String name, int existing, int requested) {
-    if (existing != requested) {
+    if (!nodes.containsAll(createNodes(directory, existing))) {
       throw GenlockException.invalidArgument(
-          "the cluster in %s has %s %d, which cannot be changed to %d"
-              .formatted(directory, name, existing, requested));
+          "the cluster in %s has %d registry and %d store nodes, which cannot be reduced"
+              .formatted(directory, existing.registryNodeCount(), existing.storeNodeCount()));
     }
   }
 
@@ -242,7 +235,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void waitUntilReady(List<LocalNode> nodes, Map<LocalNode, Process> launched) {
     List<LocalNode> pendingNodes = new ArrayList<>(nodes);
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (HealthProbe probe = new HealthProbe()) {
       BooleanSupplier allReady =
           () -> {
             for (LocalNode node : nodes) {
@@ -251,7 +244,7 @@ public final class LocalCluster implements AutoCloseable {
                 throw createStartFailure(node, "exited during start-up");
               }
             }
-            while (!pendingNodes.isEmpty() && isReady(http, pendingNodes.getFirst())) {
+            while (!pendingNodes.isEmpty() && probe.isReady(pendingNodes.getFirst())) {
               pendingNodes.removeFirst();
             }
             return pendingNodes.isEmpty();
@@ -263,15 +256,33 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static boolean isReady(HttpClient http, LocalNode node) {
-    HttpRequest request =
-        HttpRequest.newBuilder(node.getMetricsUrl().resolve("/health"))
-            .timeout(Duration.ofSeconds(5))
-            .build();
-    return http.sendAsync(request, BodyHandlers.discarding())
-        .thenApply(response -> response.statusCode() == 200)
-        .exceptionally(connectionFailure -> false)
-        .join();
+  /** After a restart, nodes are ready before their shards have primaries and all replicas. */
+  private void waitUntilShardsServe() {
+    try (HealthProbe probe = new HealthProbe()) {
+      if (!waitUntil(
+          START_TIMEOUT,
+          () ->
+              probe
+                  .fetchShardHealth(getUrl())
+                  .filter(shards -> shards.unavailableCount() == 0)
+                  .isPresent())) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE,
+            "all nodes are running, but some shards have no primary after %d s; see 'genlock status --url %s' and %s"
+                .formatted(
+                    START_TIMEOUT.toSeconds(),
+                    getUrl(),
+                    nodes.getFirst().getLogFile().getParent()));
+      }
+      // The cluster serves during a long rebuild, so this timeout is not an error.
+      waitUntil(
+          REJOIN_TIMEOUT,
+          () ->
+              probe
+                  .fetchShardHealth(getUrl())
+                  .filter(shards -> shards.underReplicatedCount() == 0)
+                  .isPresent());
+    }
   }
 
   private static GenlockException createStartFailure(LocalNode node, String reason) {

@@ -318,8 +318,8 @@ public sealed interface AdminRequest<R> {
   /** Moves every replica off a store node, or with {@code cancel} lets it hold replicas again. */
   record DrainNode(String nodeId, boolean cancel) implements MembershipChange {}
 
-  /** Removes a store node. Refused while it holds replicas, unless forced. */
-  record RemoveNode(String nodeId, boolean force) implements MembershipChange {}
+  /** Removes a store node. Refused while it holds replicas. */
+  record RemoveNode(String nodeId) implements MembershipChange {}
 
   /** Recovers a shard from the disks that remain, although acknowledged writes may be lost. */
   record RecoverShard(int shardId) implements MembershipChange {}

@@ -1,0 +1,43 @@
+package dev.genlock.harness.cluster;
+
+import dev.genlock.core.json.JsonCodec;
+import dev.genlock.protocol.admin.NodesReply;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Asks local nodes over HTTP whether they serve. */
+final class HealthProbe implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  boolean isReady(LocalNode node) {
+    return fetchBody(node.getMetricsUrl().resolve("/health")).isPresent();
+  }
+
+  /** Returns the registry's counts of shards, unless the gateway or the registry is unavailable. */
+  Optional<NodesReply.ShardHealth> fetchShardHealth(URI gatewayUrl) {
+    return fetchBody(gatewayUrl.resolve("/v1/cluster"))
+        .map(body -> JsonCodec.read(body, NodesReply.class).shards());
+  }
+
+  private Optional<byte[]> fetchBody(URI url) {
+    return http.sendAsync(
+            HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT).build(),
+            BodyHandlers.ofByteArray())
+        .thenApply(
+            response -> Optional.of(response.body()).filter(_ -> response.statusCode() == 200))
+        .exceptionally(_ -> Optional.empty())
+        .join();
+  }
+
+  @Override
+  public void close() {
+    http.close();
+  }
+}
