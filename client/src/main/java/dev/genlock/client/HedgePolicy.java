@@ -31,11 +31,14 @@ final class HedgePolicy {
   }
 
   void recordRoundTrip(long roundTripNanos, int rowCount) {
-    // The steps balance when 1 sample in 17 is above the estimate.
-    if (roundTripNanos - rowCount * NANOS_PER_ROW > percentileNanos) {
+    // The steps balance when 1 sample in 17 is above the estimate. One far below it takes a larger
+    // step, so that a client with few reads soon forgets a pause.
+    long sampleNanos = roundTripNanos - rowCount * NANOS_PER_ROW;
+    if (sampleNanos > percentileNanos) {
       percentileNanos = Math.min(maxDelayNanos / 2, percentileNanos + (percentileNanos >> 4));
     } else {
-      percentileNanos = Math.max(MIN_DELAY_NANOS / 2, percentileNanos - (percentileNanos >> 8));
+      long stepNanos = percentileNanos >> (sampleNanos < percentileNanos / 8 ? 5 : 8);
+      percentileNanos = Math.max(MIN_DELAY_NANOS / 2, percentileNanos - stepNanos);
     }
   }
 

@@ -152,6 +152,20 @@ class ReadRoutingTest extends ClientFixture {
   }
 
   @Test
+  void hedgesPromptlySoonAfterAGeneralSlowdownHasEnded() {
+    FeatureReader reader = openReader();
+    cluster.nodes.values().forEach(node -> node.replyDelayMillis = 100);
+    countSlowReads(reader, 300, 1, 0);
+    cluster.nodes.values().forEach(node -> node.replyDelayMillis = 0);
+    loop.runForMillis(5000);
+    countSlowReads(reader, 200, 1, 0);
+
+    getNode("c").silent = true;
+
+    assertThat(countSlowReads(reader, 20, 1, 5)).isZero();
+  }
+
+  @Test
   void doesNotMultiplyTheLoadOnOverloadedNodes() {
     FeatureReader reader = openReader().select(List.of("prep:*"));
     cluster.nodes.values().forEach(node -> node.readRefusal = ErrorCode.OVERLOADED);

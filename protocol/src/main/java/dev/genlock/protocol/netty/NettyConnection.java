@@ -275,7 +275,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void closeAfterError(Throwable error) {
-    closeWithReason(error.toString());
+    closeWithReason(
+        error instanceof IOException ? String.valueOf(error.getMessage()) : error.toString());
     if (error instanceof Error) {
       loop.reportUncaught(error);
     } else if (error instanceof IOException) {

@@ -128,6 +128,9 @@ final class NettyEventLoop implements EventLoop {
   }
 
   private final class Executor extends SingleThreadIoEventLoop {
+    private boolean hasBacklog;
+    private long tasksEndedNanos;
+
     Executor(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
       super(null, threadFactory, ioHandlerFactory);
     }
@@ -141,19 +144,28 @@ final class NettyEventLoop implements EventLoop {
         timer.run();
       }
       int taskCount = pendingTasks();
-      for (int i = 0; i < taskCount; i++) {
+      runQueuedTasks(taskCount);
+      flushConnections();
+      afterRunningAllTasks();
+      return taskCount > 0;
+    }
+
+    /**
+     * Runs up to {@code taskCount} tasks. A backlog gets as much time as the rest of the pass took.
+     */
+    private void runQueuedTasks(int taskCount) {
+      long startNanos = ticker().nanoTime();
+      long budgetNanos = Math.max(TASK_BUDGET_NANOS, hasBacklog ? startNanos - tasksEndedNanos : 0);
+      hasBacklog = false;
+      for (int i = 0; i < taskCount && !hasBacklog; i++) {
         Runnable task = pollTask();
         if (task == null) {
           break;
         }
         runGuarded(task);
-        if (ticker().nanoTime() - startNanos > TASK_BUDGET_NANOS) {
-          break;
-        }
+        tasksEndedNanos = ticker().nanoTime();
+        hasBacklog = i + 1 < taskCount && tasksEndedNanos - startNanos > budgetNanos;
       }
-      flushConnections();
-      afterRunningAllTasks();
-      return taskCount > 0;
     }
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -228,6 +229,32 @@ class NettyNetworkTest {
     connectAndSend(address, List.of(new byte[] {7}));
     assertThat(client.frames.take()).containsExactly(7);
     running.set(false);
+  }
+
+  @Test
+  void runsManyTasksPerPassWhileTimersAreSlow() throws Exception {
+    AtomicInteger passCount = new AtomicInteger();
+    CountDownLatch remainingTasks = new CountDownLatch(1000);
+    Runnable slowTimer =
+        new Runnable() {
+          @Override
+          public void run() {
+            passCount.incrementAndGet();
+            LockSupport.parkNanos(5_000_000);
+            if (remainingTasks.getCount() > 0) {
+              clientLoop.schedule(0, this);
+            }
+          }
+        };
+    clientLoop.execute(
+        () -> {
+          clientLoop.schedule(0, slowTimer);
+          for (int i = 0; i < 1000; i++) {
+            clientLoop.execute(remainingTasks::countDown);
+          }
+        });
+    remainingTasks.await();
+    assertThat(passCount.get()).isLessThan(500);
   }
 
   @Test
