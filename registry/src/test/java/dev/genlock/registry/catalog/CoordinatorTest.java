@@ -63,6 +63,19 @@ class CoordinatorTest extends CatalogFixture {
   }
 
   @Test
+  void delayedAttemptOfARefusedCallIsRefusedOnAnyLeader() {
+    StopView stop = new StopView("prep", 1, false);
+    assertRefused(GENERATION_IN_USE, () -> call(stop, KEYED));
+    call(new DeleteDeployment("eta", false));
+    host.catalog.onLeadershipChanged(false);
+    host.catalog.restoreSnapshot(host.catalog.takeSnapshot());
+    host.catalog.onLeadershipChanged(true);
+
+    assertRefused(GENERATION_IN_USE, () -> call(stop, KEYED));
+    call(stop, KEYED.withIdempotencyKey("key-2"));
+  }
+
+  @Test
   void keyOfAnotherRequestIsRefused() {
     call(createRollback("eta"), KEYED);
     assertRefused(CONFLICT, () -> call(new StopView("prep", 3, true), KEYED)).contains("key-1");

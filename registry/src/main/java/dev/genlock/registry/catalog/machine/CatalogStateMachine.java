@@ -9,6 +9,7 @@ import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
@@ -61,10 +62,21 @@ public final class CatalogStateMachine {
     }
     CatalogEditor editor =
         new CatalogEditor(state, image, nowMicros, command.rollbackWindowMicros(), false);
-    byte[] reply = AdminCodec.encodeReply(executeCommand(command, editor));
+    byte[] reply;
+    try {
+      reply = AdminCodec.encodeReply(executeCommand(command, editor));
+    } catch (GenlockException e) {
+      // A delayed attempt of the same call must not succeed after the caller was refused.
+      if (key != null && !e.getCode().isRetryable()) {
+        Refusal refusal = new Refusal(e.getCode(), e.getMessage());
+        replies.add(
+            new ReplyCache.Entry(key, command.requestHash(), nowMicros, new byte[0], refusal));
+      }
+      throw e;
+    }
     state = editor.toState();
     if (key != null) {
-      replies.add(new ReplyCache.Entry(key, command.requestHash(), nowMicros, reply));
+      replies.add(new ReplyCache.Entry(key, command.requestHash(), nowMicros, reply, null));
     }
     for (CatalogEditor.Change change : editor.getChanges()) {
       auditLog.add(

@@ -2,28 +2,36 @@ package dev.genlock.registry.catalog.machine;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.Refusal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The replies to recent changes by idempotency key, bounded in age and in bytes. */
+/** The replies and refusals of recent changes by idempotency key, bounded in age and in bytes. */
 final class ReplyCache {
   private static final long MAX_AGE_MICROS = TimeUnit.HOURS.toMicros(24);
   private static final long MAX_BYTE_COUNT = 16 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   @SuppressWarnings("ArrayRecordComponent")
-  record Entry(String key, String requestHash, long timeMicros, byte[] reply) {
+  record Entry(
+      String key, String requestHash, long timeMicros, byte[] reply, @Nullable Refusal refusal) {
     long getByteCount() {
-      return ENTRY_OVERHEAD_BYTES + key.length() + (long) reply.length;
+      return ENTRY_OVERHEAD_BYTES
+          + key.length()
+          + (long) reply.length
+          + (refusal == null ? 0 : refusal.message().length());
     }
   }
 
   private final LinkedHashMap<String, Entry> entries = new LinkedHashMap<>();
   private long byteCount;
 
-  /** Returns the first reply for {@code key}, or null. Refuses a key of another request. */
+  /**
+   * Returns the first reply for {@code key}, or null. Repeats a first refusal, and refuses a key of
+   * another request.
+   */
   byte @Nullable [] findReply(String key, String requestHash) {
     Entry entry = entries.get(key);
     if (entry != null && !entry.requestHash().equals(requestHash)) {
@@ -31,6 +39,10 @@ final class ReplyCache {
           ErrorCode.CONFLICT,
           "idempotency key %s was used for a different request"
               .formatted(GenlockException.formatValue(key)));
+    }
+    Refusal refusal = entry == null ? null : entry.refusal();
+    if (refusal != null) {
+      throw new GenlockException(refusal.code(), refusal.message());
     }
     return entry == null ? null : entry.reply();
   }
