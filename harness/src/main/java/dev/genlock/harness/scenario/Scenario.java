@@ -65,7 +65,7 @@ public final class Scenario {
     Caller first = members.getFirst().caller;
     long startNanos = first.clock().getAsLong();
     stopRandomCalls();
-awaitAll(members.stream().map(Member::run))
+    awaitAll(members.stream().map(Member::run))
         .thenCompose(_ -> runFinalCalls(actor -> !(actor instanceof Reader)))
         .thenCompose(_ -> runFinalCalls(actor -> actor instanceof Reader))
         .thenRunAsync(

@@ -1,6 +1,5 @@
 package dev.genlock.harness.scenario;
 
-import java.util.function.LongConsumer;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,13 +29,13 @@ final class Writer implements Actor {
   private final Caller caller;
   private final ScenarioSettings settings;
   private final LongConsumer onKeySaved;
-private final List<View> streamedViews;
+  private final List<View> streamedViews;
   private final Map<GenerationName, CompletableFuture<SourceWriter>> writers = new HashMap<>();
   private final Map<String, RowWrite> lastRowsBySource = new HashMap<>();
 
   /** {@code onKeySaved} receives one key of each acknowledged write. */
-Writer(Caller caller, ScenarioSchema schema, ScenarioSettings settings, LongConsumer onKeySaved) {
-this.onKeySaved = onKeySaved;
+  Writer(Caller caller, ScenarioSchema schema, ScenarioSettings settings, LongConsumer onKeySaved) {
+    this.onKeySaved = onKeySaved;
     this.caller = caller;
     this.settings = settings;
     streamedViews = schema.getViews().stream().filter(view -> !view.revised()).toList();
@@ -123,7 +123,9 @@ this.onKeySaved = onKeySaved;
                   .handle(
                       (_, failure) -> {
                         caller.recordCall(invokeNanos, new Write(source, rows), failure);
-if (failure == null) { onKeySaved.accept(rows.getLast().key()); }
+                        if (failure == null) {
+                          onKeySaved.accept(rows.getLast().key());
+                        }
                         return null;
                       });
             });

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
  *
  * @param maxLogLength the entries after which a shard's disk asks for a checkpoint
  * @param snapshotInterval the entries between two snapshots of the registry
+ * @param readTimeout a long one lets replies that outlived their lease reach a waiting call
  * @param batchBytes the rows in one backfill batch; the other batch limits are small multiples
  */
 record ClusterShape(
@@ -20,7 +21,8 @@ record ClusterShape(
     int maxLogLength,
     int snapshotInterval,
     int batchBytes,
-    Duration replacementDelay) {
+    Duration replacementDelay,
+    Duration readTimeout) {
 
   static ClusterShape draw(RandomGenerator random) {
     int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
@@ -34,6 +36,7 @@ record ClusterShape(
         2 << random.nextInt(6),
         random.nextInt(40, 200),
         64 << random.nextInt(6),
-        Duration.ofSeconds(random.nextInt(1, 10)));
+        Duration.ofSeconds(random.nextInt(1, 10)),
+        Duration.ofSeconds(random.nextBoolean() ? 1 : 12));
   }
 }

@@ -1,8 +1,7 @@
 package dev.genlock.harness.simulation;
 
-import dev.genlock.core.image.Keyspace;
-import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.harness.scenario.Caller;
@@ -12,6 +11,7 @@ import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedNetwork;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.TargetChange;
 import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.LogEntry;
@@ -133,7 +133,7 @@ final class FaultInjector {
         administrator.client().callAdminAsync(request);
       }
       case SHARD_MOVE -> moveShards();
-case RESHARD -> startReshard();
+      case RESHARD -> startReshard();
     }
   }
 
@@ -298,7 +298,9 @@ case RESHARD -> startReshard();
     if (!keyspaces.isEmpty()) {
       Keyspace keyspace = pickElement(keyspaces);
       int firstShardId = keyspace.shardIds().getFirst();
-      submitCommand(new Command.ChangeShards(new ReshardStep.Start(keyspace.id(), firstShardId, 1 + random.nextInt(8))));
+      submitCommand(
+          new Command.ChangeShards(
+              new ReshardStep.Start(keyspace.id(), firstShardId, 1 + random.nextInt(8))));
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.genlock.harness.simulation;
 
-import dev.genlock.core.image.Keyspace;
-import java.util.Objects;
-import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Follows the registry's rosters, counts their transitions and reports each change. */
@@ -41,7 +41,8 @@ final class RosterObserver {
       if (previous != null && !previous.equals(keyspace)) {
         cluster.scheduler.trace("epoch-" + next.epoch(), keyspace::toString);
         Reshard reshard = keyspace.reshard();
-        cluster.scheduler.incrementCounter("reshard." + (reshard == null ? "ENDED" : reshard.phase()));
+        cluster.scheduler.incrementCounter(
+            "reshard." + (reshard == null ? "ENDED" : reshard.phase()));
         onChange.accept(Objects.requireNonNull(next.rosters().get(keyspace.shardIds().getFirst())));
       }
     }

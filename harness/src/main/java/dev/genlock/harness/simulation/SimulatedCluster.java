@@ -67,7 +67,11 @@ final class SimulatedCluster implements AutoCloseable {
     List<Address> addresses =
         storeServers.stream().map(SimulatedStoreServer::getClientAddress).toList();
     GenlockClient client =
-        GenlockClient.create(addresses, ClientOptions.DEFAULT, network.attach(process), loop);
+        GenlockClient.create(
+            addresses,
+            ClientOptions.DEFAULT.withReadTimeout(shape.readTimeout()),
+            network.attach(process),
+            loop);
     return new Caller(name, client, loop, scheduler::takeTimestampNanos, recorder);
   }
 

@@ -88,7 +88,8 @@ public final class Simulation {
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
       if (random.nextInt(4) > 0) {
-        scheduler.schedule(faultNanos + random.nextLong(5 * SECOND_NANOS), scenario::stopRandomCalls);
+        scheduler.schedule(
+            faultNanos + random.nextLong(5 * SECOND_NANOS), scenario::stopRandomCalls);
       }
       scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
       scheduler.trace("simulator", () -> "the quiet period begins");

@@ -174,7 +174,12 @@ public final class SimulatedDisk {
     @Override
     public List<Integer> listShardsToCheckpoint() {
       List<Integer> shardIds = new ArrayList<>();
-      shards.forEach((shardId, shard) -> { if (shard.entries.size() > maxLogLength) { shardIds.add(shardId); } });
+      shards.forEach(
+          (shardId, shard) -> {
+            if (shard.entries.size() > maxLogLength) {
+              shardIds.add(shardId);
+            }
+          });
       return shardIds;
     }
 
