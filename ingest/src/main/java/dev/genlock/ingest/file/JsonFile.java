@@ -44,7 +44,13 @@ final class JsonFile implements FilePart {
     try {
       database.runQuery(query, row -> consumer.acceptRow(decoder.decodeObject(row.getString(1))));
     } catch (SQLException e) {
-      throw DuckDatabase.createFileError(file.path(), e);
+      // DuckDB's own line numbers are off by one.
+      long lineNumber = isArray ? -1 : file.findLine(JsonFile::isMalformed);
+      throw lineNumber < 0
+          ? DuckDatabase.createFileError(file.path(), e)
+          : invalidArgument(
+              "%s, line %d: invalid JSON; expected one object on each line"
+                  .formatted(file.path(), lineNumber));
     } catch (GenlockException e) {
       throw DataFiles.isInputError(e) ? e.withContext(describeRecord(decoder.recordCount)) : e;
     }
@@ -53,6 +59,15 @@ final class JsonFile implements FilePart {
           file.path(), decoder.seenFields::get, decoder.fieldsByName.keySet());
     }
     return matcher.listUnmatchedColumns(decoder.fieldsByName.keySet());
+  }
+
+  private static boolean isMalformed(String line) {
+    try {
+      FieldValues.JSON.readTree(line.replace("\uFEFF", ""));
+      return false;
+    } catch (JacksonException e) {
+      return true;
+    }
   }
 
   private String describeRecord(long recordNumber) {

@@ -103,7 +103,10 @@ class TextFormatsTest extends LoadFixture {
         target, writeText("a.csv", CSV + rows + "y,2020-01-01,1,1,\"open\n" + rows), "quote");
     assertRefused(target, writeText("d.csv", CSV + "\"open\n" + rows), "line 4", "quote");
     assertRefused(target, writeText("b.csv", CSV + rows + "y,2020-01-01,1,1,n,,,\n"), "200004");
-    assertRefused(target, writeText("c.jsonl", JSON.repeat(100_000) + "{\"id\": \n"), "JSON");
+    assertRefused(
+        target,
+        writeText("c.jsonl", JSON.repeat(100_000) + "{\"id\": \n"),
+        "line 200001: invalid JSON");
   }
 
   @Test
