@@ -10,6 +10,7 @@ import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableCommand;
+import dev.genlock.store.table.RowPrefetcher;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.transform.TransformEvaluator;
 import java.util.ArrayList;
@@ -32,9 +33,7 @@ final class EntryBuilder {
   private final WrittenRows writtenRows = new WrittenRows();
   private byte[] storedRow = new byte[256];
 
-  /** Keeps the compiler from removing the loads that only warm the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long touchSum;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   EntryBuilder(GenerationIndex generations) {
     this.generations = generations;
@@ -60,7 +59,7 @@ final class EntryBuilder {
 
   /** Adds the validated source rows that are newer than the current ones. */
   void addWrite(ShardState state, byte[] block, boolean provesProgress) {
-    touchSlots(state, block);
+    prefetchRows(state, block);
     for (RowBlockReader rows = new RowBlockReader(block); rows.next(); ) {
       GenerationIndex.Source source = generations.findSource(rows.getTableId());
       if (source == null) {
@@ -87,8 +86,9 @@ final class EntryBuilder {
     byte[] block = scannedRows.getBuffer();
     TransformEvaluator evaluator = getEvaluator(view);
     for (RowBlockReader rows = new RowBlockReader(block, 0, scannedRows.size()); rows.next(); ) {
-      touchSum += view.getRows().touchSlot(computeKeyHash(rows));
+      prefetcher.addKey(view.getRows(), computeKeyHash(rows));
     }
+    prefetcher.flush();
     for (RowBlockReader rows = new RowBlockReader(block, 0, scannedRows.size()); rows.next(); ) {
       if (!view.getRows()
           .contains(computeKeyHash(rows), block, rows.getKeyOffset(), rows.getKeyLength())) {
@@ -99,13 +99,14 @@ final class EntryBuilder {
     return nextCursor;
   }
 
-  private void touchSlots(ShardState state, byte[] block) {
+  private void prefetchRows(ShardState state, byte[] block) {
     for (RowBlockReader rows = new RowBlockReader(block); rows.next(); ) {
       ShardTable table = state.findTable(rows.getTableId());
       if (table != null) {
-        touchSum += table.getRows().touchSlot(computeKeyHash(rows));
+        prefetcher.addKey(table.getRows(), computeKeyHash(rows));
       }
     }
+    prefetcher.flush();
   }
 
   /** {@code key} is positioned on the row's key. */

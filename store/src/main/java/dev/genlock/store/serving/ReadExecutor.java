@@ -12,6 +12,7 @@ import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
+import dev.genlock.store.table.RowPrefetcher;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
 import java.nio.charset.StandardCharsets;
@@ -56,9 +57,7 @@ final class ReadExecutor {
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
   private int keysUntilSample;
 
-  /** Keeps the compiler from removing the loads that only warm the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long touchSum;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   /** The result of planning one request. */
   enum Plan {
@@ -275,14 +274,10 @@ final class ReadExecutor {
   }
 
   private void touchWindow(int start, int end) {
-    long sum = 0;
     for (int i = start; i < end; i++) {
-      sum += tables[i].touchSlot(hashes[i]);
+      prefetcher.addKey(tables[i], hashes[i]);
     }
-    for (int i = start; i < end; i++) {
-      sum += tables[i].touchRow(hashes[i]);
-    }
-    touchSum = sum;
+    prefetcher.flush();
   }
 
   private int copyRow(byte[] buffer, int lookup, int position) {

@@ -3,6 +3,7 @@ package dev.genlock.store.state;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.store.table.RowPrefetcher;
 import dev.genlock.store.table.RowTable;
 
 /**
@@ -19,9 +20,7 @@ final class RowLoader {
   private final int[] rowOffsets = new int[WINDOW_ROWS];
   private final int[] rowLengths = new int[WINDOW_ROWS];
 
-  /** Keeps the compiler from removing the loads that only warm the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long touchSum;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   void load(ShardState state, byte[] bytes, RowBlockReader rows) {
     int count = 0;
@@ -51,14 +50,10 @@ final class RowLoader {
   }
 
   private void putWindow(byte[] bytes, int count) {
-    long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += tables[i].touchSlot(hashes[i]);
+      prefetcher.addKey(tables[i], hashes[i]);
     }
-    for (int i = 0; i < count; i++) {
-      sum += tables[i].touchRow(hashes[i]);
-    }
-    touchSum = sum;
+    prefetcher.flush();
     for (int i = 0; i < count; i++) {
       tables[i].put(
           hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);

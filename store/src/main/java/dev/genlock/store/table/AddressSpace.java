@@ -27,6 +27,7 @@ final class AddressSpace {
   private static final int MAP_PRIVATE_ANONYMOUS = LINUX ? 0x22 : 0x1002;
   private static final int MADV_RELEASE = LINUX ? 4 : 5; // MADV_DONTNEED; MADV_FREE on BSD
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   private static final FunctionDescriptor RANGE_FUNCTION =
       FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -37,10 +38,17 @@ final class AddressSpace {
 
   private AddressSpace() {}
 
-  /** Makes the page at {@code offset} accessible for the rest of the process's life. */
-  static void enablePage(long offset) {
-    if (callRangeFunction(MPROTECT, MEMORY.address() + offset, PAGE_SIZE, PROT_READ_WRITE) != 0) {
+  /** Makes a range accessible for the rest of the process's life. */
+  static void enableRange(long offset, long size) {
+    if (callRangeFunction(MPROTECT, MEMORY.address() + offset, size, PROT_READ_WRITE) != 0) {
       throw new OutOfMemoryError("mprotect refused table memory beyond " + offset + " bytes");
+    }
+  }
+
+  /** Makes the page at {@code offset} resident, without changing it. Needs Linux 5.14 to act. */
+  static void populatePage(long offset) {
+    if (LINUX) {
+      callRangeFunction(MADVISE, MEMORY.address() + offset, PAGE_SIZE, MADV_POPULATE_WRITE);
     }
   }
 

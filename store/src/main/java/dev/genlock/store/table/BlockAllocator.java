@@ -3,9 +3,12 @@ package dev.genlock.store.table;
 import static dev.genlock.store.table.AddressSpace.PAGE_ORDER;
 import static dev.genlock.store.table.AddressSpace.PAGE_SIZE;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * A buddy allocator that divides the {@link AddressSpace} into blocks of 2^order bytes.
@@ -21,11 +24,19 @@ final class BlockAllocator {
   /** Free pages kept resident, so that a table that comes and goes causes no page faults. */
   private static final int MAX_CACHED_PAGE_COUNT = 4;
 
+  private static final int MAX_PREPARED_PAGE_COUNT = 32;
+  private static final long MAX_ENABLE_STEP = 1 << 30;
+
   private final List<TreeSet<Long>> freeBlocksByOrder = new ArrayList<>();
   private final TreeSet<Long> releasedPages = new TreeSet<>();
+  private final ArrayDeque<Long> preparedPages = new ArrayDeque<>();
+  private final Executor pageFaultThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("genlock-page-faults").daemon().factory());
 
   // Page 0 is never used, so that offset 0 can mean "none".
   private long nextPageOffset = PAGE_SIZE;
+  private long enabledEndOffset = PAGE_SIZE;
 
   private BlockAllocator() {
     for (int order = 0; order <= PAGE_ORDER; order++) {
@@ -40,7 +51,7 @@ final class BlockAllocator {
       return freeBlock;
     }
     if (order == PAGE_ORDER) {
-      return allocatePage();
+      return takePreparedPage();
     }
     long offset = allocateBlock(order + 1);
     freeBlocksByOrder.get(order).add(offset + (1L << order));
@@ -59,6 +70,21 @@ final class BlockAllocator {
     }
   }
 
+  /**
+   * Takes a page that another thread has been faulting in, because one fault can stall a writer for
+   * milliseconds. A small process prepares nothing, and a large one up to 64 MiB.
+   */
+  private long takePreparedPage() {
+    long usedPageCount = nextPageOffset / PAGE_SIZE - releasedPages.size();
+    long page = preparedPages.isEmpty() ? allocatePage() : preparedPages.remove();
+    while (preparedPages.size() < Math.min(MAX_PREPARED_PAGE_COUNT, usedPageCount / 4)) {
+      long preparedPage = allocatePage();
+      preparedPages.add(preparedPage);
+      pageFaultThread.execute(() -> AddressSpace.populatePage(preparedPage));
+    }
+    return page;
+  }
+
   private long allocatePage() {
     Long releasedPage = releasedPages.pollFirst();
     if (releasedPage != null) {
@@ -68,7 +94,12 @@ final class BlockAllocator {
       throw new OutOfMemoryError("tables exceed the limit of " + AddressSpace.SIZE + " bytes");
     }
     long offset = nextPageOffset;
-    AddressSpace.enablePage(offset);
+    if (offset == enabledEndOffset) {
+      // Growing steps, because mprotect waits for any page fault in progress.
+      long size = Math.min(Long.highestOneBit(offset), MAX_ENABLE_STEP);
+      AddressSpace.enableRange(offset, size);
+      enabledEndOffset += size;
+    }
     nextPageOffset += PAGE_SIZE;
     return offset;
   }

@@ -4,7 +4,6 @@ import static dev.genlock.store.table.AddressSpace.MEMORY;
 
 import dev.genlock.core.row.RowBlockWriter;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -16,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write copies the key and row into a new record and publishes it with one 8-byte store in the
  * {@link SlotIndex}. Readers therefore take no lock, never retry and allocate nothing, and each row
- * is linearizable. The price is two dependent cache misses per lookup, which a caller overlaps by
- * running {@link #touchSlot} over a whole batch, then {@link #touchRow}, then the lookups.
+ * is linearizable. The price is two dependent cache misses per lookup, which a caller overlaps with
+ * a {@link RowPrefetcher}.
  *
  * <p>{@link #copyRow}, {@link #contains}, the touch methods and {@link #isDropped} may be called
  * from any thread between {@link TableMemory.Reader#enter} and {@link TableMemory.Reader#exit}. The
@@ -85,9 +84,13 @@ public final class RowTable {
       return;
     }
     int header = Records.readHeader(replaced);
-    byteCount += rowLength - Records.getRowLength(header);
     memory.retireRecord(target, replaced, Records.getSize(header));
-    if (rowLength != Records.getRowLength(header) && !compactionScheduled) {
+    if (rowLength == Records.getRowLength(header)) {
+      // Writing no field keeps this object's cache line valid for the readers.
+      return;
+    }
+    byteCount += rowLength - Records.getRowLength(header);
+    if (!compactionScheduled) {
       // Free records pile up only when rows move to other size classes.
       compactionScheduled =
           heap.getFreeBytes() > Math.max(MIN_FREE_BYTES_TO_COMPACT, heap.getBlockBytes() / 3);
@@ -126,8 +129,9 @@ public final class RowTable {
 
   /** Loads the start of the key's row into the CPU cache, like {@link #touchSlot}. */
   public long touchRow(long hash) {
-    long record = index.findCandidate(computePosition(hash));
-    return record == 0 ? 0 : touchRecord(record);
+    int position = computePosition(hash);
+    long record = SlotIndex.findCandidate(findSegment(position), position);
+    return record == 0 ? 0 : Records.readHeader(record);
   }
 
   /**
@@ -239,9 +243,7 @@ public final class RowTable {
         start < SlotIndex.POSITION_LIMIT;
         start = index.getWindowEnd(start)) {
       int slotCount = index.collectSlots(start, slots);
-      for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
-        scratch.touchSum += touchRecord(SlotIndex.getRecord(slots[slotIndex]));
-      }
+      scratch.prefetcher.loadRecords(slots, slotCount);
       for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
         long slot = slots[slotIndex];
         int position = SlotIndex.getPosition(slot);
@@ -257,16 +259,11 @@ public final class RowTable {
     return SlotIndex.POSITION_LIMIT;
   }
 
-  /** Loads the lines that hold a record's first 96 bytes, without waiting for its length. */
-  private static long touchRecord(long record) {
-    // The next page may be inaccessible.
-    long pageEnd = record | (AddressSpace.PAGE_SIZE - 1);
-    return MEMORY.get(ValueLayout.JAVA_BYTE, record)
-        + MEMORY.get(ValueLayout.JAVA_BYTE, Math.min(record + 48, pageEnd))
-        + MEMORY.get(ValueLayout.JAVA_BYTE, Math.min(record + 95, pageEnd));
+  long findSegment(int position) {
+    return index.findSegment(position);
   }
 
-  private int computePosition(long hash) {
+  int computePosition(long hash) {
     long mixed = (hash ^ seed) * 0x9E3779B97F4A7C15L;
     mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
     return (int) (mixed >>> -SlotIndex.POSITION_BITS);
@@ -279,10 +276,8 @@ public final class RowTable {
   /** Buffers that all tables of an owner thread share. */
   private static final class Scratch {
     final long[] slots = new long[SlotIndex.MAX_SEGMENT_SLOT_COUNT];
+    final RowPrefetcher prefetcher = new RowPrefetcher();
     private byte[] bytes = new byte[256];
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-    long touchSum;
 
     void copyRecord(long slot, int tableId, RowBlockWriter output) {
       long record = SlotIndex.getRecord(slot);

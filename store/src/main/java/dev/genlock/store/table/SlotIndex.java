@@ -70,8 +70,7 @@ final class SlotIndex {
   }
 
   /** Returns the first record at {@code position} without comparing keys, or 0. Any thread. */
-  long findCandidate(int position) {
-    long segment = findSegment(position);
+  static long findCandidate(long segment, int position) {
     if (segment == 0) {
       return 0;
     }
@@ -258,7 +257,8 @@ final class SlotIndex {
     memory.retireBlock(segment >>> 16, getCapacityBits(segment) + 3);
   }
 
-  private long findSegment(int position) {
+  /** Returns the segment that covers {@code position}, or 0 if the index is empty. Any thread. */
+  long findSegment(int position) {
     long[] segments = directory;
     return (long) SEGMENTS.getAcquire(segments, getDirectoryIndex(segments, position));
   }
@@ -284,12 +284,12 @@ final class SlotIndex {
     return 1 << getCapacityBits(segment);
   }
 
-  private static int getHomeIndex(long segment, int position) {
+  static int getHomeIndex(long segment, int position) {
     return (int)
         ((long) position << (RECORD_BITS + getDepth(segment)) >>> -getCapacityBits(segment));
   }
 
-  private static long getSlotOffset(long segment, int index) {
+  static long getSlotOffset(long segment, int index) {
     return (segment >>> 16) + 8L * (index & (getCapacity(segment) - 1));
   }
 

@@ -214,12 +214,15 @@ class RowTableTest {
   private void checkReads(
       SplittableRandom readerRandom, AtomicLongArray seenVersions, AtomicBoolean writing) {
     TableMemory.Reader reader = memory.registerReader();
+    RowPrefetcher prefetcher = new RowPrefetcher();
     byte[] output = new byte[1024];
     do {
       int id = readerRandom.nextInt(readerRandom.nextBoolean() ? 4 : seenVersions.length());
       byte[] key = encodeKey(id);
       long minVersion = seenVersions.get(id);
       reader.enter();
+      prefetcher.addKey(table, computeHash(key));
+      prefetcher.flush();
       int length = table.copyRow(computeHash(key), key, 0, 8, output, 0);
       reader.exit();
       long version = ByteBuffer.wrap(output).getLong();
