@@ -28,6 +28,7 @@ import dev.genlock.cli.status.StatusCommand;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.store.disk.DiskException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -56,7 +57,6 @@ import tools.jackson.databind.node.ObjectNode;
     },
     subcommands = {
       ClusterCommand.class,
-      SimulateCommand.class,
       ServerCommand.class,
       InitCommand.class,
       PlanCommand.class,
@@ -78,6 +78,7 @@ import tools.jackson.databind.node.ObjectNode;
       ShardCommand.class,
       BenchCommand.class,
       DemoCommand.class,
+      SimulateCommand.class,
     })
 public final class Genlock {
   @Option(
@@ -146,6 +147,9 @@ public final class Genlock {
       case CompletionException _, ExecutionException _, UncheckedIOException _
           when error.getCause() != null ->
           convertFailure(error.getCause());
+      case DiskException failure ->
+          new GenlockException(
+              ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()), failure);
       case NoSuchFileException missing ->
           GenlockException.invalidArgument(missing.getFile() + ": no such file or directory");
       case FileSystemException failure -> GenlockException.invalidArgument(failure.toString());
