@@ -76,7 +76,8 @@ public final class ServerCommand implements Callable<Integer> {
             options.getPeerAddress().port(),
             requireOption(options.dataDirectory, "--data-dir"),
             options.format,
-            options.vouchForDisk);
+            options.vouchForDisk,
+            options.getRollbackWindow());
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     RegistryServer server = RegistryServer.start(settings, meters);
     MetricsEndpoint.start(options.getMetricsAddress(), meters, server::isReady);

@@ -1,15 +1,18 @@
 package dev.genlock.cli.cluster;
 
 import dev.genlock.cli.command.ByteSizes;
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.cluster.NodeResources;
 import dev.genlock.harness.cluster.NodeRole;
+import dev.genlock.registry.catalog.ReplicatedCatalog;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +128,13 @@ final class ServerOptions {
   boolean vouchForDisk;
 
   @Option(
+      names = "--rollback-window",
+      paramLabel = "DURATION",
+      description =
+          "Registry: how long a rollback target's generations cannot be stopped. Default: 7d.")
+  @Nullable String rollbackWindow;
+
+  @Option(
       names = "--replication-factor",
       paramLabel = "N",
       description =
@@ -197,5 +207,17 @@ final class ServerOptions {
         throw new TypeConversionException(error.getMessage());
       }
     }
+  }
+
+  Duration getRollbackWindow() {
+    if (rollbackWindow == null) {
+      return ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW;
+    }
+    Duration window = Durations.parse(rollbackWindow);
+    if (window == null || window.toDays() > 36_500) {
+      throw GenlockException.invalidArgument(
+          "--rollback-window is " + rollbackWindow + "; expected a duration of at most 36500d");
+    }
+    return window;
   }
 }

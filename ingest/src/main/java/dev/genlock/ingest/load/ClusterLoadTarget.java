@@ -3,6 +3,7 @@ package dev.genlock.ingest.load;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
@@ -50,6 +51,7 @@ public final class ClusterLoadTarget implements LoadTarget {
 
   @Override
   public SealLoadReply sealLoad(AdminRequest.SealLoad request) {
-    return client.callAdmin(request);
+    return client.callAdmin(
+        request, AdminOptions.DEFAULT.withCaller(System.getProperty("user.name")));
   }
 }

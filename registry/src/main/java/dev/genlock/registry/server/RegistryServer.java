@@ -74,7 +74,7 @@ public final class RegistryServer implements AutoCloseable {
 
   /** Binds the service port and returns. The node joins the other registry nodes afterwards. */
   public static RegistryServer start(RegistrySettings settings) {
-    return start(settings, ReplicatedCatalog::new);
+    return start(settings, host -> new ReplicatedCatalog(host, settings.rollbackWindow()));
   }
 
   /** As {@link #start(RegistrySettings)}, with gauges in {@code meters}. */

@@ -1,7 +1,9 @@
 package dev.genlock.registry.server;
 
+import dev.genlock.registry.catalog.ReplicatedCatalog;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * The settings of a registry process.
@@ -13,10 +15,28 @@ import java.nio.file.Path;
  *     every registry node reports a new disk.
  * @param vouchForDisk the operator's statement that the disk is not an old copy, which lets the
  *     node vote without hearing from the other voters first
+ * @param rollbackWindow how long the generations of a rollback target stay pinned
  */
 public record RegistrySettings(
     RegistryNodeSettings node,
     int consensusPort,
     Path dataDirectory,
     boolean format,
-    boolean vouchForDisk) {}
+    boolean vouchForDisk,
+    Duration rollbackWindow) {
+  /** Creates settings with the default rollback window. */
+  public RegistrySettings(
+      RegistryNodeSettings node,
+      int consensusPort,
+      Path dataDirectory,
+      boolean format,
+      boolean vouchForDisk) {
+    this(
+        node,
+        consensusPort,
+        dataDirectory,
+        format,
+        vouchForDisk,
+        ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW);
+  }
+}

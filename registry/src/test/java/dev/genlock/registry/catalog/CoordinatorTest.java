@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest.DeleteDeployment;
 import dev.genlock.protocol.admin.AdminRequest.DrainNode;
@@ -142,6 +144,20 @@ class CoordinatorTest extends CatalogFixture {
   void primaryOfAnotherTermDoesNotCoverItsShard() {
     host.reportedTerms.put("store-2", 0L);
     assertRefused(UNAVAILABLE, createRollback("eta")).contains("shards 3");
+  }
+
+  @Test
+  void primaryThatMissedTheSwitchOfAReshardDoesNotCoverItsShard() {
+    host.reportedEpochs.put("store-2", host.getImage().epoch());
+    host.editImage(
+        editor -> {
+          Keyspace keyspace = editor.keyspaces.find(findSource(1).keyspaceId());
+          Reshard reshard = new Reshard(List.of(3), Reshard.Phase.SWITCHED, editor.getNextEpoch());
+          editor.keyspaces.put(keyspace.withShards(List.of(1, 2), reshard));
+        });
+    assertRefused(UNAVAILABLE, createRollback("eta")).contains("shards 3");
+    host.reportedEpochs.clear();
+    assertThat(rollBack("eta")).isEqualTo(manifests.get(1));
   }
 
   @Test

@@ -47,6 +47,7 @@ final class FakeHost implements CatalogHost {
   final List<NodeStatus.RouteUse> routeUses = new ArrayList<>();
   final Set<String> silentNodeIds = new HashSet<>();
   final Map<String, Long> reportedTerms = new HashMap<>();
+  final Map<String, Long> reportedEpochs = new HashMap<>();
   final List<byte[]> log = new ArrayList<>();
   final ArrayDeque<Runnable> heldCommits = new ArrayDeque<>();
   final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
@@ -64,6 +65,13 @@ final class FakeHost implements CatalogHost {
     }
     image = ClusterImage.EMPTY.apply(editor.toDelta());
     catalog.onLeadershipChanged(true);
+  }
+
+  /** Commits a change that the rest of the registry makes. */
+  void editImage(Consumer<ImageEditor> edit) {
+    ImageEditor editor = new ImageEditor(image);
+    edit.accept(editor);
+    image = image.apply(editor.toDelta());
   }
 
   /** Applies one log entry, as the log does for each commit. */
@@ -206,7 +214,8 @@ final class FakeHost implements CatalogHost {
     List<NodeStatus.Source> sources = new ArrayList<>();
     List<NodeStatus.View> views = new ArrayList<>();
     if (!nodeId.equals(NODE_IDS.getFirst())) {
-      return new NodeStatus(image.epoch(), shards, sources, views, List.of());
+      return new NodeStatus(
+          reportedEpochs.getOrDefault(nodeId, image.epoch()), shards, sources, views, List.of());
     }
     for (int id : Objects.requireNonNullElse(request.sourceIds(), image.sources().keySet())) {
       SourceRows rows = sourceRows.getOrDefault(id, new SourceRows());

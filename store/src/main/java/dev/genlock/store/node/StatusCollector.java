@@ -61,11 +61,15 @@ final class StatusCollector {
               viewByteCount,
               state.getReadKeyCount(),
               state.getWrittenRowCount()));
-      if (replica.isLeading() && isInUse(state.getShardId())) {
+      if (replica.isLeading()) {
+        // A reshard copies rows but not activity, so idle shards report all but their counts.
+        boolean inUse = isInUse(state.getShardId());
         select(state, state.getSources(), request.sourceIds(), ShardTable.Source.class)
-            .forEach(this::addSource);
-        select(state, state.getViews(), request.viewIds(), ShardTable.View.class)
-            .forEach(this::addView);
+            .forEach(table -> addSource(table, inUse));
+        if (inUse) {
+          select(state, state.getViews(), request.viewIds(), ShardTable.View.class)
+              .forEach(this::addView);
+        }
       }
     }
     return new NodeStatus(
@@ -95,7 +99,7 @@ final class StatusCollector {
     return tables.stream().mapToLong(table -> table.getRows().getByteCount()).sum();
   }
 
-  private void addSource(ShardTable.Source table) {
+  private void addSource(ShardTable.Source table, boolean inUse) {
     SourceGeneration source = image.sources().get(table.getId());
     if (source == null) {
       return;
@@ -104,8 +108,8 @@ final class StatusCollector {
         table.getId(),
         new NodeStatus.Source(
             table.getId(),
-            table.getRows().getRowCount(),
-            table.getRows().getByteCount(),
+            inUse ? table.getRows().getRowCount() : 0,
+            inUse ? table.getRows().getByteCount() : 0,
             table.getNewestEventTimeMicros(),
             List.copyOf(table.getActivity())),
         (first, second) -> {

@@ -1,7 +1,9 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -144,7 +147,8 @@ final class ShardSurvey {
     for (Roster roster : leader.host.getImage().rosters().values()) {
       boolean covered =
           List.of(roster.primary()).equals(leadersByShard.get(roster.shardId()))
-              && termsByShard.getOrDefault(roster.shardId(), -1L) == roster.term();
+              && termsByShard.getOrDefault(roster.shardId(), -1L) == roster.term()
+              && knowsShardsInUse(roster);
       if (keyspaceIds.contains(roster.keyspaceId()) && !covered) {
         uncoveredShardIds.add(roster.shardId());
         coveredKeyspaceIds.remove(roster.keyspaceId());
@@ -162,6 +166,15 @@ final class ShardSurvey {
             .toList(),
         routes,
         uncoveredShardIds);
+  }
+
+  /** A primary that has missed the switch of a reshard counts the rows of the wrong shards. */
+  private boolean knowsShardsInUse(Roster roster) {
+    Keyspace keyspace = leader.host.getImage().keyspaces().get(roster.keyspaceId());
+    Reshard reshard = keyspace == null ? null : keyspace.reshard();
+    return reshard == null
+        || reshard.phase() != Reshard.Phase.SWITCHED
+        || Objects.requireNonNull(replies.get(roster.primary())).epoch() >= reshard.phaseEpoch();
   }
 
   private static NodeStatus.Source sumSource(

@@ -15,10 +15,11 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.ViewBody;
 import dev.genlock.transform.ViewTransform;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Definitions whose names are resolved and whose expressions are type-checked. */
@@ -26,7 +27,12 @@ public record CheckedDefinitions(
     List<EntityDefinition> entities, List<SourceDefinition> sources, List<View> views) {
 
   /** A view over the source generation with {@code sourceFingerprint}. */
-  public record View(ViewBody body, String sourceFingerprint) {}
+  public record View(ViewBody body, String fingerprint, String sourceFingerprint) {
+    static View of(ViewDefinition view) {
+      return new View(
+          ViewBody.of(view), Fingerprints.compute(view), Fingerprints.compute(view.source()));
+    }
+  }
 
   private static final int MAX_FILE_COUNT = 10_000;
 
@@ -43,21 +49,31 @@ public record CheckedDefinitions(
     ResolvedDefinitions resolved = document.resolve(new Lookup(editor));
     Map<String, String> locations = new HashMap<>();
     document.views().forEach(view -> locations.putIfAbsent(view.name(), view.location()));
-    List<Refusal> refusals = new ArrayList<>();
-    List<View> views = new ArrayList<>();
-    for (ViewDefinition view : resolved.views()) {
-      if (!editor.views.unretiredIdsByFingerprint().containsKey(Fingerprints.compute(view))) {
-        try {
-          ViewTransform.compile(view);
-        } catch (GenlockException e) {
-          refusals.add(
-              new Refusal(e.getCode(), locations.get(view.name()) + ": " + e.getMessage()));
-        }
-      }
-      views.add(new View(ViewBody.of(view), Fingerprints.compute(view.source())));
-    }
-    Messages.throwIfRefused(refusals);
+    List<View> views = resolved.views().stream().map(View::of).toList();
+    Messages.throwIfRefused(
+        IntStream.range(0, views.size())
+            .parallel()
+            .filter(
+                i ->
+                    !editor
+                        .views
+                        .unretiredIdsByFingerprint()
+                        .containsKey(views.get(i).fingerprint()))
+            .mapToObj(i -> checkExpressions(resolved.views().get(i), locations))
+            .flatMap(Optional::stream)
+            .toList());
     return new CheckedDefinitions(resolved.entities(), resolved.sources(), views);
+  }
+
+  private static Optional<Refusal> checkExpressions(
+      ViewDefinition view, Map<String, String> locations) {
+    try {
+      ViewTransform.compile(view);
+      return Optional.empty();
+    } catch (GenlockException e) {
+      return Optional.of(
+          new Refusal(e.getCode(), locations.get(view.name()) + ": " + e.getMessage()));
+    }
   }
 
   private record Lookup(CatalogEditor editor) implements DefinitionLookup {

@@ -144,7 +144,7 @@ public final class DefinitionManager {
     }
     SourceGeneration source = editor.getSource(sourceId);
     ViewDefinition definition = checked.body().toDefinition(source.definition());
-    String fingerprint = Fingerprints.compute(definition);
+    String fingerprint = checked.fingerprint();
     Integer existingId = editor.views.unretiredIdsByFingerprint().get(fingerprint);
     ViewGeneration existing = existingId == null ? null : editor.image.views.find(existingId);
     Integer previousId = editor.views.currentIds().get(name);
