@@ -21,7 +21,7 @@ public record ClientOptions(
     int maxReadsInFlight) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(
-          null, Duration.ofSeconds(1), Duration.ofSeconds(30), Duration.ofSeconds(30), 16_384);
+          null, Duration.ofSeconds(2), Duration.ofSeconds(30), Duration.ofSeconds(30), 16_384);
 
   public ClientOptions {
     checkTimeout("readTimeout", readTimeout);

@@ -3,6 +3,7 @@ package dev.genlock.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,6 +130,7 @@ class ReadRoutingTest extends ClientFixture {
 
   @Test
   void failsAtTheDeadlineInsteadOfReportingAnUnreachableRowAsMissing() {
+    connect(ClientOptions.DEFAULT.withReadTimeout(Duration.ofSeconds(1)));
     FeatureReader reader = openReader();
     getNode("c").silent = true;
     getNode("d").silent = true;

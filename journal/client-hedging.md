@@ -1,0 +1,46 @@
+# Hedging and silent nodes
+
+## Problem
+
+With one store node killed, paused or cut off, p99 must stay under 10 ms and reads must not fail. Yet hedges must not multiply the
+load when every node is slow.
+
+## Choice
+
+A plain budget of 10% cannot cover a paused node, which holds a third of a busy client's reads until it is noticed. So there are
+two mechanisms. A late read is hedged for one token. A node that has sent nothing since a late read was sent becomes suspect:
+it gets no more reads, and one token pays for all that it holds. The delay is twice a running 95th percentile of the replies
+that calls used, so one slow node does not raise it.
+
+## What went wrong on the way
+
+- The first rule for silence was "nothing received for one hedge delay". An idle node that had just answered a probe met it again at
+  each check of an old read, so a frame lost by a shard's only reader was never repeated. I first blamed a lost probe; sending
+  more probes did not fix the test. The rule now compares with the read's send time.
+- With 100 clients starting on one loop, up to 726 reads timed out. Timers counted against the loop's 1 ms task budget, so a busy pass
+  ran one task, and each new connection needs several. The budget now starts after the timers, and a backlog gets as much time as
+  the rest of the pass. The slowest read of the first second, in alternating runs: 758, 438 and 842 ms before; 142, 138 and 190 ms after.
+- After such a start the delay stayed high for seconds at 100 reads/s per client, because it fell by 1/256 per sample. It now falls by
+  1/32 when a sample is below an eighth of the estimate. Only a test in virtual time shows this change by itself.
+- Rows in flight when their primary failed were read after 0.75 and 0.89 s, and writes stall for about 1.4 s. The default read
+  timeout therefore went from 1 s to 2 s.
+
+## Measurement
+
+A throwaway open-loop driver on one loop against 3 registry and 4 store processes: vectors of 80 features, about 430 rows/s written,
+three values of each vector checked, one of them against acknowledged writes. The machine was shared, at a load average of 31 to 54 on 32 vCPUs,
+which inflates every tail. The table has p99 in ms for 10 s windows. A pause is SIGSTOP for 6 s.
+
+| Clients, vectors/s | Windows without a fault | With a pause | With kill -9 |
+|---|---|---|---|
+| 4, 20,000 (no writes; before the loop fix) | 4.9, 5.0 | 5.4 | 5.9 |
+| 4, 20,000 | 1.6 to 2.9 | 3.1, 3.4 | 2.9 |
+| 100, 10,000 (before the loop fix) | 6.1, 7.3 | 10.4 | 11.5 |
+| 100, 10,000 | 6.2, 7.5 | 13.7 | 12.0 |
+| 100, 10,000 | 1.7, 1.8 | 51.8 | 10.1 |
+| 100, 10,000 | 2.1 to 2.7 | 8.7, 3.9 | 6.7 |
+
+No answer was wrong, and no read failed during a fault. With 100 clients on one loop the limit was missed in three of four runs.
+Where the driver recorded it, the loop itself had stalled. It spent about 10 ms of CPU in one pass at a first fault, probably because
+every client ran its failure code before that was compiled; a second pause in the same process cost less. The 51.8 ms window held
+one gap of 111 ms with 11 ms of CPU, whose cause was not found.
