@@ -23,3 +23,28 @@ leader or a shared machine stalls.
   because by then they were fewer than a third. The raised timeout now outlasts its cause by 0.5 s.
 - A closed connection timed out after 0.4 s, before nodes that fell silent at the same instant counted as quiet at 0.5 s, so `durable`
   shrank onto two dead replicas. Grouping now also waits for nodes that are 0.1 s late with one heartbeat.
+
+## On real processes
+
+Three registry nodes and three or six store nodes on 8 cores of a shared 32-core machine, with about 800 writes/s and 1,300 reads/s
+from one client. Each write was read back, and no read was wrong. "Failed reads" counts rows that were not being written.
+
+| Fault | Runs | Longest write | Failed reads |
+|---|---|---|---|
+| `kill -9` of the registry leader | 3 | 54 ms | 0 |
+| `SIGSTOP` of the leader for 6 s | 2 | 65 ms | 0 |
+| Leader killed and its directory deleted | 2 | 36 ms | 0 |
+| `kill -9` of a store node | 4 | 3.61 to 3.68 s | 0 |
+| `SIGSTOP` of a store node | 1 | 4.05 s | 0 |
+| Leader and a store node killed together | 1 | 6.03 s | 0 |
+| Everything killed; one registry and one store directory deleted | 1 | 13.0 s, with process start | 40 |
+| `SIGSTOP` of the leader for 65 s; it then voted again | 1 | 8.3 s | 8 |
+
+The failures of the last run came 12 s after a successor had taken over, while the machine ran out of memory under another job and
+both running registry nodes logged host pauses. No store node was evicted.
+
+The double kill misses 5 s, because the election, the 2 s in which nodes find the new leader, and the fence time add up. The fence
+could start at the last lease request that the leader received from the failed process, or at its takeover, instead of at the
+removal. That was not built: it replaces a one-line safety argument with a table of leases.
+
+Each registry node used 8 to 14% of a core in the second minute after its start, JIT compilation included, at ten barriers a second.

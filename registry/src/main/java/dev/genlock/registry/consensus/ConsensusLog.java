@@ -1,5 +1,8 @@
 package dev.genlock.registry.consensus;
 
+import dev.genlock.core.image.Address;
+import java.util.List;
+
 /** One member's access to a replicated log. Committed entries reach its {@link LogListener}. */
 public interface ConsensusLog {
   /** The limit on the length of one entry. */
@@ -13,4 +16,11 @@ public interface ConsensusLog {
    *     or its outcome is unknown
    */
   void append(byte[] entry, Runnable onFailure);
+
+  /**
+   * Returns the service addresses of the voters, or none if they are always the configured ones.
+   */
+  default List<Address> getVoterAddresses() {
+    return List.of();
+  }
 }

@@ -7,6 +7,7 @@ import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.consensus.ConsensusLog;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.placement.ShardAllocator;
@@ -18,6 +19,7 @@ import dev.genlock.registry.time.ClusterClock;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the catalog to the parts of a {@link RegistryNode}. */
@@ -25,6 +27,7 @@ record NodeCatalogHost(
     RegistryNodeSettings settings,
     EventLoop loop,
     Executor backgroundExecutor,
+    ConsensusLog log,
     RegistryState state,
     ClusterClock clock,
     Proposer proposer,
@@ -54,7 +57,8 @@ record NodeCatalogHost(
   public NodesReply describeNodes() {
     ClusterImage image = getImage();
     List<NodesReply.RegistryNode> registryNodes =
-        settings.registryAddresses().stream()
+        Stream.concat(settings.registryAddresses().stream(), log.getVoterAddresses().stream())
+            .distinct()
             .map(
                 address ->
                     new NodesReply.RegistryNode(

@@ -110,7 +110,7 @@ public final class RegistryNode implements LogListener {
     catalog =
         createCatalog.apply(
             new NodeCatalogHost(
-                settings, loop, backgroundExecutor, state, clock, proposer, connectedNodes));
+                settings, loop, backgroundExecutor, log, state, clock, proposer, connectedNodes));
   }
 
   /** Starts the timers. Thread-safe. */

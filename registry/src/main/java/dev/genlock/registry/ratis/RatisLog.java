@@ -113,6 +113,12 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
         });
   }
 
+  @Override
+  public List<Address> getVoterAddresses() {
+    RatisGroup running = group;
+    return running == null ? List.of() : running.getVoters().stream().map(Member::address).toList();
+  }
+
   /** Returns a handler that answers the other members' probes, and passes on all other frames. */
   public FrameHandler wrapHandler(Connection connection, FrameHandler handler) {
     return new FrameHandler() {

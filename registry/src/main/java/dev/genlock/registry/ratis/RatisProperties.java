@@ -29,6 +29,9 @@ final class RatisProperties {
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     // By default a follower that was down for 20 s is retried only every 5 s.
     RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,5, 200ms,2000000000");
+    // Until a follower counts as slow, by default for 60 s, every entry retries it at once.
+    RaftServerConfigKeys.Rpc.setSlownessTimeout(properties, toMillis(3000));
+    // By default a new voter has about 2 s to start its log and install a snapshot.
     RaftServerConfigKeys.setStagingTimeout(properties, toMillis(30_000));
 
     // A metadata entry after each commit would double the disk flushes.

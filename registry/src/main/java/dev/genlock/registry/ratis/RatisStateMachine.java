@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
@@ -18,8 +20,11 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -31,6 +36,8 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands committed entries from the Ratis updater thread to a {@link LogListener} on its event loop,
@@ -38,9 +45,12 @@ import org.apache.ratis.util.MD5FileUtil;
  * entries that were handed over before it.
  */
 final class RatisStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
   private static final long LOOP_TIMEOUT_SECONDS = 120;
+  private static final long WARNING_INTERVAL_NANOS = 30_000_000_000L;
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final Map<RaftPeerId, Long> warnedNanos = new ConcurrentHashMap<>();
   private final EventLoop loop;
   private final LogListener listener;
   private final DirectorySync logSync;
@@ -89,6 +99,16 @@ final class RatisStateMachine extends BaseStateMachine {
     }
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  /** Replaces the appender's own warning, which repeats for every entry. */
+  @Override
+  public void notifyFollowerSlowness(RoleInfoProto leaderInfo, RaftPeer follower) {
+    Long previousNanos = warnedNanos.get(follower.getId());
+    if (previousNanos == null || loop.getNanoTime() - previousNanos > WARNING_INTERVAL_NANOS) {
+      warnedNanos.put(follower.getId(), loop.getNanoTime());
+      LOGGER.warn("The registry voter at {} does not answer", follower.getAddress());
+    }
   }
 
   @Override

@@ -211,6 +211,7 @@ class RatisLogTest {
       group.waitUntilAllVote();
       group.commit("second");
       group.waitUntilAllApplied("second");
+      assertThat(group.getNode(0).log.getVoterAddresses()).hasSize(3);
       group.stop(0);
       group.commit("third");
 
