@@ -43,8 +43,18 @@ from one client. Each write was read back, and no read was wrong. "Failed reads"
 The failures of the last run came 12 s after a successor had taken over, while the machine ran out of memory under another job and
 both running registry nodes logged host pauses. No store node was evicted.
 
-The double kill misses 5 s, because the election, the 2 s in which nodes find the new leader, and the fence time add up. The fence
-could start at the last lease request that the leader received from the failed process, or at its takeover, instead of at the
-removal. That was not built: it replaces a one-line safety argument with a table of leases.
+Those runs had the single 3 s lease, and the double kill missed 5 s: the election, the 2 s in which nodes find the new leader and the
+fence time add up. With the [reader lease](reader-lease.md), on three store nodes and again with no wrong read:
+
+| Fault | Runs | Longest write | Failed reads |
+|---|---|---|---|
+| `kill -9` or `SIGSTOP` of the registry leader | 5 | 29 ms | 0 |
+| `kill -9` of a store node | 1 | 1.26 s | 0 |
+| `SIGSTOP` of a store node | 1 | 1.46 s | 0 |
+| Leader and a store node killed together | 1 | 3.10 s | 0 |
+| Everything killed; one registry and one store directory deleted | 1 | 7.8 s, with process start | 28 |
+
+The reader lease first counted majorities over each node's configured addresses. After growth from one voter to three, the first node
+would have granted alone while the other two fenced without it. A node now takes neither role while its list differs from the log's voters.
 
 Each registry node used 8 to 14% of a core in the second minute after its start, JIT compilation included, at ten barriers a second.

@@ -2,6 +2,7 @@ package dev.genlock.registry.consensus;
 
 import dev.genlock.core.image.Address;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One member's access to a replicated log. Committed entries reach its {@link LogListener}. */
 public interface ConsensusLog {
@@ -18,9 +19,10 @@ public interface ConsensusLog {
   void append(byte[] entry, Runnable onFailure);
 
   /**
-   * Returns the service addresses of the voters, or none if they are always the configured ones.
+   * Returns the service addresses of the voters in this member's log, or null if they are always
+   * the configured ones.
    */
-  default List<Address> getVoterAddresses() {
-    return List.of();
+  default @Nullable List<Address> getVoterAddresses() {
+    return null;
   }
 }

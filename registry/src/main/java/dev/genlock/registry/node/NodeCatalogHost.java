@@ -17,9 +17,9 @@ import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the catalog to the parts of a {@link RegistryNode}. */
@@ -57,8 +57,7 @@ record NodeCatalogHost(
   public NodesReply describeNodes() {
     ClusterImage image = getImage();
     List<NodesReply.RegistryNode> registryNodes =
-        Stream.concat(settings.registryAddresses().stream(), log.getVoterAddresses().stream())
-            .distinct()
+        Objects.requireNonNullElse(log.getVoterAddresses(), settings.registryAddresses()).stream()
             .map(
                 address ->
                     new NodesReply.RegistryNode(

@@ -23,6 +23,7 @@ import dev.genlock.registry.time.ClockExchange;
 import dev.genlock.registry.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class RegistryNode implements LogListener {
 
   private final RegistryNodeSettings settings;
   private final EventLoop loop;
+  private final ConsensusLog log;
   private final RegistryState state = new RegistryState();
   private final ClusterClock clock;
   private final ClockExchange clockExchange;
@@ -87,6 +89,7 @@ public final class RegistryNode implements LogListener {
       Function<CatalogHost, Catalog> createCatalog) {
     this.settings = settings;
     this.loop = loop;
+    this.log = log;
     List<Address> peers = new ArrayList<>(settings.registryAddresses());
     peers.remove(settings.address());
     clock = new ClusterClock(loop, settings.registryAddresses().size());
@@ -220,12 +223,25 @@ public final class RegistryNode implements LogListener {
     return settings.address().equals(leaderAddress);
   }
 
+  /**
+   * Returns false after voters were added, until this node restarts with their addresses.
+   * Majorities of two different lists need not intersect, so it then neither grants as a witness
+   * nor fences early.
+   */
+  private boolean hasConfiguredVoters() {
+    List<Address> voters = log.getVoterAddresses();
+    return voters == null
+        || new HashSet<>(voters).equals(new HashSet<>(settings.registryAddresses()));
+  }
+
   private void runTick() {
     loop.schedule(TICK_NANOS, this::runTick);
     long fencedEpoch = history.advanceFencedEpoch();
     if (leader != null) {
       leader.runTick(fencedEpoch);
-      readerFencer.runTick(getImage());
+      if (hasConfiguredVoters()) {
+        readerFencer.runTick(getImage());
+      }
     } else {
       startTakeover();
     }
@@ -264,7 +280,8 @@ public final class RegistryNode implements LogListener {
   private void handleMessage(NodeConnection connection, NodeMessage message) {
     switch (message) {
       case NodeMessage.WitnessRequest request -> {
-        RegistryMessage.WitnessGrant grant = witness.tryGrant(request, getImage());
+        RegistryMessage.WitnessGrant grant =
+            hasConfiguredVoters() ? witness.tryGrant(request, getImage()) : null;
         if (grant != null) {
           connection.send(grant);
         }

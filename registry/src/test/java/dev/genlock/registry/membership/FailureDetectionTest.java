@@ -2,7 +2,10 @@ package dev.genlock.registry.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.ArrayList;
@@ -20,13 +23,48 @@ class FailureDetectionTest {
   }
 
   @Test
-  void killedNodeIsFencedWithinFourSecondsButNotBeforeTheFenceTime() {
+  void killedNodeIsFencedSoonAfterItsReaderLeaseEndsAndNotBefore() {
+    FakeStoreNode store = registry.stores.get("n0");
+    store.received.clear();
+    registry.loop.runUntil(
+        400, () -> !store.getReceived(RegistryMessage.LeaseGrant.class).isEmpty());
+    long grantedMicros =
+        store.getReceived(RegistryMessage.LeaseGrant.class).getLast().clusterTimeMicros();
+    store.kill();
+
+    long detectionMillis = registry.loop.runUntil(600, () -> !registry.isLive("n0"));
+    registry.loop.runUntil(1500 - detectionMillis, this::hasNoDeparting);
+
+    assertThat((registry.loop.getTrueTimeMicros() - grantedMicros) * 1000)
+        .isGreaterThanOrEqualTo(LeaseTimes.READER_FENCE_NANOS);
+  }
+
+  @Test
+  void readerThatIsStillLiveDepartsForTheWholeFenceTime() {
+    List<String> voters = registry.getRoster(1).durable();
+
+    registry.stores.get("n0").propose(registry.getRoster(1), "n0", voters, voters, List.of("n0"));
+    registry.loop.runUntil(100, () -> !hasNoDeparting());
+
+    assertThat(registry.loop.runUntil(3300, this::hasNoDeparting)).isGreaterThanOrEqualTo(3090);
+  }
+
+  @Test
+  void nodeThatLacksTheAddressesOfAddedVotersNeitherWitnessesNorFencesEarly() {
+    FakeStoreNode store = registry.stores.get("n1");
+    NodeMessage request =
+        new NodeMessage.WitnessRequest(1, "n1", store.getIncarnation(), store.getImage().epoch());
+    store.sendMessage(request);
+    registry.voterAddresses =
+        List.of(TestRegistry.ADDRESS, new Address("added", 1), new Address("added", 2));
+    store.sendMessage(request);
     registry.stores.get("n0").kill();
 
     long detectionMillis = registry.loop.runUntil(600, () -> !registry.isLive("n0"));
     long fenceMillis = registry.loop.runUntil(4000 - detectionMillis, this::hasNoDeparting);
 
     assertThat(fenceMillis).isGreaterThanOrEqualTo(3090);
+    assertThat(store.getReceived(RegistryMessage.WitnessGrant.class)).hasSize(1);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.consensus.ConsensusLog;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.node.RegistryNode;
@@ -30,6 +31,7 @@ public final class TestRegistry {
   public final Map<String, FakeStoreNode> stores = new TreeMap<>();
   public final List<byte[]> committedEntries = new ArrayList<>();
   public final RegistryNode node;
+  public List<Address> voterAddresses = List.of(ADDRESS);
   private final List<Consumer<ImageEditor>> catalogCommands = new ArrayList<>();
   private final ArrayDeque<byte[]> heldEntries = new ArrayDeque<>();
   private boolean holdingCommits;
@@ -52,7 +54,17 @@ public final class TestRegistry {
         new RegistryNodeSettings(ADDRESS, List.of(ADDRESS)),
         loop,
         null, // A single registry node opens no connections.
-        (entry, _) -> append.accept(entry),
+        new ConsensusLog() {
+          @Override
+          public void append(byte[] entry, Runnable onFailure) {
+            append.accept(entry);
+          }
+
+          @Override
+          public List<Address> getVoterAddresses() {
+            return voterAddresses;
+          }
+        },
         this::createCatalog);
   }
 
