@@ -25,6 +25,7 @@ import dev.genlock.cli.row.PushCommand;
 import dev.genlock.cli.simulation.SimulateCommand;
 import dev.genlock.cli.status.HistoryCommand;
 import dev.genlock.cli.status.StatusCommand;
+import dev.genlock.cli.verify.VerifyCommand;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
@@ -77,6 +78,7 @@ import tools.jackson.databind.node.ObjectNode;
       NodeCommand.class,
       ShardCommand.class,
       BenchCommand.class,
+      VerifyCommand.class,
       DemoCommand.class,
       SimulateCommand.class,
     })

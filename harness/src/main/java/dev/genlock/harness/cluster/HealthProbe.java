@@ -10,20 +10,25 @@ import java.time.Duration;
 import java.util.Optional;
 
 /** Asks local nodes over HTTP whether they serve. */
-final class HealthProbe implements AutoCloseable {
+public final class HealthProbe implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  boolean isReady(LocalNode node) {
+  public boolean isReady(LocalNode node) {
     return fetchBody(node.getMetricsUrl().resolve("/health")).isPresent();
   }
 
   /** Returns the registry's counts of shards, unless the gateway or the registry is unavailable. */
   Optional<NodesReply.ShardHealth> fetchShardHealth(URI gatewayUrl) {
+    return fetchNodes(gatewayUrl).map(NodesReply::shards);
+  }
+
+  /** Returns the registry's list of nodes, unless the gateway or the registry is unavailable. */
+  public Optional<NodesReply> fetchNodes(URI gatewayUrl) {
     return fetchBody(gatewayUrl.resolve("/v1/cluster"))
-        .map(body -> JsonCodec.read(body, NodesReply.class).shards());
+        .map(body -> JsonCodec.read(body, NodesReply.class));
   }
 
   private Optional<byte[]> fetchBody(URI url) {

@@ -1,5 +1,7 @@
 package dev.genlock.harness.cluster;
 
+import static dev.genlock.harness.cluster.Polling.waitUntil;
+
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
@@ -12,16 +14,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +35,23 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int REPORTED_LOG_LINE_COUNT = 12;
 
   private final Path directory;
   private final ClusterOptions options;
+  private final NodeHosts hosts;
   private final List<LocalNode> nodes;
   private final NodeLauncher launcher;
   private final @Nullable Thread cleanupHook;
 
   private LocalCluster(Path directory, ClusterOptions options, boolean temporary) {
+    this(directory, options, NodeHosts.LOOPBACK, temporary);
+  }
+
+  private LocalCluster(Path directory, ClusterOptions options, NodeHosts hosts, boolean temporary) {
     this.directory = directory.toAbsolutePath().normalize();
     this.options = options;
+    this.hosts = hosts;
     this.nodes = createNodes(this.directory, options);
     this.launcher = new NodeLauncher(options, nodes, !temporary);
     this.cleanupHook = temporary ? new Thread(this::destroy, "local-cluster-cleanup") : null;
@@ -91,6 +95,14 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(Objects.requireNonNull(cluster.cleanupHook));
     cluster.startMissingNodes();
     return cluster;
+  }
+
+  /**
+   * Returns a cluster whose nodes will run on {@code hosts} and exit with this process, without
+   * starting any. Only {@link #close} deletes {@code directory}.
+   */
+  public static LocalCluster create(Path directory, ClusterOptions options, NodeHosts hosts) {
+    return new LocalCluster(directory, options, hosts, true);
   }
 
   public Path getDirectory() {
@@ -157,6 +169,19 @@ public final class LocalCluster implements AutoCloseable {
         });
   }
 
+  /** Starts a node unless it is running, and does not wait for it. */
+  public void launchNode(String nodeId) {
+    LocalNode node = getNode(nodeId);
+    runLocked(
+        () -> {
+          if (!isRunning(node)) {
+            checkPortsFree(node);
+            Process process = launcher.launch(node);
+            waitUntil(STOP_TIMEOUT, () -> isRunning(node) || !process.isAlive());
+          }
+        });
+  }
+
   /** Sends SIGKILL to a node and returns when it has exited. */
   public void killNode(String nodeId) {
     killNodes(List.of(getNode(nodeId)));
@@ -199,13 +224,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     // Another launcher may have added nodes since this one read the options.
     killNodes(createNodes(directory, findOptions(directory).orElse(options)));
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(path);
-      }
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
+    Directories.deleteTree(directory);
   }
 
   private void checkCompatible(ClusterOptions existing) {
@@ -317,18 +336,6 @@ public final class LocalCluster implements AutoCloseable {
     return node.findProcess().isPresent();
   }
 
-  /** Returns whether {@code condition} became true within {@code timeout}. */
-  private static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
-      }
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-    }
-    return true;
-  }
-
   /** Excludes other threads and processes, so that no node is started twice. */
   private void runLocked(FileAction action) {
     synchronized (nodes) {
@@ -348,7 +355,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static List<LocalNode> createNodes(Path directory, ClusterOptions options) {
+  private List<LocalNode> createNodes(Path directory, ClusterOptions options) {
     List<LocalNode> nodes = new ArrayList<>();
     for (NodeRole role : NodeRole.values()) {
       int nodeCount =
@@ -358,7 +365,7 @@ public final class LocalCluster implements AutoCloseable {
             case GATEWAY -> 1;
           };
       for (int number = 1; number <= nodeCount; number++) {
-        nodes.add(new LocalNode(role, number, options.basePort(), directory));
+        nodes.add(new LocalNode(role, number, options.basePort(), directory, hosts));
       }
     }
     return List.copyOf(nodes);

@@ -11,7 +11,8 @@ import java.util.Optional;
  *
  * @param number counts from 1 within the role
  */
-public record LocalNode(NodeRole role, int number, int basePort, Path clusterDirectory) {
+public record LocalNode(
+    NodeRole role, int number, int basePort, Path clusterDirectory, NodeHosts hosts) {
   private static final int ZONE_COUNT = 3;
   private static final int PORTS_PER_NODE = 3;
 
@@ -34,12 +35,13 @@ public record LocalNode(NodeRole role, int number, int basePort, Path clusterDir
 
   /** Returns the client port of a store, the service port of a registry, or the gateway's port. */
   public Address getAddress() {
-    return new Address(Ports.HOST, basePort + role.getPortOffset() + (number - 1) * PORTS_PER_NODE);
+    return new Address(
+        hosts.getHost(getId()), basePort + role.getPortOffset() + (number - 1) * PORTS_PER_NODE);
   }
 
   /** Returns the HTTP root under which the node serves {@code /metrics} and {@code /health}. */
   public URI getMetricsUrl() {
-    return URI.create("http://" + new Address(Ports.HOST, getPorts().getLast()));
+    return URI.create("http://" + new Address(hosts.getHost(getId()), getPorts().getLast()));
   }
 
   /** Returns the node's process if it is running. */

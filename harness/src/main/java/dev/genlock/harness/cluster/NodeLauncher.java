@@ -2,19 +2,15 @@ package dev.genlock.harness.cluster;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Builds the {@code genlock server} command line of a local node and starts its process. */
 final class NodeLauncher {
-  // The cli module depends on this one, so its main class can only be named.
-  private static final String MAIN_CLASS = "dev.genlock.cli.Genlock";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final ClusterOptions options;
@@ -65,12 +61,15 @@ final class NodeLauncher {
     NodeResources resources =
         NodeResources.computeShare(
             node.role(), options, NodeResources.getUsableMemoryBytes(), processorCount);
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(marker);
-    command.addAll(resources.createJvmOptions());
-    command.addAll(options.jvmOptions());
-    command.addAll(
-        List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--role=" + node.role()));
+    List<String> jvmOptions = new ArrayList<>(List.of(marker));
+    jvmOptions.addAll(resources.createJvmOptions());
+    jvmOptions.addAll(options.jvmOptions());
+    command.addAll(node.hosts().getCommandPrefix(node.getId()));
+    command.addAll(JavaCommand.createCommand(jvmOptions));
+    command.addAll(List.of("server", "--role=" + node.role()));
+    if (!node.getAddress().host().equals(Ports.HOST)) {
+      command.addAll(List.of("--host=" + node.getAddress().host(), "--insecure"));
+    }
     command.add("--port=" + node.getAddress().port());
     command.add("--memory=" + resources.memoryBytes());
     command.addAll(createRoleArguments(node));
@@ -103,14 +102,5 @@ final class NodeLauncher {
 
   private static String joinWithCommas(List<?> values) {
     return values.stream().map(Object::toString).collect(Collectors.joining(","));
-  }
-
-  /** Prefers the launch script's wildcard form, which keeps process listings short. */
-  private static String getAbsoluteClassPath() {
-    String classPath =
-        System.getProperty("genlock.class.path", System.getProperty("java.class.path"));
-    return Stream.of(classPath.split(File.pathSeparator, -1))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }

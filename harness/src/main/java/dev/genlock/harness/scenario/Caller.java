@@ -31,6 +31,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,13 @@ public record Caller(
 
   /** Returns a clock that starts at the wall time and ignores later steps of it. */
   public static LongSupplier createRealClock() {
-    long offsetNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
+    // A delay between the two readings lowers the offset, so the highest one is the most exact.
+    long offsetNanos =
+        LongStream.generate(
+                () -> ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime())
+            .limit(1000)
+            .max()
+            .orElseThrow();
     return () -> System.nanoTime() + offsetNanos;
   }
 

@@ -2,6 +2,8 @@ package dev.genlock.harness.scenario;
 
 import dev.genlock.harness.history.Operation.QuietPeriod;
 import dev.genlock.protocol.serving.RouteKey;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,6 +42,11 @@ public final class Scenario {
 
   public void startReader(Caller caller) {
     startActor(caller, new Reader(caller, schema, settings));
+  }
+
+  /** Starts a reader that sends its reads to a gateway instead of through the caller's client. */
+  public void startGatewayReader(Caller caller, HttpClient http, URI gatewayUrl) {
+    startActor(caller, new GatewayReader(caller, schema, settings, http, gatewayUrl));
   }
 
   public void startWriter(Caller caller) {

@@ -184,7 +184,8 @@ public final class ScenarioSchema implements ValueOracle {
         Integer.toHexString(random.nextInt()).repeat(1 + random.nextInt(6)));
   }
 
-  private static long combine(Object... values) {
+  /** Returns the digest of values, in which a status stands for a missing one. */
+  static long combine(Object... values) {
     long digest = 0;
     for (Object value : values) {
       long hash = value instanceof Number number ? number.longValue() : value.toString().hashCode();

@@ -1,0 +1,168 @@
+package dev.genlock.harness.verify;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.harness.cluster.NodeRole;
+import dev.genlock.harness.cluster.Polling;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs rounds of faults: first each fault alone, then random overlapping ones until the duration
+ * has passed. After each round the cluster must regain all its replicas with no operator.
+ */
+final class FaultSchedule {
+  private static final int MAX_OVERLAP_COUNT = 3;
+  private static final long MIN_FAULT_MILLIS = 300;
+
+  /** Makes a fault that is injected alone outlast an epoch lease. */
+  private static final long MIN_SINGLE_FAULT_MILLIS = 3500;
+
+  private static final long MAX_OVERLAP_DELAY_MILLIS = 2500;
+  private static final Duration ROUND_GAP = Duration.ofSeconds(1);
+
+  private final TestBed testBed;
+  private final FaultInjector injector;
+  private final RandomGenerator random;
+  private final LongSupplier clock;
+  private final Duration maxFaultDuration;
+  private final Consumer<String> progress;
+  private final List<Round> rounds = new ArrayList<>();
+
+  /**
+   * One round, from its first fault until the cluster had recovered.
+   *
+   * @param loggedErrors the first error that each target logged
+   */
+  record Round(List<String> faults, long startNanos, long endNanos, List<String> loggedErrors) {}
+
+  FaultSchedule(
+      TestBed testBed,
+      FaultInjector injector,
+      RandomGenerator random,
+      LongSupplier clock,
+      Duration maxFaultDuration,
+      Consumer<String> progress) {
+    this.testBed = testBed;
+    this.injector = injector;
+    this.random = random;
+    this.clock = clock;
+    this.maxFaultDuration = maxFaultDuration;
+    this.progress = progress;
+  }
+
+  List<Round> getRounds() {
+    return rounds;
+  }
+
+  void run(List<Fault> faults, Duration duration) {
+    long endNanos = clock.getAsLong() + duration.toNanos();
+    List<Fault> shuffled = new ArrayList<>(faults);
+    Collections.shuffle(shuffled, random);
+    shuffled.forEach(fault -> runRound(List.of(fault), MIN_SINGLE_FAULT_MILLIS));
+    while (!faults.isEmpty() && clock.getAsLong() < endNanos) {
+      List<Fault> overlapping = new ArrayList<>();
+      for (int i = 0; i < MAX_OVERLAP_COUNT; i++) {
+        Fault fault = injector.pickElement(faults);
+        if (overlapping.stream().allMatch(fault::mayOverlap)) {
+          overlapping.add(fault);
+        }
+      }
+      runRound(overlapping, MIN_FAULT_MILLIS);
+    }
+  }
+
+  private void runRound(List<Fault> faults, long minFaultMillis) {
+    String leaderId = waitForLeader();
+    long startNanos = clock.getAsLong();
+    Map<String, Long> logSizesByTarget = new LinkedHashMap<>();
+    List<String> descriptions = new ArrayList<>();
+    List<Runnable> undos = new ArrayList<>();
+    try {
+      for (Fault fault : faults) {
+        String target = pickTarget(fault, leaderId);
+        if (logSizesByTarget.putIfAbsent(target, testBed.getLogFile(target).toFile().length())
+            != null) {
+          continue;
+        }
+        waitBetweenSteps(undos.isEmpty());
+        FaultInjector.Injection injection = injector.inject(fault, target);
+        undos.add(injection.undo());
+        descriptions.add(fault + ": " + injection.description());
+        progress.accept(
+            Instant.EPOCH.plusMillis(clock.getAsLong() / 1_000_000) + " " + descriptions.getLast());
+      }
+      Polling.waitFor(
+          Duration.ofMillis(
+              random.nextLong(
+                  minFaultMillis, Math.max(minFaultMillis, maxFaultDuration.toMillis()) + 1)));
+      Collections.shuffle(undos, random);
+      for (int i = 0; i < undos.size(); i++) {
+        waitBetweenSteps(i == 0);
+        undos.get(i).run();
+      }
+      testBed.waitUntilHealthy(null);
+      Polling.waitFor(ROUND_GAP);
+    } finally {
+      List<String> loggedErrors = new ArrayList<>();
+      logSizesByTarget.forEach(
+          (target, size) -> findLoggedError(target, size).ifPresent(loggedErrors::add));
+      rounds.add(new Round(descriptions, startNanos, clock.getAsLong(), loggedErrors));
+    }
+  }
+
+  private void waitBetweenSteps(boolean isFirstStep) {
+    if (!isFirstStep) {
+      Polling.waitFor(Duration.ofMillis(random.nextLong(MAX_OVERLAP_DELAY_MILLIS)));
+    }
+  }
+
+  private String waitForLeader() {
+    List<String> leaderIds = new ArrayList<>();
+    if (!Polling.waitUntil(
+        TestBed.RECOVERY_TIMEOUT,
+        () -> testBed.findRegistryLeader().map(leaderIds::add).isPresent())) {
+      throw new GenlockException(ErrorCode.UNAVAILABLE, "the registry has no leader");
+    }
+    return leaderIds.getFirst();
+  }
+
+  private String pickTarget(Fault fault, String leaderId) {
+    return injector.pickElement(
+        switch (fault.getTarget()) {
+          case STORE -> testBed.listNodeIds(NodeRole.STORE);
+          case REGISTRY -> testBed.listNodeIds(NodeRole.REGISTRY);
+          case REGISTRY_LEADER -> List.of(leaderId);
+          case GATEWAY -> testBed.listNodeIds(NodeRole.GATEWAY);
+          case CLIENT -> List.of(TestBed.CLIENT_ID);
+          case ANY -> testBed.listProcessIds();
+        });
+  }
+
+  private Optional<String> findLoggedError(String processId, long startOffset) {
+    try (InputStream log = Files.newInputStream(testBed.getLogFile(processId))) {
+      log.skipNBytes(startOffset);
+      return new String(log.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.contains("ERROR") && !line.contains("org.apache.ratis"))
+          .findFirst()
+          .map(line -> processId + ": " + line.substring(line.indexOf("ERROR")));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}

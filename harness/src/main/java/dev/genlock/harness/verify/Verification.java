@@ -1,0 +1,211 @@
+package dev.genlock.harness.verify;
+
+import dev.genlock.client.ClientOptions;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.harness.cluster.LocalCluster;
+import dev.genlock.harness.cluster.Polling;
+import dev.genlock.harness.history.History;
+import dev.genlock.harness.history.HistoryFile;
+import dev.genlock.harness.history.Operation;
+import dev.genlock.harness.workload.WorkloadSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a local cluster under a scenario and faults, its recovery, and the check. */
+public final class Verification {
+  /** The start of the names of the scenario's definitions, unless another is given. */
+  public static final String DEFAULT_PREFIX = "verify";
+
+  /** The processes of one machine differ only in how they measure one pair of clocks. */
+  private static final Duration CLOCK_UNCERTAINTY = Duration.ofNanos(50_000);
+
+  /** The time from the cluster's recovery until every call must succeed. */
+  private static final Duration CLIENT_RECOVERY = Duration.ofSeconds(5);
+
+  private static final String GROUP_NAME = "main";
+
+  /**
+   * The parameters of a run.
+   *
+   * @param directory receives the logs and histories; must be empty
+   * @param namespaceObstacle null if this process runs under {@link Namespaces#UNSHARE_COMMAND},
+   *     and otherwise why not
+   */
+  public record Settings(
+      WorkloadSpec workload,
+      List<Fault> faults,
+      Duration maxFaultDuration,
+      Path directory,
+      @Nullable String namespaceObstacle) {}
+
+  /** A round of faults, and what the Java clients that no fault applies to saw of it. */
+  public record RoundResult(
+      List<String> faults,
+      long durationMillis,
+      Availability availability,
+      List<String> loggedErrors) {}
+
+  /**
+   * The result of a run.
+   *
+   * @param failures broken promises, failed recoveries and processes that exited
+   * @param skippedFaults why each fault that was requested and not injected is impossible here
+   */
+  public record Report(
+      long seed,
+      CallerLoad load,
+      List<String> failures,
+      Map<String, String> skippedFaults,
+      List<RoundResult> rounds,
+      Map<String, Long> callCounts) {}
+
+  private Verification() {}
+
+  /** Returns the options of a run's JVMs. On a few cores they start sooner with one compiler. */
+  public static List<String> createJvmOptions(String heapOption) {
+    return List.of(
+        heapOption,
+        "-XX:TieredStopAtLevel=" + (Runtime.getRuntime().availableProcessors() < 8 ? 1 : 4),
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow");
+  }
+
+  /** Runs to the end, or to the first failed recovery. {@code progress} receives each fault. */
+  public static Report run(Settings settings, Consumer<String> progress) throws IOException {
+    WorkloadSpec workload = settings.workload();
+    Path directory = settings.directory().toAbsolutePath();
+    Optional<WallClocks> clocks =
+        WallClocks.create(directory.resolve("clocks"))
+            .filter(_ -> settings.faults().contains(Fault.CLOCK_STEP));
+    Map<String, String> skippedFaults = new TreeMap<>();
+    for (Fault fault : settings.faults()) {
+      if (fault.needsNamespaces() && settings.namespaceObstacle() != null) {
+        skippedFaults.put(fault.toString(), settings.namespaceObstacle());
+      } else if (fault == Fault.CLOCK_STEP && clocks.isEmpty()) {
+        skippedFaults.put(fault.toString(), WallClocks.OBSTACLE);
+      }
+    }
+    List<Fault> faults =
+        settings.faults().stream()
+            .filter(fault -> !skippedFaults.containsKey(fault.toString()))
+            .toList();
+    Optional<Namespaces> namespaces =
+        settings.namespaceObstacle() == null ? Optional.of(new Namespaces()) : Optional.empty();
+    CallerLoad load = CallerLoad.fromWorkload(workload);
+    List<Path> historyFiles =
+        List.of(
+            directory.resolve(GROUP_NAME + ".jsonl"),
+            directory.resolve(TestBed.CLIENT_ID + ".jsonl"));
+    List<String> failures = new ArrayList<>();
+    List<FaultSchedule.Round> rounds;
+
+    try (TestBed testBed = new TestBed(directory, workload.cluster(), namespaces, clocks)) {
+      LocalCluster cluster = testBed.getCluster();
+      cluster.startMissingNodes();
+      testBed.startClient(createClientArguments(load, historyFiles.getLast()));
+      CallerGroup.Settings group =
+          new CallerGroup.Settings(
+              GROUP_NAME,
+              DEFAULT_PREFIX,
+              cluster.getStoreAddresses(),
+              ClientOptions.DEFAULT,
+              CLOCK_UNCERTAINTY,
+              historyFiles.getFirst());
+      try (CallerGroup callers = new CallerGroup(group, load)) {
+        SplittableRandom random = new SplittableRandom(workload.seed());
+        FaultInjector injector = new FaultInjector(testBed, random.split());
+        FaultSchedule schedule =
+            new FaultSchedule(
+                testBed,
+                injector,
+                random,
+                callers::getNowNanos,
+                settings.maxFaultDuration(),
+                progress);
+        callers.startOperator(injector::observeOperatorCall);
+        callers.startGatewayReader(cluster.getUrl());
+        runPhase(
+            failures,
+            () -> {
+              Polling.waitFor(Duration.ofSeconds(workload.measurement().warmupSeconds()));
+              schedule.run(faults, Duration.ofSeconds(workload.measurement().durationSeconds()));
+              Polling.waitFor(CLIENT_RECOVERY);
+            });
+        CompletableFuture<Process> clientExit = testBed.finishClient();
+        runPhase(failures, callers::finish);
+        if (!Polling.waitUntil(TestBed.RECOVERY_TIMEOUT, clientExit::isDone)
+            || clientExit.join().exitValue() != 0) {
+          failures.add("the client process failed; see " + testBed.getLogFile(TestBed.CLIENT_ID));
+        }
+        rounds = schedule.getRounds();
+      }
+    }
+
+    Map<String, Long> callCounts = new TreeMap<>();
+    try {
+      HistoryReport history = HistoryReport.checkFiles(historyFiles, DEFAULT_PREFIX);
+      failures.addAll(history.violations());
+      callCounts.putAll(history.callCounts());
+    } catch (GenlockException error) {
+      failures.add("the history cannot be checked: " + error.getMessage());
+    }
+    return new Report(
+        workload.seed(),
+        load,
+        failures,
+        skippedFaults,
+        measureRounds(rounds, HistoryFile.read(historyFiles.getFirst())),
+        callCounts);
+  }
+
+  /** The long timeout leaves it to the lease to reject a reply that arrived during a pause. */
+  private static List<String> createClientArguments(CallerLoad load, Path historyFile) {
+    return List.of(
+        "--history=" + historyFile,
+        "--read-timeout-ms=30000",
+        "--clock-uncertainty-ms=" + CLOCK_UNCERTAINTY.toNanos() / 1e6,
+        "--workload=tiny.yaml",
+        "--set=entities.customer.key_count=" + load.keyCount(),
+        "--set=entities.restaurant.key_count=1");
+  }
+
+  private static void runPhase(List<String> failures, Runnable phase) {
+    try {
+      phase.run();
+    } catch (GenlockException error) {
+      failures.add(error.getMessage());
+    }
+  }
+
+  private static List<RoundResult> measureRounds(
+      List<FaultSchedule.Round> rounds, History history) {
+    List<RoundResult> results = new ArrayList<>();
+    for (FaultSchedule.Round round : rounds) {
+      List<Operation> operations =
+          history.operations().stream()
+              .filter(
+                  operation ->
+                      operation.completeNanos() >= round.startNanos()
+                          && operation.completeNanos() < round.endNanos())
+              .filter(operation -> !operation.caller().endsWith(CallerGroup.GATEWAY_READER_ROLE))
+              .toList();
+      results.add(
+          new RoundResult(
+              round.faults(),
+              (round.endNanos() - round.startNanos()) / 1_000_000,
+              Availability.measure(operations),
+              round.loggedErrors()));
+    }
+    return results;
+  }
+}
