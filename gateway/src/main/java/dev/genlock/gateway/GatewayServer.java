@@ -9,11 +9,13 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.api.AdminRoutes;
 import dev.genlock.gateway.api.SourceRoutes;
 import dev.genlock.gateway.api.VectorRoutes;
+import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.ErrorReplies;
 import dev.genlock.gateway.http.OriginCheck;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.security.Authenticator;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
@@ -25,7 +27,7 @@ import java.util.concurrent.CompletionException;
  * state, so any number of gateways can serve a cluster.
  *
  * <p>Each API registers its own routes in {@link #createServer} and shares the {@link ReaderCache}.
- * The origin check and the body limit apply to every service of the server.
+ * The origin check, authentication and the body limit apply to every service of the server.
  */
 public final class GatewayServer implements AutoCloseable {
   /**
@@ -83,6 +85,7 @@ public final class GatewayServer implements AutoCloseable {
             .idleTimeout(IDLE_TIMEOUT)
             .unloggedExceptionsReportInterval(Duration.ZERO)
             .errorHandler(new ErrorReplies())
+            .decorator(new Authentication(Authenticator.NONE))
             .decorator(new OriginCheck(address.getAddress().isLoopbackAddress()));
     Router router = new Router(builder, meters);
     ReaderCache readers = new ReaderCache(client);

@@ -4,9 +4,12 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.client.ClientCounters;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.ErrorReplies;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -41,14 +44,18 @@ final class MonitoringRoutes {
     registerCounter("written.rows", ClientCounters::writtenRowCount);
     registerCounter("write.retries", ClientCounters::writeRetryCount);
     builder.route().get("/health").head("/health").build((context, request) -> getHealth());
-    builder
-        .route()
-        .get("/metrics")
-        .build(
-            (context, request) ->
-                HttpResponse.of(
-                    () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, meters.scrape()),
-                    context.blockingTaskExecutor()));
+    builder.route().get("/metrics").build((context, request) -> getMetrics(context));
+  }
+
+  private HttpResponse getMetrics(ServiceRequestContext context) {
+    try {
+      Authentication.getPrincipal(context).checkMonitor();
+    } catch (GenlockException e) {
+      return ErrorReplies.create(e.getCode(), e.getMessage()).toHttpResponse();
+    }
+    return HttpResponse.of(
+        () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, meters.scrape()),
+        context.blockingTaskExecutor());
   }
 
   private HttpResponse getHealth() {

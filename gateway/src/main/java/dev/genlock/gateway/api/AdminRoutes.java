@@ -66,9 +66,10 @@ public final class AdminRoutes {
   }
 
   public void register(Router router) {
-    registerDefinitions(router);
-    registerRollouts(router);
-    registerOperations(router);
+    Router checkedByCall = router.allowAnyRole();
+    registerDefinitions(checkedByCall);
+    registerRollouts(checkedByCall);
+    registerOperations(checkedByCall);
   }
 
   private void registerDefinitions(Router router) {
@@ -143,7 +144,9 @@ public final class AdminRoutes {
 
   private Router.Handler call(Function<ApiRequest, AdminRequest<?>> parser) {
     return request -> {
-      Object reply = client.callAdmin(parser.apply(request), request.getAdminOptions());
+      AdminRequest<?> parsed = parser.apply(request);
+      request.getPrincipal().checkRequest(parsed);
+      Object reply = client.callAdmin(parsed, request.getAdminOptions());
       return reply instanceof Manifest manifest ? manifest.toJson().getBytes(UTF_8) : reply;
     };
   }

@@ -69,7 +69,8 @@ public final class SourceRoutes {
     this.client = client;
   }
 
-  public void register(Router router) {
+  public void register(Router adminRouter) {
+    Router router = adminRouter.allowAnyRole();
     addRowsRoute(router, SOURCE_PATH + "/rows", ClientRequest.WriteKind.PUSH);
     router.addChange(WRITER_PATH + "/open", this::openWriter);
     addRowsRoute(router, WRITER_PATH + "/rows", ClientRequest.WriteKind.SESSION);
@@ -84,8 +85,15 @@ public final class SourceRoutes {
     router.addPost(path, List.of("dry_run"), request -> writeRows(request, kind));
   }
 
-  private RowsReply writeRows(ApiRequest request, ClientRequest.WriteKind kind) {
+  /** Returns the generation in the path, which the caller must be permitted to write. */
+  private static GenerationName authorizeSource(ApiRequest request) {
     GenerationName source = request.getGeneration();
+    request.getPrincipal().checkWrite(source.name(), source.number());
+    return source;
+  }
+
+  private RowsReply writeRows(ApiRequest request, ClientRequest.WriteKind kind) {
+    GenerationName source = authorizeSource(request);
     AdminOptions options = request.getAdminOptions();
     RowsBody body = request.parseBody(RowsBody.class);
     List<Map<String, Object>> rows = requireField("rows", body.rows());
@@ -131,7 +139,7 @@ public final class SourceRoutes {
   }
 
   private Object openWriter(ApiRequest request) {
-    GenerationName source = request.getGeneration();
+    GenerationName source = authorizeSource(request);
     // The revision is checked first, so that a mismatched producer does not fence the running one.
     client.openWriter(source.name(), source.number(), request.parseBody(OpenBody.class).revision());
     return client.callAdmin(
@@ -141,7 +149,7 @@ public final class SourceRoutes {
   }
 
   private Object checkpointWriter(ApiRequest request) {
-    GenerationName source = request.getGeneration();
+    GenerationName source = authorizeSource(request);
     CheckpointBody body = request.parseBody(CheckpointBody.class);
     List<AdminRequest.SkippedPositions> skipped =
         requireField("skipped", Objects.requireNonNullElse(body.skipped(), List.of()));
@@ -161,7 +169,7 @@ public final class SourceRoutes {
   }
 
   private Object closeWriter(ApiRequest request) {
-    GenerationName source = request.getGeneration();
+    GenerationName source = authorizeSource(request);
     long token = requireField("token", request.parseBody(CloseBody.class).token());
     return client.callAdmin(
         new AdminRequest.CloseWriter(
@@ -170,7 +178,7 @@ public final class SourceRoutes {
   }
 
   private Object beginLoad(ApiRequest request) {
-    GenerationName source = request.getGeneration();
+    GenerationName source = authorizeSource(request);
     BeginLoadBody body = request.parseBody(BeginLoadBody.class);
     return client.callAdmin(
         new AdminRequest.BeginLoad(
@@ -181,7 +189,7 @@ public final class SourceRoutes {
   }
 
   private Object sealLoad(ApiRequest request) {
-    GenerationName source = request.getGeneration();
+    GenerationName source = authorizeSource(request);
     SealLoadBody body = request.parseBody(SealLoadBody.class);
     return client.callAdmin(
         new AdminRequest.SealLoad(

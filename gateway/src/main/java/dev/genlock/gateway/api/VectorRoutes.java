@@ -40,7 +40,7 @@ public final class VectorRoutes {
   }
 
   public void register(Router router) {
-    router.addPost("/v1/vectors", List.of(), this::readVectors);
+    router.allowAnyRole().addPost("/v1/vectors", List.of(), this::readVectors);
     router.addPost(AdminRoutes.VIEW_PATH + "/vectors", List.of(), this::readViewVectors);
   }
 
@@ -49,6 +49,7 @@ public final class VectorRoutes {
     String deployment = requireField("deployment", body.deployment());
     String manifestId = requireField("manifest", body.manifest());
     List<Map<String, Object>> entities = requireField("entities", body.entities());
+    request.getPrincipal().checkRead(deployment, manifestId);
     ApiRequest.checkElements("features", body.features());
     return read(request, readers.getReader(deployment, manifestId, body.features()), entities);
   }

@@ -9,6 +9,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.security.Principal;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -54,6 +55,10 @@ public final class ApiRequest {
     }
   }
 
+  public Principal getPrincipal() {
+    return Authentication.getPrincipal(context);
+  }
+
   public String getPathParameter(String name) {
     return Objects.requireNonNull(context.pathParam(name), name);
   }
@@ -92,7 +97,7 @@ public final class ApiRequest {
     }
     return new AdminOptions(
         findHeader("Idempotency-Key"),
-        getCaller(),
+        getPrincipal().resolveCaller(getCaller()),
         Boolean.parseBoolean(dryRun),
         findInteger("expect_epoch", Long.MAX_VALUE));
   }

@@ -53,12 +53,26 @@ public final class Router {
 
   private final ServerBuilder builder;
   private final MeterRegistry meters;
-  private final MemoryBudget budget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+  private final MemoryBudget budget;
+  private final boolean adminOnly;
   private final Executor executor = Thread::startVirtualThread;
 
+  /** Creates a router whose routes need the admin role. */
   public Router(ServerBuilder builder, MeterRegistry meters) {
+    this(builder, meters, new MemoryBudget(Runtime.getRuntime().maxMemory() / 2), true);
+  }
+
+  private Router(
+      ServerBuilder builder, MeterRegistry meters, MemoryBudget budget, boolean adminOnly) {
     this.builder = builder;
     this.meters = meters;
+    this.budget = budget;
+    this.adminOnly = adminOnly;
+  }
+
+  /** Returns a router whose handlers must check {@link ApiRequest#getPrincipal} themselves. */
+  public Router allowAnyRole() {
+    return new Router(builder, meters, budget, false);
   }
 
   /** Adds a GET route that accepts the query {@code parameters}. */
@@ -101,6 +115,9 @@ public final class Router {
       long startNanos = System.nanoTime();
       MemoryBudget.Reservation reservation = budget.createReservation();
       try {
+        if (adminOnly) {
+          Authentication.getPrincipal(context).checkAdmin();
+        }
         reservation.growTo(estimateHeapBytes(request.headers().contentLength()));
       } catch (GenlockException e) {
         return recordReply(ErrorReplies.create(e.getCode(), e.getMessage()), startNanos);

@@ -34,6 +34,13 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /** A request of a load or a writer session. */
+  sealed interface SourceWrite {
+    String source();
+
+    int generation();
+  }
+
   /** A change of the cluster's nodes. */
   sealed interface MembershipChange extends Change {}
 
@@ -246,7 +253,7 @@ public sealed interface AdminRequest<R> {
    * @param byteCount the estimated encoded size of their rows, or 0 to derive it from the columns
    */
   record BeginLoad(String source, int generation, long rowCount, long byteCount)
-      implements Query<BeginLoadReply> {
+      implements Query<BeginLoadReply>, SourceWrite {
     @Override
     public Class<BeginLoadReply> getReplyType() {
       return BeginLoadReply.class;
@@ -268,7 +275,7 @@ public sealed interface AdminRequest<R> {
       @Nullable Instant asOf,
       @Nullable Instant newestEventTime,
       boolean full)
-      implements AdminRequest<SealLoadReply> {
+      implements AdminRequest<SealLoadReply>, SourceWrite {
     @Override
     public Class<SealLoadReply> getReplyType() {
       return SealLoadReply.class;
@@ -277,7 +284,7 @@ public sealed interface AdminRequest<R> {
 
   /** Starts a writer session, and fences the previous session of the same {@code writer}. */
   record OpenWriter(String source, int generation, String writer)
-      implements AdminRequest<WriterReply> {
+      implements AdminRequest<WriterReply>, SourceWrite {
     @Override
     public Class<WriterReply> getReplyType() {
       return WriterReply.class;
@@ -304,7 +311,7 @@ public sealed interface AdminRequest<R> {
       List<SkippedPositions> skipped,
       long rejectedRecordCount,
       @Nullable String lastRejection)
-      implements Change {}
+      implements Change, SourceWrite {}
 
   /** The positions of a partition from {@code from}, inclusive, to {@code to}, exclusive. */
   record SkippedPositions(String partition, long from, long to) {}
@@ -313,7 +320,8 @@ public sealed interface AdminRequest<R> {
    * Ends a writer session and fences its token; token 0 ends any. The positions are kept for the
    * next session.
    */
-  record CloseWriter(String source, int generation, String writer, long token) implements Change {}
+  record CloseWriter(String source, int generation, String writer, long token)
+      implements Change, SourceWrite {}
 
   /** Moves every replica off a store node, or with {@code cancel} lets it hold replicas again. */
   record DrainNode(String nodeId, boolean cancel) implements MembershipChange {}

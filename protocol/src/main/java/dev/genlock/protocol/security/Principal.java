@@ -1,0 +1,186 @@
+package dev.genlock.protocol.security;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.serving.RouteKey;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated caller, and the rules that decide what its roles permit. Each check throws
+ * PERMISSION_DENIED. Immutable.
+ *
+ * <p>The roles are {@code admin}, {@code monitor}, {@code reader:DEPLOYMENT}, {@code
+ * reader:DEPLOYMENT/MANIFEST_ID}, {@code writer:SOURCE} and {@code writer:SOURCE@N}. A deployment
+ * or source of {@code *} matches all.
+ */
+public final class Principal {
+  public static final String ADMIN = "admin";
+  public static final String MONITOR = "monitor";
+  private static final String READER = "reader:";
+  private static final String WRITER = "writer:";
+  private static final String NAME = "[A-Za-z][\\w-]{0,127}";
+  private static final Pattern ROLE_SYNTAX =
+      Pattern.compile(
+          "admin|monitor|reader:(\\*|%s(/[\\w-]{1,128})?)|writer:(\\*|%s(@[1-9]\\d{0,8})?)"
+              .formatted(NAME, NAME));
+
+  /** A node, or any caller of a cluster without credentials. It states its own name. */
+  public static final Principal TRUSTED = new Principal("", List.of(ADMIN));
+
+  private final String name;
+  private final Set<String> roles;
+  private final boolean admin;
+  private final boolean readsAll;
+
+  public Principal(String name, Collection<String> roles) {
+    for (String role : roles) {
+      if (!ROLE_SYNTAX.matcher(role).matches()) {
+        throw GenlockException.invalidArgument(
+            "role "
+                + GenlockException.formatValue(role)
+                + " is invalid; expected admin, monitor, reader:DEPLOYMENT,"
+                + " reader:DEPLOYMENT/MANIFEST_ID, writer:SOURCE or writer:SOURCE@N");
+      }
+    }
+    this.name = name;
+    this.roles = Collections.unmodifiableSet(new LinkedHashSet<>(roles));
+    admin = roles.contains(ADMIN);
+    readsAll = admin || roles.contains(READER + "*");
+  }
+
+  /** The two roles that name one route, computed ahead so that a check does not allocate. */
+  public record RouteRoles(String deploymentRole, String manifestRole) {
+    public static RouteRoles of(String deployment, String manifestId) {
+      return new RouteRoles(READER + deployment, READER + deployment + "/" + manifestId);
+    }
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Set<String> getRoles() {
+    return roles;
+  }
+
+  public boolean isAdmin() {
+    return admin;
+  }
+
+  /** Returns the name for the history: only a trusted caller may use {@code statedName}. */
+  public String resolveCaller(String statedName) {
+    return name.isEmpty() ? statedName : name;
+  }
+
+  public boolean mayRead(RouteRoles route) {
+    return readsAll
+        || roles.contains(route.deploymentRole())
+        || roles.contains(route.manifestRole());
+  }
+
+  public void checkRead(String deployment, String manifestId) {
+    // A deployment of "eta/ID" must not match the role of one manifest.
+    if (!readsAll) {
+      Names.checkName("deployment", deployment);
+    }
+    require(mayRead(RouteRoles.of(deployment, manifestId)), READER + deployment);
+  }
+
+  public void checkWrite(String source, int generation) {
+    require(mayWrite(source, generation), WRITER + source);
+  }
+
+  /** Permits a look at the definition of a source generation. */
+  public void checkDescribeSource(String source, int generation) {
+    require(roles.contains(MONITOR) || mayWrite(source, generation), WRITER + source);
+  }
+
+  /** Permits metrics and the queries of the registry, but no rows. */
+  public void checkMonitor() {
+    require(admin || roles.contains(MONITOR), MONITOR);
+  }
+
+  public void checkAdmin() {
+    require(admin, ADMIN);
+  }
+
+  /** Checks a request to the registry. A request that is not listed here needs {@code admin}. */
+  public void checkRequest(AdminRequest<?> request) {
+    if (admin || request instanceof AdminRequest.GetNodes) {
+      return;
+    }
+    if (request instanceof AdminRequest.SourceWrite write) {
+      checkWrite(write.source(), write.generation());
+    } else if (request instanceof AdminRequest.GetSource get) {
+      checkDescribeSource(get.source(), get.generation());
+    } else if (request instanceof AdminRequest.GetManifest get) {
+      require(roles.contains(MONITOR) || mayUseManifest(get.manifestId()), READER + "DEPLOYMENT");
+    } else if (request instanceof AdminRequest.GetStatus
+        || request instanceof AdminRequest.GetHistory
+        || request instanceof AdminRequest.GetView
+        || request instanceof AdminRequest.Diff) {
+      checkMonitor();
+    } else {
+      checkAdmin();
+    }
+  }
+
+  /** Returns the route of a caller that has exactly one role with a manifest, or else null. */
+  public @Nullable RouteKey findBoundRoute() {
+    String scope = findOnlyScope(READER, '/');
+    if (scope == null) {
+      return null;
+    }
+    int separator = scope.indexOf('/');
+    return new RouteKey(scope.substring(0, separator), scope.substring(separator + 1));
+  }
+
+  /** Returns the generation of a caller that has exactly one role with one, or else null. */
+  public @Nullable GenerationName findBoundSource() {
+    String scope = findOnlyScope(WRITER, '@');
+    return scope == null ? null : GenerationName.parse(scope);
+  }
+
+  private @Nullable String findOnlyScope(String prefix, char separator) {
+    List<String> matches =
+        roles.stream()
+            .filter(role -> role.startsWith(prefix) && role.indexOf(separator) > 0)
+            .toList();
+    return matches.size() == 1 ? matches.get(0).substring(prefix.length()) : null;
+  }
+
+  private boolean mayUseManifest(String manifestId) {
+    return roles.stream()
+        .anyMatch(
+            role ->
+                role.startsWith(READER)
+                    && (!role.contains("/") || role.endsWith("/" + manifestId)));
+  }
+
+  private boolean mayWrite(@Nullable String source, int generation) {
+    return admin
+        || roles.contains(WRITER + "*")
+        || (source != null
+            && !source.contains("@")
+            && (roles.contains(WRITER + source)
+                || roles.contains(WRITER + source + "@" + generation)));
+  }
+
+  private void require(boolean permitted, String role) {
+    if (!permitted) {
+      throw new GenlockException(
+          ErrorCode.PERMISSION_DENIED,
+          "the request needs the role %s, but the token of %s has %s"
+              .formatted(GenlockException.formatValue(role), name, roles));
+    }
+  }
+}
