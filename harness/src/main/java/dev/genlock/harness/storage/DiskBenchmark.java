@@ -45,6 +45,7 @@ public final class DiskBenchmark implements ShardDisk.RecoveryVisitor {
       Stopwatch stopwatch = new Stopwatch();
       DiskBenchmark benchmark =
           new DiskBenchmark(Path.of(arguments[0]), Long.parseLong(arguments[1]), loop);
+      System.out.printf("opened in %.1f s%n", stopwatch.getSeconds());
       benchmark.disk.recover(benchmark);
       if (benchmark.tables.getRowCount() > 0) {
         stopwatch.printRate("recovered", benchmark.tables.getRowCount());

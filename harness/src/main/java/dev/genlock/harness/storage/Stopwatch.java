@@ -5,8 +5,12 @@ final class Stopwatch {
   private final long startNanos = System.nanoTime();
   private final long startCpuNanos = getProcessCpuNanos();
 
+  double getSeconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
   void printRate(String verb, long rowCount) {
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double seconds = getSeconds();
     System.out.printf(
         "%s %d rows in %.1f s: %.0f rows/s, %d CPU ns/row%n",
         verb,

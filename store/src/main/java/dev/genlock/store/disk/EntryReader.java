@@ -2,41 +2,49 @@ package dev.genlock.store.disk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
-/** Reads entries at known log positions, for a replica that catches up. */
+/** Reads entries at ascending log positions, given the start position of every segment. */
 final class EntryReader {
   private EntryReader() {}
 
-  /**
-   * Returns the first entry, and the following ones while they fit in {@code maxBytes}.
-   *
-   * @param segmentPositions the start of every segment, ascending
-   * @param positions the position of each entry, ascending
-   */
+  /** Returns the first entry, and the following ones while they fit in {@code maxBytes}. */
   static List<byte[]> readEntries(
       DataDirectory directory, List<Long> segmentPositions, long[] positions, int maxBytes) {
     List<byte[]> entries = new ArrayList<>();
-    long byteCount = 0;
-    for (int segment = 0; entries.size() < positions.length; segment++) {
+    long[] byteCount = {0};
+    visitEntries(
+        directory,
+        segmentPositions,
+        positions,
+        entry -> {
+          byteCount[0] += entry.payload().length;
+          return (entries.isEmpty() || byteCount[0] <= maxBytes) && entries.add(entry.payload());
+        });
+    return entries;
+  }
+
+  /** Gives each entry to {@code visitor} until it returns false. */
+  static void visitEntries(
+      DataDirectory directory,
+      List<Long> segmentPositions,
+      long[] positions,
+      Predicate<DiskRecord> visitor) {
+    int next = 0;
+    for (int segment = 0; next < positions.length; segment++) {
       long start = segmentPositions.get(segment);
-      long end =
-          segment + 1 < segmentPositions.size()
-              ? segmentPositions.get(segment + 1)
-              : Long.MAX_VALUE;
-      if (positions[entries.size()] >= end) {
+      boolean isLast = segment + 1 == segmentPositions.size();
+      long end = isLast ? Long.MAX_VALUE : segmentPositions.get(segment + 1);
+      if (positions[next] >= end) {
         continue;
       }
       try (RecordFileReader reader = new RecordFileReader(directory.getSegment(start))) {
-        while (entries.size() < positions.length && positions[entries.size()] < end) {
-          byte[] entry = reader.readRecord(positions[entries.size()] - start).payload();
-          byteCount += entry.length;
-          if (byteCount > maxBytes && !entries.isEmpty()) {
-            return entries;
+        for (; next < positions.length && positions[next] < end; next++) {
+          if (!visitor.test(reader.readRecord(positions[next] - start))) {
+            return;
           }
-          entries.add(entry);
         }
       }
     }
-    return entries;
   }
 }

@@ -54,6 +54,11 @@ final class LogIndex {
     return segments.stream().map(segment -> segment.startPosition).toList();
   }
 
+  /** Returns the position of every entry that a shard still needs, ascending. */
+  long[] listEntryPositions() {
+    return shards.values().stream().flatMapToLong(ShardLog::streamPositions).sorted().toArray();
+  }
+
   void addSegment(long startPosition) {
     if (segments.isEmpty() || segments.getLast().startPosition != startPosition) {
       segments.add(new Segment(startPosition));

@@ -1,6 +1,7 @@
 package dev.genlock.store.disk;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's current checkpoint and the positions of its entries in the node's log. */
@@ -41,6 +42,10 @@ final class ShardLog {
   /** Returns the lowest log position that the shard needs, or {@code Long.MAX_VALUE}. */
   long getFirstPosition() {
     return entryCount == 0 ? Long.MAX_VALUE : positions[0];
+  }
+
+  LongStream streamPositions() {
+    return Arrays.stream(positions, 0, entryCount);
   }
 
   void addEntry(long index, long position) {

@@ -47,7 +47,14 @@ final class StateReplayer {
   private void readFiles() {
     try {
       index.getShards().forEach(this::readCheckpoint);
-      index.listSegmentPositions().forEach(this::readSegment);
+      EntryReader.visitEntries(
+          directory,
+          index.listSegmentPositions(),
+          index.listEntryPositions(),
+          entry -> {
+            addCall(entry, () -> visitor.onEntry(entry.shardId(), entry.index(), entry.payload()));
+            return true;
+          });
       if (!batch.isEmpty()) {
         sendBatch();
       }
@@ -79,25 +86,6 @@ final class StateReplayer {
       while (reader.getOffset() < checkpoint.fileSize()) {
         DiskRecord chunk = reader.readRecord(reader.getOffset());
         addCall(chunk, () -> visitor.onChunk(shardId, chunk.payload()));
-      }
-    }
-  }
-
-  private void readSegment(long startPosition) {
-    if (startPosition == index.getEndPosition()) {
-      return;
-    }
-    try (RecordFileReader reader = new RecordFileReader(directory.getSegment(startPosition))) {
-      while (reader.getOffset() < reader.getSize()) {
-        long position = startPosition + reader.getOffset();
-        DiskRecord record = reader.readRecord(reader.getOffset());
-        ShardLog shard = index.findShard(record.shardId());
-        if (shard != null
-            && shard.hasEntry(record.index())
-            && shard.getPosition(record.index()) == position) {
-          addCall(
-              record, () -> visitor.onEntry(record.shardId(), record.index(), record.payload()));
-        }
       }
     }
   }
