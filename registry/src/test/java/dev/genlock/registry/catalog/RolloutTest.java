@@ -158,6 +158,16 @@ class RolloutTest extends CatalogFixture {
   }
 
   @Test
+  void abandonedRouteIsSkippedAlsoIfItsGenerationWasRetiredAndAppliedAgain() {
+    promoteInOrder(first, second, third);
+    call(new RetireView("prep", 2, true));
+    applyAndBackfill(formatView("prep", 2, "2h"));
+    promote("eta", second);
+    assertThat(rollBack("eta")).isEqualTo(third);
+    assertThat(rollBack("eta")).isEqualTo(first);
+  }
+
+  @Test
   void abandonedRouteIsARollbackTargetAgainOnceItIsPromotedAgain() {
     promoteInOrder(first, second);
     rollBack("eta");

@@ -35,6 +35,7 @@ final class Rewinder {
     while (stepCount > 0) {
       Step step = undoStep();
       if (!step.abandoned() && !hasLostActiveRoute() && !getDeployment(false).equals(initial)) {
+        keepRouteOfLeftManifest();
         return true;
       }
     }
@@ -101,8 +102,10 @@ final class Rewinder {
   }
 
   RouteHistory getHistory() {
+    List<Route> abandoned =
+        leftRoutes.stream().filter(route -> !isEquivalent(route, activeRoute)).toList();
     return history.truncate(
-        stepCount, leftRoutes.stream().filter(route -> !route.equals(activeRoute)).toList());
+        stepCount, route -> abandoned.stream().anyMatch(left -> isEquivalent(left, route)));
   }
 
   private Step undoStep() {
@@ -112,16 +115,43 @@ final class Rewinder {
     }
     activeRoute = step.activeRoute();
     step.otherRoutes().forEach(this::restoreIfAdmitted);
-    if (activeRoute != null) {
+    if (activeRoute != null && !step.abandoned()) {
       restoreIfAdmitted(activeRoute);
     }
     return step;
+  }
+
+  /** Skipped steps must not move the manifest being left, or its past could block the rollback. */
+  private void keepRouteOfLeftManifest() {
+    Route left = initial.findActiveRoute();
+    if (left != null
+        && activeRoute != null
+        && !left.manifestId().equals(activeRoute.manifestId())) {
+      admitted =
+          new Deployment(
+              admitted.name(),
+              admitted.activeManifestId(),
+              admitted.routes().stream()
+                  .map(route -> route.manifestId().equals(left.manifestId()) ? left : route)
+                  .toList());
+    }
   }
 
   private void restoreIfAdmitted(Route route) {
     if (admitted.findRoute(route.manifestId()) != null) {
       admitted = Routes.putRoute(editor, admitted, route.manifestId(), route.viewIds());
     }
+  }
+
+  /** Compares by fingerprint, because a retired definition may have been applied again. */
+  private boolean isEquivalent(Route route, @Nullable Route other) {
+    return other != null
+        && route.manifestId().equals(other.manifestId())
+        && listFingerprints(route).equals(listFingerprints(other));
+  }
+
+  private List<String> listFingerprints(Route route) {
+    return route.viewIds().stream().map(id -> editor.views.get(id).fingerprint()).toList();
   }
 
   private boolean hasLostActiveRoute() {

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.state;
 import dev.genlock.core.image.Route;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,12 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
   }
 
   /** Keeps the first {@code stepCount} steps, and marks those that lead to an abandoned route. */
-  public RouteHistory truncate(int stepCount, List<Route> abandonedRoutes) {
+  public RouteHistory truncate(int stepCount, Predicate<Route> isAbandoned) {
     List<Step> newSteps = new ArrayList<>();
     for (Step step : steps.subList(0, stepCount)) {
       Route route = step.activeRoute();
       newSteps.add(
-          route != null && abandonedRoutes.contains(route)
+          route != null && isAbandoned.test(route)
               ? new Step(step.epoch(), step.timeMicros(), route, step.otherRoutes(), true)
               : step);
     }
