@@ -206,6 +206,7 @@ final class Reader implements Actor {
       FeatureVector vector = batch.getVector(vectorIndex);
       int featureIndex = 0;
       for (ViewBinding binding : bindings) {
+        int firstIndex = featureIndex;
         FeatureStatus status = vector.getStatus(featureIndex);
         boolean present = status != FeatureStatus.NOT_FOUND && status != FeatureStatus.STALE;
         rows.add(
@@ -215,7 +216,10 @@ final class Reader implements Actor {
                 Objects.requireNonNull(keys.get(vectorIndex).get(binding.keyFields().getFirst())),
                 present ? FeatureStatus.PRESENT : status,
                 vector.getEventTimeMicros(featureIndex),
-                present ? ScenarioSchema.computeDigest(vector, featureIndex) : 0));
+                present
+                    ? ScenarioSchema.computeDigest(
+                        i -> vector.getStatus(firstIndex + i), i -> vector.getValue(firstIndex + i))
+                    : 0));
         featureIndex += ScenarioSchema.FEATURE_COUNT;
       }
     }

@@ -1,6 +1,5 @@
 package dev.genlock.harness.scenario;
 
-import dev.genlock.client.FeatureVector;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.FeatureStatus;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,12 +104,13 @@ public final class ScenarioSchema implements ValueOracle {
     return combine(amount * 1000 + generation, quotient, columns.label);
   }
 
-  /** Returns the digest of the returned features that start at {@code firstIndex}. */
-  static long computeDigest(FeatureVector vector, int firstIndex) {
+  /** Returns the digest of one returned row, given the status and value at each feature index. */
+  public static long computeDigest(
+      IntFunction<FeatureStatus> getStatus, IntFunction<@Nullable Object> getValue) {
     Object[] features = new Object[FEATURE_COUNT];
     for (int i = 0; i < FEATURE_COUNT; i++) {
-      Object value = vector.getValue(firstIndex + i);
-      features[i] = value == null ? vector.getStatus(firstIndex + i) : value;
+      Object value = getValue.apply(i);
+      features[i] = value == null ? getStatus.apply(i) : value;
     }
     return combine(features);
   }
@@ -127,7 +128,8 @@ public final class ScenarioSchema implements ValueOracle {
     throw GenlockException.invalidArgument("the scenario has no view " + name);
   }
 
-  String getDeployment(int index) {
+  /** Returns the name of a deployment. Number 0 admits its first manifest throughout. */
+  public String getDeployment(int index) {
     return prefix + "_model_" + index;
   }
 

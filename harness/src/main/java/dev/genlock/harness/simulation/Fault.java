@@ -12,8 +12,12 @@ enum Fault {
   DISK_STALL,
   /** Cuts a node off from some kinds of hosts, in one or both directions. */
   ISOLATION,
-  /** Splits the nodes in two, with the registry leader in the minority. Clients reach all. */
+  /** Splits the nodes in two, with the registry leader in the minority. */
   PARTITION,
+  /** Cuts a store node off from the cluster together with a client, which keeps reading from it. */
+  STRANDED_READER,
+  /** Adds latency to what the other store nodes send to one of them. */
+  SLOW_LINK,
   /** Cuts one direction between two hosts. */
   LINK_CUT,
   /** Loses, duplicates, delays and reorders frames and registry appends. */

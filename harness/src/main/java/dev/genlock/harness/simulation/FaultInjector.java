@@ -1,7 +1,7 @@
 package dev.genlock.harness.simulation;
 
 import dev.genlock.core.image.ClusterImage;
-import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.harness.scenario.Caller;
@@ -11,10 +11,6 @@ import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedNetwork;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
 import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.registry.placement.ReshardStep;
-import dev.genlock.registry.placement.TargetChange;
-import dev.genlock.registry.state.Command;
-import dev.genlock.registry.state.LogEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +36,7 @@ final class FaultInjector {
   private final Scheduler scheduler;
   private final Caller administrator;
   private final RandomGenerator random;
+  private final ErraticPlacement placement;
   private final List<Fault> weightedFaults = new ArrayList<>();
   private final long meanGapNanos;
   private final double followUpProbability;
@@ -55,6 +52,7 @@ final class FaultInjector {
     this.administrator = administrator;
     scheduler = cluster.scheduler;
     random = scheduler.splitRandom();
+    placement = new ErraticPlacement(cluster);
     while (weightedFaults.isEmpty()) {
       for (Fault fault : Fault.values()) {
         int weight = random.nextBoolean() ? 0 : 1 << random.nextInt(4);
@@ -73,7 +71,12 @@ final class FaultInjector {
 
   void handleRosterChange(Roster roster) {
     if (random.nextDouble() < followUpProbability) {
-      String nodeId = random.nextBoolean() ? roster.primary() : pickElement(roster.durable());
+      String nodeId =
+          switch (random.nextInt(3)) {
+            case 0 -> roster.primary();
+            case 1 -> pickElement(roster.durable());
+            default -> pickElement(roster.target().voters());
+          };
       cluster.storeServers.stream()
           .filter(server -> server.getHost().getName().equals(nodeId))
           .forEach(server -> scheduler.schedule(random.nextLong(50_000_000), () -> inject(server)));
@@ -103,7 +106,13 @@ final class FaultInjector {
     scheduler.trace("fault", () -> fault + " for " + durationNanos / 1_000_000 + " ms");
     switch (fault) {
       case CRASH -> server.crash(random.nextBoolean(), durationNanos);
-      case TOTAL_POWER_LOSS -> cutAllPower(store);
+      case TOTAL_POWER_LOSS -> {
+        // Stalled syncs widen the interval in which a write is in memory everywhere, but on no
+        // disk.
+        long stallNanos = limitDuration(random.nextInt(2) * random.nextLong(SECOND_NANOS / 2));
+        cluster.storeServers.forEach(each -> each.getDisk().stall(stallNanos));
+        scheduler.schedule(stallNanos, () -> cutAllPower(store));
+      }
       case BAD_DISK -> {
         store.crash(random.nextBoolean(), durationNanos);
         damageDisk(store);
@@ -111,6 +120,8 @@ final class FaultInjector {
       case DISK_STALL -> store.getDisk().stall(durationNanos);
       case ISOLATION -> isolateHost(server.getHost(), durationNanos);
       case PARTITION -> partitionServers(store, durationNanos);
+      case STRANDED_READER -> strandReader(store, durationNanos);
+      case SLOW_LINK -> slowDownPeers(store.getHost(), durationNanos);
       case LINK_CUT -> cutLinks(List.of(host), List.of(pickElement(listHosts())), durationNanos);
       case LOSSY_NETWORK -> degradeNetwork(durationNanos);
       case CONNECTION_RESET -> cluster.network.resetConnections(random.nextDouble());
@@ -119,7 +130,11 @@ final class FaultInjector {
           disturbProcess(
               store.getHost(), process -> pickElement(process.getLoops()).pause(durationNanos));
       case SUSPENSION ->
-          disturbProcess(host, process -> armSuspension(host, process, durationNanos));
+          disturbProcess(
+              host,
+              process ->
+                  armSuspension(
+                      pickElement(process.getLoops()), drawSuspension(host, durationNanos)));
       case WALL_CLOCK_STEP -> stepWallClock(host, durationNanos);
       case ELECTION -> cluster.consensus.forceElection();
       case NODE_ADDITION -> {
@@ -132,8 +147,8 @@ final class FaultInjector {
             new AdminRequest.DrainNode(store.getHost().getName(), random.nextInt(3) == 0);
         administrator.client().callAdminAsync(request);
       }
-      case SHARD_MOVE -> moveShards();
-      case RESHARD -> startReshard();
+      case SHARD_MOVE -> placement.moveShards();
+      case RESHARD -> placement.startReshard();
     }
   }
 
@@ -146,6 +161,10 @@ final class FaultInjector {
           case 2 -> random.nextLong(2 * SECOND_NANOS, 5 * SECOND_NANOS);
           default -> random.nextLong(4 * SECOND_NANOS, 10 * SECOND_NANOS);
         };
+    return limitDuration(durationNanos);
+  }
+
+  private long limitDuration(long durationNanos) {
     return Math.min(durationNanos, endNanos - scheduler.getNowNanos());
   }
 
@@ -196,6 +215,50 @@ final class FaultInjector {
     }
   }
 
+  /**
+   * Half of these faults end between the reader lease and the lease on the image, so that the node
+   * returns while a suspended read or an old image is still within the longer lease.
+   */
+  private void strandReader(SimulatedStoreServer store, long drawnNanos) {
+    long durationNanos =
+        random.nextBoolean()
+            ? drawnNanos
+            : limitDuration(random.nextLong(LeaseTimes.READER_FENCE_NANOS, 2 * SECOND_NANOS));
+    long longerNanos = limitDuration(durationNanos + random.nextLong(3 * SECOND_NANOS / 2));
+    List<SimulatedHost> node = List.of(store.getHost());
+    List<SimulatedHost> others = new ArrayList<>(getHosts(cluster.listServers()));
+    others.remove(store.getHost());
+    cutLinks(node, others, durationNanos);
+    cutLinks(others, node, durationNanos);
+    strandClient(others, longerNanos);
+    switch (random.nextInt(3)) {
+      case 0 -> cutLinks(List.of(pickRegistryServer().getHost()), node, longerNanos);
+      case 1 -> {
+        // The node drops its tables when it returns, under a read that began before the cut.
+        placement.evictNode(store.getHost().getName());
+        SimulatedLoop.Suspension suspension =
+            new SimulatedLoop.Suspension(0, longerNanos, false, true);
+        disturbProcess(
+            store.getHost(), process -> armSuspension(process.getLoops().getLast(), suspension));
+      }
+      default -> {}
+    }
+  }
+
+  private void strandClient(List<SimulatedHost> unreachable, long durationNanos) {
+    List<SimulatedHost> readers =
+        cluster.clientHosts.stream().filter(host -> host.getName().startsWith("reader")).toList();
+    cutLinks(unreachable, List.of(pickElement(readers)), durationNanos);
+  }
+
+  private void slowDownPeers(SimulatedHost host, long durationNanos) {
+    long latencyNanos = 20_000_000L << random.nextInt(5);
+    scheduler.trace(host.getName(), () -> "hears its peers " + latencyNanos + " ns late");
+    for (SimulatedHost peer : getHosts(cluster.storeServers)) {
+      cluster.network.slowDown(peer, host, durationNanos, latencyNanos);
+    }
+  }
+
   private void partitionServers(Server store, long durationNanos) {
     List<SimulatedHost> minority = new ArrayList<>(List.of(store.getHost()));
     minority.add(pickRegistryServer().getHost());
@@ -206,6 +269,9 @@ final class FaultInjector {
     majority.removeAll(minority);
     cutLinks(minority, majority, durationNanos);
     cutLinks(majority, minority, durationNanos);
+    if (random.nextBoolean()) {
+      strandClient(majority, durationNanos);
+    }
   }
 
   private void cutLinks(List<SimulatedHost> from, List<SimulatedHost> to, long durationNanos) {
@@ -249,14 +315,17 @@ final class FaultInjector {
    * A client never continues with an earlier clock reading, because no library can cover a pause
    * between its last check and its caller's next instruction.
    */
-  private void armSuspension(SimulatedHost host, SimulatedProcess process, long durationNanos) {
-    SimulatedLoop loop = pickElement(process.getLoops());
+  private SimulatedLoop.Suspension drawSuspension(SimulatedHost host, long durationNanos) {
     boolean afterRead = !cluster.clientHosts.contains(host) && random.nextBoolean();
-    loop.setSuspension(
-        new SimulatedLoop.Suspension(
-            random.nextInt(20), durationNanos, random.nextBoolean(), afterRead));
+    return new SimulatedLoop.Suspension(
+        random.nextInt(20), durationNanos, random.nextBoolean(), afterRead);
+  }
+
+  private void armSuspension(SimulatedLoop loop, SimulatedLoop.Suspension suspension) {
+    loop.setSuspension(suspension);
     scheduler.schedule(
-        endNanos - durationNanos - scheduler.getNowNanos(), () -> loop.setSuspension(null));
+        endNanos - suspension.durationNanos() - scheduler.getNowNanos(),
+        () -> loop.setSuspension(null));
   }
 
   private void stepWallClock(SimulatedHost candidate, long durationNanos) {
@@ -266,46 +335,6 @@ final class FaultInjector {
     scheduler.trace(host.getName(), () -> "has a wall clock that is off by " + stepMicros + " us");
     host.setWallStepMicros(stepMicros);
     scheduler.schedule(durationNanos, () -> host.setWallStepMicros(0));
-  }
-
-  private void moveShards() {
-    ClusterImage image = cluster.getImage();
-    List<String> nodeIds = new ArrayList<>(image.nodes().keySet());
-    int voterCount = cluster.shape.replicationFactor();
-    List<TargetChange> changes = new ArrayList<>();
-    for (Roster roster : image.rosters().values()) {
-      if (random.nextBoolean()) {
-        continue;
-      }
-      Collections.shuffle(nodeIds, random);
-      List<String> voters =
-          random.nextBoolean()
-              ? roster.target().voters()
-              : nodeIds.stream().limit(voterCount).sorted().toList();
-      List<String> caches =
-          nodeIds.stream()
-              .filter(id -> !voters.contains(id) && random.nextInt(3) > 0)
-              .sorted()
-              .toList();
-      Roster.Target target = new Roster.Target(pickElement(voters), voters, caches);
-      changes.add(new TargetChange(roster.shardId(), roster.target(), target));
-    }
-    submitCommand(new Command.SetTargets(changes));
-  }
-
-  private void startReshard() {
-    List<Keyspace> keyspaces = List.copyOf(cluster.getImage().keyspaces().values());
-    if (!keyspaces.isEmpty()) {
-      Keyspace keyspace = pickElement(keyspaces);
-      int firstShardId = keyspace.shardIds().getFirst();
-      submitCommand(
-          new Command.ChangeShards(
-              new ReshardStep.Start(keyspace.id(), firstShardId, 1 + random.nextInt(8))));
-    }
-  }
-
-  private void submitCommand(Command command) {
-    cluster.consensus.submit(new LogEntry(0, 0, 0, command).encode());
   }
 
   /** Returns the leader three times in four, if there is one. */

@@ -77,8 +77,17 @@ public final class Simulation {
       for (int number = 1; number <= 3; number++) {
         scenario.startReader(cluster.startCaller("reader-" + number, this::recordOperation));
       }
+      ReplicaProbe probe =
+          new ReplicaProbe(cluster, schema.getDeployment(0), this::recordOperation);
+      Consumer<Operation> recordAndProbe =
+          operation -> {
+            recordOperation(operation);
+            if (operation.succeeded() && operation.call() instanceof Operation.Write write) {
+              probe.readAcknowledgedRow(write);
+            }
+          };
       for (int number = 1; number <= 2; number++) {
-        scenario.startWriter(cluster.startCaller("writer-" + number, this::recordOperation));
+        scenario.startWriter(cluster.startCaller("writer-" + number, recordAndProbe));
       }
       FaultInjector injector = new FaultInjector(cluster, operator);
       new RosterObserver(cluster, injector::handleRosterChange).poll();

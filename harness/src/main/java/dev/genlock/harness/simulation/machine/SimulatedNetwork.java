@@ -30,6 +30,7 @@ public final class SimulatedNetwork {
   private final Map<String, SimulatedHost> hosts = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final List<Slowdown> slowdowns = new ArrayList<>();
   private Conditions conditions = Conditions.HEALTHY;
   private Function<byte[], String> describeFrame = frame -> frame.length + " bytes";
 
@@ -45,6 +46,8 @@ public final class SimulatedNetwork {
    * @param retransmits whether blocked frames arrive after {@code endNanos} or are lost
    */
   private record Cut(SimulatedHost from, SimulatedHost to, long endNanos, boolean retransmits) {}
+
+  private record Slowdown(SimulatedHost from, SimulatedHost to, long latencyNanos) {}
 
   private static final class Binding {
     final List<EventLoop> loops;
@@ -113,6 +116,14 @@ public final class SimulatedNetwork {
     scheduler.schedule(durationNanos, () -> cuts.remove(cut));
   }
 
+  /** Adds latency to what {@code from} sends to {@code to}. */
+  public void slowDown(
+      SimulatedHost from, SimulatedHost to, long durationNanos, long latencyNanos) {
+    Slowdown slowdown = new Slowdown(from, to, latencyNanos);
+    slowdowns.add(slowdown);
+    scheduler.schedule(durationNanos, () -> slowdowns.remove(slowdown));
+  }
+
   /** Returns whether frames from {@code from} reach {@code to} now. */
   public boolean isReachable(SimulatedHost from, SimulatedHost to) {
     return findCut(from, to) == null;
@@ -176,7 +187,13 @@ public final class SimulatedNetwork {
     if (lost) {
       return;
     }
-    long delayNanos = from.reserveDelayNanos(getBlockedNanos(cut) + drawLatencyNanos());
+    long latencyNanos = getBlockedNanos(cut) + drawLatencyNanos();
+    for (Slowdown slowdown : slowdowns) {
+      if (slowdown.from == from.getHost() && slowdown.to == to.getHost()) {
+        latencyNanos += slowdown.latencyNanos;
+      }
+    }
+    long delayNanos = from.reserveDelayNanos(latencyNanos);
     if (random.nextDouble() < conditions.duplicationRate) {
       deliverFrame(from, to, frame, delayNanos + random.nextLong(conditions.maxDelayNanos));
     }
