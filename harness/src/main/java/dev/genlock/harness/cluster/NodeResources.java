@@ -2,13 +2,14 @@ package dev.genlock.harness.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The memory and processors that one node may use, and the JVM options that follow from them.
  *
  * <p>A store node gives a quarter of its memory to the heap and half to its off-heap tables. The
- * remainder covers RocksDB, network buffers and the JVM itself.
+ * remainder covers network buffers and the JVM itself.
  */
 public record NodeResources(NodeRole role, long memoryBytes, int processorCount) {
   private static final long MIB = 1 << 20;
@@ -57,15 +58,33 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   }
 
   public List<String> createJvmOptions() {
-    return List.of(
-        "-Xmx" + getHeapBytes() / MIB + "m",
-        "-XX:ActiveProcessorCount=" + processorCount,
-        selectGarbageCollector(),
-        "-XX:+ExitOnOutOfMemoryError",
-        // Writes to the memory-mapped counter file can block a safepoint behind a busy disk.
-        "-XX:+PerfDisableSharedMem",
-        "--enable-native-access=ALL-UNNAMED",
-        "--sun-misc-unsafe-memory-access=allow");
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + getHeapBytes() / MIB + "m",
+                "-XX:ActiveProcessorCount=" + processorCount,
+                selectGarbageCollector(),
+                "-XX:+ExitOnOutOfMemoryError",
+                // Writes to the memory-mapped counter file can block a safepoint behind a busy
+                // disk.
+                "-XX:+PerfDisableSharedMem",
+                // Loading classes must not trigger full collections.
+                "-XX:MetaspaceSize=128m",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+    if (processorCount == 1) {
+      // The compiler shares the only processor with requests, and a first touch of a page can take
+      // tens of microseconds in a virtual machine.
+      options.addAll(
+          List.of(
+              "-XX:ThreadPriorityPolicy=1",
+              "-XX:CompilerThreadPriority=10",
+              "-Xms" + getHeapBytes() / 2 / MIB + "m",
+              "-Xmn32m",
+              "-XX:+AlwaysPreTouch",
+              "-XX:+UseTransparentHugePages"));
+    }
+    return options;
   }
 
   /** A concurrent collector needs a spare processor, and ZGC also needs spare heap. */
