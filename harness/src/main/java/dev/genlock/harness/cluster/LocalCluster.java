@@ -320,7 +320,13 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void killNodes(List<LocalNode> nodes) {
     List<LocalNode> runningNodes = nodes.stream().filter(LocalCluster::isRunning).toList();
-    runningNodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    List<ProcessHandle> processes =
+        runningNodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+    List<ProcessHandle> children =
+        ProcessHandle.current().children().filter(processes::contains).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    // A process loses its command line before it has released its memory and exited.
+    waitUntil(STOP_TIMEOUT, () -> children.stream().noneMatch(ProcessHandle::isAlive));
     for (LocalNode node : runningNodes) {
       if (!waitUntil(
               STOP_TIMEOUT,
