@@ -73,6 +73,7 @@ rollouts:
   interval_seconds: 15
   deployments_per_change: 10
   mass_promotion: true
+  measure_mass_preparation: false
 
 cluster:
   registry_node_count: 3

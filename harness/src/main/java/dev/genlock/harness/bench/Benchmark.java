@@ -67,7 +67,8 @@ public final class Benchmark {
     try (NettyNetwork network = new NettyNetwork();
         GenlockTarget target = new GenlockTarget(workload, addresses, network, events)) {
       LoadRunner runner = createRunner(target, network, serverCpu, events);
-      try (RolloutDriver rollouts = target.startRollouts()) {
+      try (RolloutDriver rollouts = target.createRolloutDriver()) {
+        rollouts.start();
         StoreFault fault = options.fault();
         return measure(
             runner,

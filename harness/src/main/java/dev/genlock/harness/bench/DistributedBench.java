@@ -55,7 +55,8 @@ public final class DistributedBench {
     // An unwritable path fails now, and not after the run.
     Files.write(resultFile, new byte[0]);
     try (NettyNetwork network = new NettyNetwork();
-        GenlockTarget target = new GenlockTarget(workload, addresses, network, events)) {
+        GenlockTarget target = new GenlockTarget(workload, addresses, network, events);
+        RolloutDriver rollouts = share.index() == 0 ? target.createRolloutDriver() : null) {
       LoadRunner runner =
           new LoadRunner(
               workload, target, network, share, new CpuMeter(List::of), events, progress);
@@ -67,20 +68,21 @@ public final class DistributedBench {
       }
       long startNanos = System.nanoTime() + delay.toNanos();
       RunSchedule.sleepUntil(startNanos);
-      try (RolloutDriver rollouts = share.index() == 0 ? target.startRollouts() : null) {
-        for (double rate : rates) {
-          RunSchedule schedule =
-              RunSchedule.ofSeconds(
-                  startNanos,
-                  measurement.warmupSeconds(),
-                  measurement.durationSeconds(),
-                  measurement.windowSeconds());
-          runs.add(
-              runner.run(rate, schedule, false, rollouts == null ? Disturbances.NONE : rollouts));
-          startNanos =
-              schedule.getWindowEndNanos(schedule.getWindowCount())
-                  + workload.getSpec().reads().toTimeout().toNanos();
-        }
+      if (rollouts != null) {
+        rollouts.start();
+      }
+      for (double rate : rates) {
+        RunSchedule schedule =
+            RunSchedule.ofSeconds(
+                startNanos,
+                measurement.warmupSeconds(),
+                measurement.durationSeconds(),
+                measurement.windowSeconds());
+        runs.add(
+            runner.run(rate, schedule, false, rollouts == null ? Disturbances.NONE : rollouts));
+        startNanos =
+            schedule.getWindowEndNanos(schedule.getWindowCount())
+                + workload.getSpec().reads().toTimeout().toNanos();
       }
     }
     WorkerResult result =

@@ -41,7 +41,7 @@ final class GenlockTarget implements Target {
     manifests = new ManifestCache(adminClient);
   }
 
-  RolloutDriver startRollouts() {
+  RolloutDriver createRolloutDriver() {
     return new RolloutDriver(workload, new AdminCalls(adminClient), manifests, events);
   }
 

@@ -4,9 +4,9 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadDeployment;
+import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.admin.AdminRequest;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -41,6 +41,7 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("bench-rollouts").daemon().factory());
 
+  private List<Manifest> massManifests = List.of();
   private Future<?> massPromotion = CompletableFuture.completedFuture(null);
 
   RolloutDriver(Workload workload, AdminCalls admin, ManifestCache manifests, EventLog events) {
@@ -49,6 +50,14 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
     this.manifests = manifests;
     this.events = events;
     random = new SplittableRandom(~workload.getSpec().seed());
+    WorkloadSpec.Rollouts spec = workload.getSpec().rollouts();
+    if (spec.massPromotion() && !spec.measureMassPreparation()) {
+      prepareMassPromotion();
+    }
+  }
+
+  /** Starts the periodic changes. */
+  void start() {
     long intervalNanos = (long) (workload.getSpec().rollouts().intervalSeconds() * 1e9);
     if (intervalNanos > 0) {
       var _ =
@@ -60,16 +69,13 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
     }
   }
 
-  /**
-   * Prepares the mass promotion from a sixth of the measurement on. The rollback follows the
-   * promotion after a twelfth.
-   */
+  /** Promotes all deployments after a fifth of the measurement, and rolls back a twelfth later. */
   @Override
   public void schedule(RunSchedule schedule) {
     if (!workload.getSpec().rollouts().massPromotion()) {
       return;
     }
-    long startNanos = schedule.getWindowEndNanos(0) + schedule.durationNanos() / 6;
+    long startNanos = schedule.getWindowEndNanos(0) + schedule.durationNanos() / 5;
     massPromotion =
         thread.schedule(
             () -> promoteAndRollBackAll(schedule.durationNanos() / 12),
@@ -103,23 +109,26 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
         .formatted(view, ManifestCache.getGeneration(created.getFirst(), view), deployments.size());
   }
 
-  private void promoteAndRollBackAll(long holdNanos) {
-    List<WorkloadDeployment> deployments = workload.getDeployments();
+  private String prepareMassPromotion() {
     List<WorkloadView> views =
         workload.getViews(
             Collections.min(
                 workload.getEntities(), Comparator.comparingInt(e -> e.spec().keyCount())));
-    List<Manifest> created = new ArrayList<>();
+    massManifests = prepareManifests(views, workload.getDeployments());
+    return "%d views backfilled and %d manifests created"
+        .formatted(views.size(), massManifests.size());
+  }
+
+  private void promoteAndRollBackAll(long holdNanos) {
+    if (workload.getSpec().rollouts().measureMassPreparation()
+        && !events.runStep("preparing the mass promotion", this::prepareMassPromotion)) {
+      return;
+    }
+    List<WorkloadDeployment> deployments = workload.getDeployments();
     AtomicLong epoch = new AtomicLong();
-    Supplier<String> prepare =
-        () -> {
-          created.addAll(prepareManifests(views, deployments));
-          return "%d views backfilled and %d manifests created"
-              .formatted(views.size(), created.size());
-        };
     Supplier<String> promote =
         () -> {
-          epoch.set(admin.promote(deployments, created));
+          epoch.set(admin.promote(deployments, massManifests));
           return "all %d deployments promoted".formatted(deployments.size());
         };
     Supplier<String> rollBack =
@@ -127,8 +136,7 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
           admin.call(new AdminRequest.Rollback(null, epoch.get(), null, false));
           return "all %d deployments rolled back".formatted(deployments.size());
         };
-    if (events.runStep("preparing the mass promotion", prepare)
-        && events.runStep("the mass promotion", promote)) {
+    if (events.runStep("the mass promotion", promote)) {
       RunSchedule.sleepUntil(System.nanoTime() + holdNanos);
       events.runStep("the mass rollback", rollBack);
     }

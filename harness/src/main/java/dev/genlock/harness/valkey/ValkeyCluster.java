@@ -123,6 +123,9 @@ final class ValkeyCluster implements AutoCloseable {
                 "appendonly=no",
                 "repl-diskless-sync-delay=0",
                 "repl-diskless-load=swapdb",
+                // A listpack is scanned for each field, so hashes of many views are better as
+                // tables.
+                "hash-max-listpack-entries=64",
                 "hash-max-listpack-value=4096"));
     allSettings.addAll(settings);
     for (String setting : allSettings) {

@@ -153,8 +153,14 @@ public record WorkloadSpec(
    * @param intervalSeconds 0 for no periodic change
    * @param deploymentsPerChange how many of a changed view's busiest deployments are promoted
    * @param massPromotion whether all deployments are promoted and rolled back together once
+   * @param measureMassPreparation whether its backfills and manifests are made during each run,
+   *     instead of once before the first; see journal/benchmark-method.md
    */
-  public record Rollouts(double intervalSeconds, int deploymentsPerChange, boolean massPromotion) {
+  public record Rollouts(
+      double intervalSeconds,
+      int deploymentsPerChange,
+      boolean massPromotion,
+      boolean measureMassPreparation) {
     public Rollouts {
       checkRange("interval_seconds", intervalSeconds, 0, 86_400);
       checkRange("deployments_per_change", deploymentsPerChange, 1, 100_000);
