@@ -173,7 +173,10 @@ record RouteModel(
     return new DeploymentState(active, old.routes.minus(manifestId), old.steps);
   }
 
-  /** Undoes promotions until the routes differ, passing those that a rollback has abandoned. */
+  /**
+   * Undoes promotions until the routes differ, passing those that a rollback has abandoned. A
+   * manifest that stops being active keeps its generations.
+   */
   private static DeploymentState rollBack(DeploymentState old, boolean revoke) {
     List<ActiveRoute> leftRoutes = new ArrayList<>();
     ActiveRoute active = old.findActiveRoute();
@@ -185,7 +188,9 @@ record RouteModel(
       }
       active = step.active;
       for (Map.Entry<String, List<GenerationName>> entry : step.replacedRoutes.entrySet()) {
-        if (routes.containsKey(entry.getKey())) {
+        boolean abandoned =
+            step.abandoned && active != null && active.manifestId.equals(entry.getKey());
+        if (!abandoned && routes.containsKey(entry.getKey())) {
           routes = routes.plus(entry.getKey(), entry.getValue());
         }
       }
@@ -197,6 +202,10 @@ record RouteModel(
           active == null ? routes : routes.plus(active.manifestId, active.generations);
       if (Objects.equals(activeId, old.activeManifestId) && restored.equals(old.routes)) {
         continue;
+      }
+      ActiveRoute replaced = old.findActiveRoute();
+      if (replaced != null && activeId != null && !activeId.equals(replaced.manifestId)) {
+        restored = restored.plus(replaced.manifestId, replaced.generations);
       }
       leftRoutes.removeAll(Collections.singleton(active));
       for (ActiveRoute left : leftRoutes) {

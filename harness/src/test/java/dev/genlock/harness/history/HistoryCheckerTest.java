@@ -196,6 +196,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void expectsRollbackToPassAnAbandonedRouteWithoutRestoringIt() {
+    AdminRequest.Rollback rollback = new AdminRequest.Rollback(DEPLOYMENTS, null, null, false);
+    promote(4, 20, "either");
+    change(6, 21, new AdminRequest.PromoteView(VIEW, 2, null, null));
+    change(8, 22, new AdminRequest.PromoteView(VIEW, 1, null, null));
+    change(10, 23, rollback);
+    change(12, 24, rollback);
+    read(14, 15, "either", 24, new RowRead(VIEW, 2, 1, FeatureStatus.NOT_FOUND, Long.MIN_VALUE, 0));
+    assertThat(check()).isEmpty();
+    read(14, 15, "either", 24, missing());
+    assertThat(check()).containsExactly(Promise.P5);
+  }
+
+  @Test
   void reportsRevokedManifestThatIsServed() {
     promote(4, 20, "either");
     change(6, 30, new AdminRequest.Rollback(DEPLOYMENTS, null, null, true));
