@@ -177,7 +177,14 @@ public final class LocalCluster implements AutoCloseable {
           if (!isRunning(node)) {
             checkPortsFree(node);
             Process process = launcher.launch(node);
-            waitUntil(STOP_TIMEOUT, () -> isRunning(node) || !process.isAlive());
+            // While one program of the command prefix replaces another, the node has no command
+            // line.
+            waitUntil(
+                STOP_TIMEOUT,
+                () ->
+                    !process.isAlive()
+                        || (process.info().command().orElse("").endsWith("/java")
+                            && isRunning(node)));
           }
         });
   }

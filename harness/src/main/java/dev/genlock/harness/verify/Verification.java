@@ -75,6 +75,7 @@ public final class Verification {
   public static List<String> createJvmOptions(String heapOption) {
     return List.of(
         heapOption,
+        "-XX:-UsePerfData",
         "-XX:TieredStopAtLevel=" + (Runtime.getRuntime().availableProcessors() < 8 ? 1 : 4),
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
