@@ -26,5 +26,8 @@ image at least as new and refuses writes, and the switch commits only if that sa
 ## Cost
 
 The keyspace needs twice its memory during the copy. Its writes wait for one fence time after the switch, because old readers may answer
-under an older lease until then. The thresholds (over 2x too few shards, or 4x too many and a size stable for 60 s) keep that rare; doubling
+under an older lease until then. The thresholds (over 2x too few shards, or 4x too many for a day) keep that rare; doubling
 a cluster only moves replicas.
+
+The first policy shrank after 60 s of stable size. On a large cluster that would shrink a small keyspace between its load and its first
+traffic, and grow it again under that traffic, so the delay became a day and the read rate counts too.

@@ -43,7 +43,7 @@ final class CachePlanner {
   private static final double MESSAGE_COST_IN_ROWS = 12;
 
   /** Keys per second and reader below which no shard is hot. */
-  private static final double MIN_HOT_READ_RATE = 5_000;
+  private static final double MIN_HOT_READ_RATE = 500;
 
   /** Above this share of its memory limit a node gives up caches. */
   private static final double EVICTION_MEMORY_FRACTION = 0.75;

@@ -10,32 +10,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a keyspace needs another number of shards, and leads one reshard at a time through
  * its phases.
  *
- * <p>The ideal count follows the measured size and write rate, up to the count that a new keyspace
- * would get. A reshard stalls the keyspace's writes for about one fence time, so it starts only
- * when the count is far from the ideal, and a shrink only when the size has been stable.
+ * <p>The ideal count follows the measured size and rates, up to the count that a new keyspace would
+ * get. A reshard stalls the keyspace's writes for about one fence time, so it starts only when the
+ * count is far from the ideal, and a shrink only when that has held for a day.
  */
 final class ReshardPlanner {
   private static final long BYTES_PER_SHARD = 32 << 20;
   private static final double WRITTEN_ROWS_PER_SECOND_PER_SHARD = 2_000;
   private static final int GROWTH_FACTOR = 2;
   private static final int SHRINK_FACTOR = 4;
-  private static final long STABLE_SIZE_NANOS = 60_000_000_000L;
+  private static final double READ_KEYS_PER_SECOND_PER_SHARD = 3_000;
+  private static final long SHRINK_DELAY_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final long REPORT_LIFETIME_NANOS = 1_000_000_000L;
   private static final long SEAL_TIMEOUT_NANOS = 2_000_000_000L;
   private static final double MAX_MEMORY_FRACTION = 0.8;
 
   private record Report(long phaseEpoch, long receivedNanos) {}
 
-  private record Size(long byteCount, long sinceNanos) {}
-
   private final Map<Integer, Report> reports = new HashMap<>();
-  private final Map<Integer, Size> stableSizes = new HashMap<>();
+  private final Map<Integer, Long> oversizedSinceNanos = new HashMap<>();
   private final Map<Long, Long> firstSeenNanosByPhaseEpoch = new HashMap<>();
 
   void recordReady(NodeMessage.ReshardReady message, long nowNanos) {
@@ -87,17 +87,25 @@ final class ReshardPlanner {
       List<ClusterLoad.Shard> shards = keyspace.shardIds().stream().map(load::getShard).toList();
       long byteCount = shards.stream().mapToLong(ClusterLoad.Shard::byteCount).sum();
       double writeRate = shards.stream().mapToDouble(ClusterLoad.Shard::writeRate).sum();
+      double readRate = shards.stream().mapToDouble(ClusterLoad.Shard::readRate).sum();
+      double countForRates =
+          Math.max(
+              writeRate / WRITTEN_ROWS_PER_SECOND_PER_SHARD,
+              readRate / READ_KEYS_PER_SECOND_PER_SHARD);
       int idealCount =
           Math.clamp(
-              Math.max(
-                  byteCount / BYTES_PER_SHARD,
-                  (long) (writeRate / WRITTEN_ROWS_PER_SECOND_PER_SHARD)),
+              Math.max(byteCount / BYTES_PER_SHARD, (long) countForRates),
               ShardAllocator.MIN_SHARD_COUNT,
               ShardAllocator.getInitialShardCount(nodes.size()));
-      boolean stable = isStable(keyspace.id(), byteCount, nowNanos);
+      if (idealCount * SHRINK_FACTOR > shards.size()) {
+        oversizedSinceNanos.remove(keyspace.id());
+      } else {
+        oversizedSinceNanos.putIfAbsent(keyspace.id(), nowNanos);
+      }
       boolean needed =
           idealCount > GROWTH_FACTOR * shards.size()
-              || (stable && byteCount > 0 && idealCount * SHRINK_FACTOR <= shards.size());
+              || nowNanos - oversizedSinceNanos.getOrDefault(keyspace.id(), nowNanos)
+                  >= SHRINK_DELAY_NANOS;
       int firstShardId = keyspace.shardIds().getFirst();
       int voterCount =
           Objects.requireNonNull(image.rosters().get(firstShardId)).target().voters().size();
@@ -121,15 +129,6 @@ final class ReshardPlanner {
             node ->
                 load.getMemoryUsedBytes(node.id()) + bytesPerNode
                     <= MAX_MEMORY_FRACTION * node.memoryLimitBytes());
-  }
-
-  private boolean isStable(int keyspaceId, long byteCount, long nowNanos) {
-    Size size = stableSizes.get(keyspaceId);
-    if (size == null || Math.abs(byteCount - size.byteCount) > size.byteCount / 4) {
-      size = new Size(byteCount, nowNanos);
-      stableSizes.put(keyspaceId, size);
-    }
-    return nowNanos - size.sinceNanos >= STABLE_SIZE_NANOS;
   }
 
   private boolean areReady(List<Integer> shardIds, Reshard reshard, long nowNanos) {

@@ -245,10 +245,10 @@ public final class Materializer {
         break;
       }
       scheduled.remove(writer);
-      if (writer.hasWork()) {
+      if (writer.hasWork() && writer.tryBeginEntry(loop.getNanoTime(), limits)) {
         inputBytes += writer.appendEntry(builder, limits);
-        schedule(writer);
       }
+      schedule(writer);
     }
     roundScheduled = false;
     if (!scheduled.isEmpty()) {

@@ -28,6 +28,14 @@ import org.jspecify.annotations.Nullable;
  * scanning again.
  */
 final class ShardWriter implements Primary.Listener {
+  /**
+   * Each entry costs the primary three messages per peer, so a shard with many caches batches for
+   * longer.
+   */
+  private static final long ENTRY_INTERVAL_PER_PEER_NANOS = 1_000_000;
+
+  private static final int UNPACED_PEER_COUNT = 6;
+
   private final Materializer materializer;
   private final GenerationIndex generations;
   private final Primary primary;
@@ -38,6 +46,7 @@ final class ShardWriter implements Primary.Listener {
   private final ArrayDeque<ShardTable.View> backfills = new ArrayDeque<>();
   private boolean awaitsCompilation;
   private long backfillCursor;
+  private long lastEntryNanos;
   private long waitingBytes;
   private boolean tablesMatchImage;
   private boolean canCompute;
@@ -147,6 +156,17 @@ final class ShardWriter implements Primary.Listener {
   boolean hasWork() {
     return primary.isIdle()
         && (!tablesMatchImage || (canCompute && !(waiting.isEmpty() && backfills.isEmpty())));
+  }
+
+  /** Returns whether an entry is due, and if so starts the next interval. */
+  boolean tryBeginEntry(long nowNanos, BatchLimits limits) {
+    long intervalNanos =
+        (primary.getPeerCount() - UNPACED_PEER_COUNT) * ENTRY_INTERVAL_PER_PEER_NANOS;
+    if (Math.abs(nowNanos - lastEntryNanos) < intervalNanos && waitingBytes < limits.writeBytes()) {
+      return false;
+    }
+    lastEntryNanos = nowNanos;
+    return true;
   }
 
   /** Appends at most one entry, and returns the bytes of source rows that it processed. */

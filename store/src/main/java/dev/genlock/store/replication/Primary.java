@@ -83,6 +83,10 @@ public final class Primary {
     return !closed && isEstablished() && log.getCommitIndex() == log.getLastIndex();
   }
 
+  public int getPeerCount() {
+    return streams.size();
+  }
+
   /** Appends the next entry. The primary must be idle. */
   public void append(LogEntry.Content content) {
     log.append(
