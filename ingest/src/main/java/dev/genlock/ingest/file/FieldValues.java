@@ -34,8 +34,8 @@ final class FieldValues {
   private FieldValues() {}
 
   static @Nullable Object convertValue(Field field, @Nullable Object value) {
-    if (value == null) {
-      return null;
+    if (value == null || hasType(value, field.type())) {
+      return value;
     }
     try {
       ValueType type = field.type();
@@ -47,6 +47,18 @@ final class FieldValues {
     } catch (GenlockException e) {
       throw e.withContext("column " + field.name());
     }
+  }
+
+  private static boolean hasType(Object value, ValueType type) {
+    return switch (type) {
+      case BOOL -> value instanceof Boolean;
+      case INT32 -> value instanceof Integer;
+      case INT64 -> value instanceof Long;
+      case FLOAT32 -> value instanceof Float;
+      case FLOAT64 -> value instanceof Double;
+      case STRING -> value instanceof String;
+      default -> false;
+    };
   }
 
   /** Returns the value that {@code text} spells, or the text itself. */

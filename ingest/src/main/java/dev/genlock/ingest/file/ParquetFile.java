@@ -90,20 +90,20 @@ final class ParquetFile {
 
   private static @Nullable Object unwrapValue(@Nullable Object value, boolean temporal)
       throws SQLException {
-    return switch (value) {
-      case null -> null;
-      case Long micros when temporal -> Timestamps.toInstant(micros);
-      case Number _, String _ -> value;
-      case Blob blob -> blob.getBytes(1, (int) blob.length());
-      case Array array -> {
-        List<@Nullable Object> elements = new ArrayList<>();
-        for (Object element : (Object[]) array.getArray()) {
-          elements.add(unwrapValue(element, temporal));
-        }
-        yield elements;
+    if (temporal && value instanceof Long micros) {
+      return Timestamps.toInstant(micros);
+    } else if (value instanceof Number || value instanceof String) {
+      return value;
+    } else if (value instanceof Blob blob) {
+      return blob.getBytes(1, (int) blob.length());
+    } else if (value instanceof Array array) {
+      List<@Nullable Object> elements = new ArrayList<>();
+      for (Object element : (Object[]) array.getArray()) {
+        elements.add(unwrapValue(element, temporal));
       }
-      default -> value;
-    };
+      return elements;
+    }
+    return value;
   }
 
   private void runQuery(String sql, long expectedRowCount, DuckDatabase.ResultVisitor visitor) {

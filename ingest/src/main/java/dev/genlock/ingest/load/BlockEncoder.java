@@ -67,7 +67,7 @@ final class BlockEncoder implements RowConsumer {
     writer.begin(eventTimeMicros, createdTimeMicros);
     for (int column = 0; column < writer.getLayout().getColumnCount(); column++) {
       try {
-        writer.setValue(column, fields.getColumnValue(values, column));
+        setColumn(column, fields.getColumnValue(values, column));
       } catch (GenlockException e) {
         throw e.withContext("column " + writer.getLayout().getName(column));
       }
@@ -83,6 +83,23 @@ final class BlockEncoder implements RowConsumer {
     if (block.getRowCount() > 0) {
       blockConsumer.accept(block);
       block.clear();
+    }
+  }
+
+  /** Spares the common types, which already match their columns, a second coercion. */
+  private void setColumn(int column, @Nullable Object value) {
+    if (value instanceof Double number) {
+      writer.setDouble(column, number);
+    } else if (value instanceof Float number) {
+      writer.setFloat(column, number);
+    } else if (value instanceof Long number) {
+      writer.setLong(column, number);
+    } else if (value instanceof Integer number) {
+      writer.setInt(column, number);
+    } else if (value instanceof String text) {
+      writer.setString(column, text);
+    } else {
+      writer.setValue(column, value);
     }
   }
 

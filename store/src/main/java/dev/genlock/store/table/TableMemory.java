@@ -27,6 +27,13 @@ public final class TableMemory implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_NANOS = 1_000_000_000;
   private static final long NOT_READING = Long.MAX_VALUE;
 
+  static {
+    // Linking the native calls is slow, so it happens at start and not in a node's first write.
+    try (TableMemory memory = new TableMemory()) {
+      memory.createTable(0).put(0, new byte[0], 0, 0, new byte[0], 0, 0);
+    }
+  }
+
   private final List<Reader> readers = new CopyOnWriteArrayList<>();
   private final LinkedHashSet<RowTable> tables = new LinkedHashSet<>();
   private final ArrayDeque<RowTable> compactionQueue = new ArrayDeque<>(0);

@@ -1,0 +1,56 @@
+package dev.genlock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.cli.command.ExitCodes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Loads files into real node processes, and reads the view that they feed. */
+class LoadEndToEndTest {
+  @TempDir Path directory;
+
+  private final Instant eventTime = Instant.now().minusSeconds(60);
+
+  @Test
+  void viewServesWhatAMergeAndAReplaceLeave() throws IOException {
+    try (TestCluster cluster = new TestCluster()) {
+      cluster.applyView("prep", "min");
+      cluster
+          .runCommand("load", "prep_stats@1", writeRows(20_000, "1,yesterday,60,"))
+          .assertFailure(ExitCodes.REFUSED, "line 20002", "event_time", "yesterday");
+      assertThat(readVector(cluster, 0).at("/statuses/0").asString()).isEqualTo("NOT_FOUND");
+
+      JsonNode merge = cluster.runForJson("load", "prep_stats@1", writeRows(20_000, ""));
+      assertThat(merge.path("row_count").asInt()).isEqualTo(20_000);
+      assertThat(merge.at("/ignored_columns/0").asString()).isEqualTo("note");
+      assertThat(readVector(cluster, 19_999).at("/values/0").asDouble()).isEqualTo(19_999);
+
+      JsonNode replace =
+          cluster.runForJson("load", "prep_stats@1", writeRows(5000, ""), "--mode", "replace");
+      assertThat(replace.path("deleted_row_count").asInt()).isEqualTo(15_000);
+      assertThat(readVector(cluster, 4999).at("/values/0").asDouble()).isEqualTo(4999);
+      assertThat(readVector(cluster, 5000).at("/statuses/0").asString()).isEqualTo("NOT_FOUND");
+    }
+  }
+
+  private Path writeRows(int rowCount, String lastLine) throws IOException {
+    return Files.writeString(
+        directory.resolve("rows.csv"),
+        IntStream.range(0, rowCount)
+            .mapToObj(id -> id + "," + eventTime + "," + id * 60 + ",x\n")
+            .collect(
+                Collectors.joining("", "restaurant_id,event_time,prep_seconds,note\n", lastLine)));
+  }
+
+  private static JsonNode readVector(TestCluster cluster, int restaurantId) {
+    return cluster.runForJson("get", "prep@1", "restaurant_id=" + restaurantId).at("/vectors/0");
+  }
+}
