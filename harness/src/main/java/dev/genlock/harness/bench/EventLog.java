@@ -3,6 +3,7 @@ package dev.genlock.harness.bench;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -12,8 +13,11 @@ import java.util.function.Supplier;
 final class EventLog {
   private record Entry(long startNanos, long endNanos, boolean succeeded, String description) {}
 
+  private record Notice(int clientIndex, long nanos) {}
+
   private final Consumer<String> progress;
   private final List<Entry> entries = new ArrayList<>();
+  private final ConcurrentLinkedQueue<Notice> notices = new ConcurrentLinkedQueue<>();
 
   EventLog(Consumer<String> progress) {
     this.progress = progress;
@@ -33,6 +37,20 @@ final class EventLog {
 
   void recordFailure(String name, Throwable error) {
     addEntry(System.nanoTime(), false, name + " failed: " + error.getMessage());
+  }
+
+  /** Notes that a client has just learned of another active manifest. */
+  void recordNotice(int clientIndex) {
+    notices.add(new Notice(clientIndex, System.nanoTime()));
+  }
+
+  /** Removes and returns all notices. */
+  List<Propagation.Notice> takeNotices(long originNanos) {
+    List<Propagation.Notice> taken = new ArrayList<>();
+    for (Notice notice = notices.poll(); notice != null; notice = notices.poll()) {
+      taken.add(new Propagation.Notice(notice.clientIndex, (notice.nanos - originNanos) / 1e9));
+    }
+    return taken;
   }
 
   private void addEntry(long startNanos, boolean succeeded, String description) {

@@ -56,7 +56,7 @@ final class GenlockTarget implements Target {
       manifestIds.put(deployment, manifest.id());
     }
     GenlockClient client = createClient(loop);
-    ModelServer server = new ModelServer(workload, client, loop, manifests, events);
+    ModelServer server = new ModelServer(clientIndex, workload, client, loop, manifests, events);
     return client
         .whenConnected()
         .thenComposeAsync(

@@ -107,7 +107,8 @@ final class LoadRunner {
         readWindows,
         writes,
         counters,
-        events.takeEvents(originNanos));
+        events.takeEvents(originNanos),
+        events.takeNotices(originNanos));
   }
 
   private CompletableFuture<RunRecord.Counters> scheduleSample(long timeNanos) {

@@ -27,6 +27,7 @@ final class ModelServer implements Target.ReadClient {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("bench-model-loader").daemon().factory());
 
+  private final int clientIndex;
   private final Workload workload;
   private final GenlockClient client;
   private final EventLoop loop;
@@ -40,11 +41,13 @@ final class ModelServer implements Target.ReadClient {
       FeatureReader reader, KeyBatch keys, int[] entityIndexes, int[] generations) {}
 
   ModelServer(
+      int clientIndex,
       Workload workload,
       GenlockClient client,
       EventLoop loop,
       ManifestCache manifests,
       EventLog events) {
+    this.clientIndex = clientIndex;
     this.workload = workload;
     this.client = client;
     this.loop = loop;
@@ -102,7 +105,13 @@ final class ModelServer implements Target.ReadClient {
     if (previous != null) {
       loop.schedule(spec.reads().toTimeout().toNanos(), previous.reader::close);
     }
-    reader.addActiveManifestListener(id -> loop.execute(() -> followActive(deployment, reader)));
+    reader.addActiveManifestListener(
+        id -> {
+          if (!id.equals(manifest.id())) {
+            events.recordNotice(clientIndex);
+          }
+          loop.execute(() -> followActive(deployment, reader));
+        });
     followActive(deployment, reader);
   }
 

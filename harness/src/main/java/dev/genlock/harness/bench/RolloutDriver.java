@@ -32,6 +32,8 @@ import java.util.random.RandomGenerator;
  * then rolls that epoch back.
  */
 final class RolloutDriver implements Disturbances, AutoCloseable {
+  private static final String MASS_CHANGE_PREFIX = "all ";
+
   private final Workload workload;
   private final AdminCalls admin;
   private final ManifestCache manifests;
@@ -94,6 +96,10 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
     thread.shutdownNow();
   }
 
+  static boolean isMassChange(RunRecord.Event event) {
+    return event.description().startsWith(MASS_CHANGE_PREFIX);
+  }
+
   private String changeOneView() {
     List<WorkloadDeployment> all = workload.getDeployments();
     List<WorkloadView> views = all.get(workload.getDeploymentTraffic().sampleIndex(random)).views();
@@ -129,12 +135,12 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
     Supplier<String> promote =
         () -> {
           epoch.set(admin.promote(deployments, massManifests));
-          return "all %d deployments promoted".formatted(deployments.size());
+          return MASS_CHANGE_PREFIX + deployments.size() + " deployments promoted";
         };
     Supplier<String> rollBack =
         () -> {
           admin.call(new AdminRequest.Rollback(null, epoch.get(), null, false));
-          return "all %d deployments rolled back".formatted(deployments.size());
+          return MASS_CHANGE_PREFIX + deployments.size() + " deployments rolled back";
         };
     if (events.runStep("the mass promotion", promote)) {
       RunSchedule.sleepUntil(System.nanoTime() + holdNanos);

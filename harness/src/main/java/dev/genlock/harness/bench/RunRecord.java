@@ -19,7 +19,8 @@ public record RunRecord(
     List<CallStatistics> readWindows,
     CallStatistics writes,
     Counters counters,
-    List<Event> events) {
+    List<Event> events,
+    List<Propagation.Notice> notices) {
 
   /**
    * Totals that are sampled at the start and the end of the measurement. The CPU time of servers on
@@ -58,7 +59,8 @@ public record RunRecord(
             sum(records, Counters::writtenRowCount),
             sum(records, Counters::clientCpuNanos),
             sum(records, Counters::serverCpuNanos)),
-        records.stream().flatMap(run -> run.events.stream()).toList());
+        records.stream().flatMap(run -> run.events.stream()).toList(),
+        records.stream().flatMap(run -> run.notices.stream()).toList());
   }
 
   private static long sum(List<RunRecord> records, ToLongFunction<Counters> counter) {

@@ -107,7 +107,13 @@ public record RunSummary(
             getFiniteMillis(run.writes(), 99),
             getFiniteMillis(run.writes(), 100),
             run.writes().getFailureCounts()),
-        run.events(),
+        run.events().stream()
+            .map(
+                event ->
+                    RolloutDriver.isMassChange(event)
+                        ? Propagation.describe(event, run.notices())
+                        : event)
+            .toList(),
         Stream.concat(allReads.getExamples().stream(), run.writes().getExamples().stream())
             .toList());
   }
