@@ -27,7 +27,7 @@ version trusted it further, and tests showed these faults:
 | One appender used by several threads under a lock | Refused | One appender per block |
 
 Of 124 spellings of two sample files, 89 gave the expected rows, 25 were refused, and 10 held changed
-content and were checked one by one. None was misread. Day-first dates and decimal commas are refused
+content or spacing and were loaded as typed. None was misread. Day-first dates and decimal commas are refused
 and not guessed.
 
 ## Speed

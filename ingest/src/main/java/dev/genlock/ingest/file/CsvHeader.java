@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  */
 record CsvHeader(int lineNumber, char separator, List<String> columnNames) {
   private static final int MAX_LINE_NUMBER = 100;
-  private static final String SEPARATORS = ",;\t|";
+  private static final char[] SEPARATORS = {',', ';', '\t', '|'};
 
   static CsvHeader findHeader(TextFile file, FieldMatcher matcher) {
     String start = file.readStart();
@@ -30,7 +30,7 @@ record CsvHeader(int lineNumber, char separator, List<String> columnNames) {
     CsvHeader best = new CsvHeader(1, ',', splitLine(lines.getFirst(), ','));
     long bestCount = 0;
     for (int index = 0; index < lines.size() && bestCount < requiredCount; index++) {
-      for (char separator : SEPARATORS.toCharArray()) {
+      for (char separator : SEPARATORS) {
         List<String> names = splitLine(lines.get(index), separator);
         long count = names.stream().filter(name -> matcher.findField(name) >= 0).count();
         if (count > bestCount) {

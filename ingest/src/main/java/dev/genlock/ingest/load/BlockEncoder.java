@@ -88,18 +88,13 @@ final class BlockEncoder implements RowConsumer {
 
   /** Spares the common types, which already match their columns, a second coercion. */
   private void setColumn(int column, @Nullable Object value) {
-    if (value instanceof Double number) {
-      writer.setDouble(column, number);
-    } else if (value instanceof Float number) {
-      writer.setFloat(column, number);
-    } else if (value instanceof Long number) {
-      writer.setLong(column, number);
-    } else if (value instanceof Integer number) {
-      writer.setInt(column, number);
-    } else if (value instanceof String text) {
-      writer.setString(column, text);
-    } else {
-      writer.setValue(column, value);
+    switch (value) {
+      case Double number -> writer.setDouble(column, number);
+      case Float number -> writer.setFloat(column, number);
+      case Long number -> writer.setLong(column, number);
+      case Integer number -> writer.setInt(column, number);
+      case String text -> writer.setString(column, text);
+      case null, default -> writer.setValue(column, value);
     }
   }
 

@@ -33,7 +33,7 @@ final class StateReplayer {
   void replayState() {
     Thread reader = Thread.ofPlatform().name("genlock-recovery").daemon().start(this::readFiles);
     try {
-      for (List<Runnable> calls; !(calls = batches.take()).isEmpty(); ) {
+      for (List<Runnable> calls = batches.take(); !calls.isEmpty(); calls = batches.take()) {
         calls.forEach(Runnable::run);
       }
     } catch (InterruptedException e) {

@@ -234,7 +234,7 @@ final class SlotIndex {
     for (int sourceIndex = 0; sourceIndex < getCapacity(source); sourceIndex++) {
       long slot = readSlot(source, sourceIndex);
       if (slot != 0) {
-        boolean isUpper = slot << getDepth(source) < 0;
+        boolean isUpper = (slot << getDepth(source)) < 0;
         long target = isUpper ? upper : lower;
         int index = getHomeIndex(target, getPosition(slot));
         while (readSlot(target, index) != 0) {
