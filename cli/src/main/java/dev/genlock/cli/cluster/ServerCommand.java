@@ -5,8 +5,8 @@ import dev.genlock.gateway.GatewayServer;
 import dev.genlock.gateway.GatewaySettings;
 import dev.genlock.harness.cluster.NodeResources;
 import dev.genlock.registry.node.RegistryNodeSettings;
-import dev.genlock.registry.server.RegistryServer;
 import dev.genlock.registry.server.RegistrySettings;
+import dev.genlock.registry.server.RegistrySupervisor;
 import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.server.StoreServer;
 import dev.genlock.store.server.StoreSettings;
@@ -79,7 +79,7 @@ public final class ServerCommand implements Callable<Integer> {
             options.vouchForDisk,
             options.getRollbackWindow());
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
-    RegistryServer server = RegistryServer.start(settings, meters);
+    RegistrySupervisor server = RegistrySupervisor.start(settings, meters);
     MetricsEndpoint.start(options.getMetricsAddress(), meters, server::isReady);
     return new RunningNode(server::close, server.getTermination());
   }

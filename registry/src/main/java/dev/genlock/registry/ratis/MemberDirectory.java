@@ -4,10 +4,12 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.transport.MessageCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -20,6 +22,11 @@ import org.apache.ratis.protocol.RaftGroupId;
  */
 final class MemberDirectory {
   private static final byte VERSION = 1;
+
+  /** Starts an identity file that has a checksum. One without starts with {@link #VERSION}. */
+  private static final byte CHECKSUM_MARKER = 2;
+
+  private static final String QUARANTINE_PREFIX = "quarantine-";
   private static final String IDENTITY_FILE = "identity";
   private static final String STORAGE_DIRECTORY = "raft";
 
@@ -36,12 +43,16 @@ final class MemberDirectory {
     this.newlyFormatted = newlyFormatted;
   }
 
-  /** Opens {@code directory}. An empty one gets a new disk id if {@code mayFormat} is true. */
+  /**
+   * Opens {@code directory}. An empty one gets a new disk id if {@code mayFormat} is true or its
+   * data was quarantined.
+   */
   static MemberDirectory open(Path directory, Address address, int consensusPort, boolean mayFormat)
       throws IOException {
     Path identityFile = directory.resolve(IDENTITY_FILE);
     if (!Files.exists(identityFile)) {
-      if (!mayFormat || Files.exists(directory.resolve(STORAGE_DIRECTORY))) {
+      if (!(mayFormat || hasQuarantine(directory))
+          || Files.exists(directory.resolve(STORAGE_DIRECTORY))) {
         throw GenlockException.invalidArgument(
             "%s is missing; for a new cluster or a lost disk, start on an empty directory with --format"
                 .formatted(identityFile));
@@ -50,13 +61,12 @@ final class MemberDirectory {
       Identity identity = new Identity(new Member(address, consensusPort, diskId), List.of());
       Files.createDirectories(directory);
       DirectorySync.force(directory.resolve(".."));
-      DirectorySync.writeFile(identityFile, MessageCodec.encodeVersioned(VERSION, identity));
+      writeIdentity(directory, identity);
       return new MemberDirectory(directory, identity, true);
     }
     Identity identity;
     try {
-      identity =
-          MessageCodec.decodeVersioned(VERSION, Files.readAllBytes(identityFile), Identity.class);
+      identity = MessageCodec.decodeVersioned(VERSION, readIdentity(identityFile), Identity.class);
     } catch (GenlockException e) {
       throw e.withContext(identityFile.toString());
     }
@@ -95,8 +105,48 @@ final class MemberDirectory {
     Files.createDirectories(getGroupDirectory());
     DirectorySync.force(getStorageDirectory());
     DirectorySync.force(directory);
+    writeIdentity(directory, identity);
+  }
+
+  /** Returns false after a quarantine: the cluster exists, so the node may only rejoin it. */
+  boolean mayFoundGroup() {
+    return !hasQuarantine(directory);
+  }
+
+  /** Moves the data of a directory that is not open aside. It is never deleted automatically. */
+  static Path quarantine(Path directory) throws IOException {
+    int number = 1;
+    while (Files.exists(directory.resolve(QUARANTINE_PREFIX + number))) {
+      number++;
+    }
+    Path target = Files.createDirectory(directory.resolve(QUARANTINE_PREFIX + number));
+    for (String name : List.of(STORAGE_DIRECTORY, IDENTITY_FILE)) {
+      if (Files.exists(directory.resolve(name))) {
+        Files.move(directory.resolve(name), target.resolve(name));
+      }
+    }
+    DirectorySync.force(target);
+    DirectorySync.force(directory);
+    return target;
+  }
+
+  private static boolean hasQuarantine(Path directory) {
+    return Files.exists(directory.resolve(QUARANTINE_PREFIX + 1));
+  }
+
+  private static void writeIdentity(Path directory, Identity identity) throws IOException {
+    byte[] body = Checksums.addChecksum(MessageCodec.encodeVersioned(VERSION, identity));
     DirectorySync.writeFile(
-        directory.resolve(IDENTITY_FILE), MessageCodec.encodeVersioned(VERSION, identity));
+        directory.resolve(IDENTITY_FILE),
+        ByteBuffer.allocate(1 + body.length).put(CHECKSUM_MARKER).put(body).array());
+  }
+
+  private static byte[] readIdentity(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    return bytes.length > 0 && bytes[0] == VERSION
+        ? bytes
+        : Checksums.removeChecksum(
+            Arrays.copyOfRange(bytes, Math.min(1, bytes.length), bytes.length), file);
   }
 
   /** Returns an id that differs between clusters, so that Ratis refuses another one's messages. */

@@ -289,7 +289,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
       }
     }
     members.sort(Comparator.comparing(Member::diskId));
-    return members.size() == addresses.size() ? members : List.of();
+    return members.size() == addresses.size() && directory.mayFoundGroup() ? members : List.of();
   }
 
   private synchronized void startGroup(List<Member> founders, LogListener listener) {

@@ -3,10 +3,8 @@ package dev.genlock.registry.ratis;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.consensus.LogListener;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +15,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
@@ -93,7 +90,7 @@ final class RatisStateMachine extends BaseStateMachine {
       DirectorySync.force(file);
       DirectorySync.force(file.resolveSibling("."));
       DirectorySync.force(file.resolveSibling(".."));
-      byte[] state = decodeSnapshotFile(file);
+      byte[] state = Checksums.removeChecksum(Files.readAllBytes(file), file);
       runOnLoop(Executors.callable(() -> listener.restoreSnapshot(state)));
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
@@ -109,6 +106,12 @@ final class RatisStateMachine extends BaseStateMachine {
       warnedNanos.put(follower.getId(), loop.getNanoTime());
       LOGGER.warn("The registry voter at {} does not answer", follower.getAddress());
     }
+  }
+
+  /** Ratis would otherwise keep running, and leading, with a log that it cannot write. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    onFatalError.accept(cause);
   }
 
   @Override
@@ -140,35 +143,12 @@ final class RatisStateMachine extends BaseStateMachine {
     TermIndex applied = getLastAppliedTermIndex();
     byte[] state = runOnLoop(listener::takeSnapshot);
     Path file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-    DirectorySync.writeFile(
-        file,
-        ByteBuffer.allocate(Integer.BYTES + state.length)
-            .putInt(getChecksum(state))
-            .put(state)
-            .array());
+    DirectorySync.writeFile(file, Checksums.addChecksum(state));
     // Ratis deletes only those old snapshots that have a digest file.
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), applied));
     logSync.syncIfChanged();
     return applied.getIndex();
-  }
-
-  private static byte[] decodeSnapshotFile(Path file) throws IOException {
-    byte[] content = Files.readAllBytes(file);
-    if (content.length >= Integer.BYTES) {
-      byte[] state = Arrays.copyOfRange(content, Integer.BYTES, content.length);
-      if (ByteBuffer.wrap(content).getInt() == getChecksum(state)) {
-        return state;
-      }
-    }
-    throw new IOException(
-        "snapshot " + file + " is corrupt; empty the data directory and start with --format");
-  }
-
-  private static int getChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 
   private <T> T runOnLoop(Callable<T> task) throws IOException {

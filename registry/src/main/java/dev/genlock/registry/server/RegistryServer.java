@@ -126,8 +126,9 @@ public final class RegistryServer implements AutoCloseable {
     return termination.copy();
   }
 
+  /** Returns when the node has stopped, also if another thread is stopping it. */
   @Override
-  public void close() {
+  public synchronized void close() {
     if (closed.compareAndSet(false, true)) {
       try {
         log.close();

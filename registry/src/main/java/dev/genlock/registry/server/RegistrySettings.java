@@ -39,4 +39,9 @@ public record RegistrySettings(
         vouchForDisk,
         ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW);
   }
+
+  /** Returns the settings of a later start, for which the operator has not vouched. */
+  RegistrySettings withoutVouching() {
+    return new RegistrySettings(node, consensusPort, dataDirectory, format, false, rollbackWindow);
+  }
 }

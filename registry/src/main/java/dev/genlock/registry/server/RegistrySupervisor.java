@@ -1,0 +1,121 @@
+package dev.genlock.registry.server;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.registry.ratis.DiskFailures;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A registry process. After a disk failure it stops its server, reports the cause, and starts a new
+ * one: once there is space if the disk was full, or with a new id if the data is damaged and other
+ * voters hold a copy. Any other failure ends it.
+ */
+public final class RegistrySupervisor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RegistrySupervisor.class);
+  private static final long MIN_FREE_DISK_BYTES = 16 << 20;
+  private static final long RESTART_DELAY_SECONDS = 2;
+
+  private final RegistrySettings settings;
+  private final MeterRegistry meters;
+  private final CompletableFuture<Boolean> closeRequested = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private volatile @Nullable RegistryServer server;
+
+  private RegistrySupervisor(RegistrySettings settings, MeterRegistry meters) {
+    this.settings = settings;
+    this.meters = meters;
+  }
+
+  /** Returns at once. {@link #getTermination} reports a failure to start. */
+  public static RegistrySupervisor start(RegistrySettings settings, MeterRegistry meters) {
+    RegistrySupervisor supervisor = new RegistrySupervisor(settings, meters);
+    Thread.ofPlatform().name("genlock-supervisor").start(supervisor::supervise);
+    return supervisor;
+  }
+
+  /** Returns true if the node is a voter, and leads or follows a leader. */
+  public boolean isReady() {
+    RegistryServer current = server;
+    return current != null && current.isReady();
+  }
+
+  /** Completes when the node has stopped, exceptionally if it failed. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination;
+  }
+
+  @Override
+  public void close() {
+    closeRequested.complete(true);
+    termination.exceptionally(_ -> null).join();
+  }
+
+  private void supervise() {
+    try {
+      for (RegistrySettings next = settings;
+          !closeRequested.isDone();
+          next = settings.withoutVouching()) {
+        try {
+          runServer(next);
+        } catch (CompletionException | GenlockException failure) {
+          recoverFromDiskFailure(failure);
+        }
+      }
+      termination.complete(null);
+    } catch (Throwable failure) {
+      termination.completeExceptionally(failure);
+    }
+  }
+
+  private void runServer(RegistrySettings serverSettings) {
+    // A gauge that is already registered would keep reading the previous server.
+    meters.getMeters().stream()
+        .filter(meter -> meter.getId().getName().startsWith("genlock.registry."))
+        .forEach(meters::remove);
+    try (RegistryServer current = RegistryServer.start(serverSettings, meters)) {
+      server = current;
+      CompletableFuture.anyOf(closeRequested, current.getTermination()).join();
+    }
+  }
+
+  private void recoverFromDiskFailure(RuntimeException failure) throws IOException {
+    Path directory = settings.dataDirectory();
+    if (DiskFailures.isDamage(failure) && settings.node().registryAddresses().size() > 1) {
+      LOG.error(
+          "stopped serving: the data in {} is damaged: {}",
+          directory,
+          DiskFailures.describeCause(failure));
+      LOG.error(
+          "moved the damaged data to {}; the node will rejoin under a new id",
+          DiskFailures.quarantine(directory));
+    } else if (DiskFailures.isDiskFull(failure) || !hasFreeSpace()) {
+      LOG.error(
+          "stopped serving: {} is full; waiting until it has {} MiB free",
+          directory,
+          MIN_FREE_DISK_BYTES >> 20);
+    } else {
+      throw failure;
+    }
+    boolean closing;
+    do {
+      closing =
+          closeRequested
+              .copy()
+              .completeOnTimeout(false, RESTART_DELAY_SECONDS, TimeUnit.SECONDS)
+              .join();
+    } while (!closing && !hasFreeSpace());
+  }
+
+  private boolean hasFreeSpace() {
+    File directory = settings.dataDirectory().toFile();
+    return !directory.exists() || directory.getUsableSpace() >= MIN_FREE_DISK_BYTES;
+  }
+}
