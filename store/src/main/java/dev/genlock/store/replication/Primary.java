@@ -165,6 +165,8 @@ public final class Primary {
         && listBlockingMembers().isEmpty()
         && awaitedJoiners.keySet().stream().noneMatch(this::isBehind)) {
       stalledTicks = 0;
+      // Read loops must not see a write in one generation and afterwards miss it in another.
+      state.setPendingKeys(log.collectPendingKeys());
       log.commit(lastIndex);
       context.metrics.commits.increment();
       onCommit.run();
