@@ -4,7 +4,7 @@ import dev.genlock.harness.history.Operation;
 import java.util.List;
 
 /**
- * What callers experienced in an interval. A call belongs to the interval in which it ended. A call
+ * What callers experienced in an interval. A call belongs to the interval in which it began. A call
  * has failed if it was unavailable; a refusal, such as that of a revoked manifest, is an answer.
  */
 public record Availability(

@@ -58,7 +58,7 @@ public record HistoryReport(
                 Collectors.groupingBy(
                     operation ->
                         Instant.EPOCH.plusNanos(
-                            operation.completeNanos() / WINDOW_NANOS * WINDOW_NANOS),
+                            operation.invokeNanos() / WINDOW_NANOS * WINDOW_NANOS),
                     TreeMap::new,
                     Collectors.collectingAndThen(Collectors.toList(), Availability::measure))));
   }

@@ -196,8 +196,8 @@ public final class Verification {
           history.operations().stream()
               .filter(
                   operation ->
-                      operation.completeNanos() >= round.startNanos()
-                          && operation.completeNanos() < round.endNanos())
+                      operation.invokeNanos() >= round.startNanos()
+                          && operation.invokeNanos() < round.endNanos())
               .filter(operation -> !operation.caller().endsWith(CallerGroup.GATEWAY_READER_ROLE))
               .toList();
       results.add(
