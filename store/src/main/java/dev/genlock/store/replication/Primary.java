@@ -304,7 +304,8 @@ public final class Primary {
   }
 
   private void proposeRoster() {
-    if (proposal != null) {
+    // The registry rejects the proposals of a primary that is no reader, each in a new epoch.
+    if (proposal != null || !roster.readers().contains(context.session.getSelf())) {
       return;
     }
     List<RosterChange.Joiner> readyJoiners = new ArrayList<>();
