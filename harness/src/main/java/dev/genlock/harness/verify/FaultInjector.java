@@ -183,11 +183,12 @@ final class FaultInjector {
     };
   }
 
-  /** Flips one bit of a random file, in a byte that is not preallocated space. */
+  /** Flips one bit of a random file in use, in a byte that is not preallocated space. */
   private String corruptFile(Path directory) {
     List<Path> files = new ArrayList<>(Directories.listTree(directory));
     files.removeIf(
         file -> !Files.isRegularFile(file) || file.getFileName().toString().endsWith("lock"));
+    files.removeIf(file -> directory.relativize(file).toString().startsWith("quarantine-"));
     Collections.shuffle(files, random);
     try {
       for (Path file : files) {
