@@ -22,6 +22,8 @@ import dev.genlock.cli.rollout.RollbackCommand;
 import dev.genlock.cli.row.GetCommand;
 import dev.genlock.cli.row.LoadCommand;
 import dev.genlock.cli.row.PushCommand;
+import dev.genlock.cli.security.CredentialsCommand;
+import dev.genlock.cli.security.TokenCommand;
 import dev.genlock.cli.simulation.SimulateCommand;
 import dev.genlock.cli.status.HistoryCommand;
 import dev.genlock.cli.status.StatusCommand;
@@ -59,6 +61,8 @@ import tools.jackson.databind.node.ObjectNode;
     subcommands = {
       ClusterCommand.class,
       ServerCommand.class,
+      CredentialsCommand.class,
+      TokenCommand.class,
       InitCommand.class,
       PlanCommand.class,
       ApplyCommand.class,

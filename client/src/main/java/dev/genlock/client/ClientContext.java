@@ -29,7 +29,7 @@ final class ClientContext {
   private final AtomicLong lastCreatedTimeMicros = new AtomicLong();
   private final Map<CompletableFuture<?>, ErrorCode> codesOnClose = new LinkedHashMap<>();
   private volatile long clusterTimeOffsetMicros;
-  private volatile @Nullable GenlockException clusterMismatch;
+  private volatile @Nullable GenlockException clusterRefusal;
   private volatile boolean closed;
 
   ClientContext(EventLoop loop, ClientOptions options) {
@@ -76,13 +76,16 @@ final class ClientContext {
         - rowCount;
   }
 
-  /** Returns the error of every call while the store nodes belong to another cluster, or null. */
-  @Nullable GenlockException getClusterMismatch() {
-    return clusterMismatch;
+  /**
+   * Returns the error of every call while the store nodes belong to another cluster or refuse the
+   * credentials, or null.
+   */
+  @Nullable GenlockException getClusterRefusal() {
+    return clusterRefusal;
   }
 
-  void setClusterMismatch(@Nullable GenlockException error) {
-    clusterMismatch = error;
+  void setClusterRefusal(@Nullable GenlockException error) {
+    clusterRefusal = error;
   }
 
   /** Returns a delay that doubles with {@code failureCount}, with 50% jitter. Loop only. */

@@ -146,6 +146,17 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     home.handleUpdate(link, update);
   }
 
+  /** Fails calls at once, instead of at their deadlines, until a node accepts a subscription. */
+  @Override
+  public void onUnauthenticated(NodeLink link, String reason) {
+    if (!home.isConnected()) {
+      GenlockException error =
+          new GenlockException(ErrorCode.UNAUTHENTICATED, link.describeFailure(reason));
+      context.setClusterRefusal(error);
+      List.copyOf(connectionWaiters).forEach(waiter -> waiter.completeExceptionally(error));
+    }
+  }
+
   @Override
   public void onClosed(NodeLink link, String reason) {
     home.handleClosed(link, reason);

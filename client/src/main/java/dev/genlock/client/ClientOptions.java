@@ -1,6 +1,7 @@
 package dev.genlock.client;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.security.ClientCredentials;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -12,16 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param writeTimeout the deadline of a write, which must outlast a failover
  * @param requestTimeout the deadline of connecting, opening, an administrative call or a scan page
  * @param maxReadsInFlight the number of unfinished read calls above which reads are OVERLOADED
+ * @param credentials null for a cluster without TLS
  */
 public record ClientOptions(
     @Nullable String zone,
     Duration readTimeout,
     Duration writeTimeout,
     Duration requestTimeout,
-    int maxReadsInFlight) {
+    int maxReadsInFlight,
+    @Nullable ClientCredentials credentials) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(
-          null, Duration.ofSeconds(2), Duration.ofSeconds(30), Duration.ofSeconds(30), 16_384);
+          null,
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(30),
+          16_384,
+          null);
 
   public ClientOptions {
     checkTimeout("readTimeout", readTimeout);
@@ -33,6 +41,11 @@ public record ClientOptions(
     }
   }
 
+  /** Returns the defaults with the credentials of {@link ClientCredentials#fromEnvironment}. */
+  public static ClientOptions fromEnvironment() {
+    return DEFAULT.withCredentials(ClientCredentials.fromEnvironment(System.getenv()));
+  }
+
   private static void checkTimeout(String name, Duration timeout) {
     if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(Duration.ofDays(1)) > 0) {
       throw GenlockException.invalidArgument(
@@ -41,22 +54,32 @@ public record ClientOptions(
   }
 
   public ClientOptions withZone(@Nullable String newZone) {
-    return new ClientOptions(newZone, readTimeout, writeTimeout, requestTimeout, maxReadsInFlight);
+    return new ClientOptions(
+        newZone, readTimeout, writeTimeout, requestTimeout, maxReadsInFlight, credentials);
   }
 
   public ClientOptions withReadTimeout(Duration timeout) {
-    return new ClientOptions(zone, timeout, writeTimeout, requestTimeout, maxReadsInFlight);
+    return new ClientOptions(
+        zone, timeout, writeTimeout, requestTimeout, maxReadsInFlight, credentials);
   }
 
   public ClientOptions withWriteTimeout(Duration timeout) {
-    return new ClientOptions(zone, readTimeout, timeout, requestTimeout, maxReadsInFlight);
+    return new ClientOptions(
+        zone, readTimeout, timeout, requestTimeout, maxReadsInFlight, credentials);
   }
 
   public ClientOptions withRequestTimeout(Duration timeout) {
-    return new ClientOptions(zone, readTimeout, writeTimeout, timeout, maxReadsInFlight);
+    return new ClientOptions(
+        zone, readTimeout, writeTimeout, timeout, maxReadsInFlight, credentials);
   }
 
   public ClientOptions withMaxReadsInFlight(int callCount) {
-    return new ClientOptions(zone, readTimeout, writeTimeout, requestTimeout, callCount);
+    return new ClientOptions(
+        zone, readTimeout, writeTimeout, requestTimeout, callCount, credentials);
+  }
+
+  public ClientOptions withCredentials(@Nullable ClientCredentials newCredentials) {
+    return new ClientOptions(
+        zone, readTimeout, writeTimeout, requestTimeout, maxReadsInFlight, newCredentials);
   }
 }

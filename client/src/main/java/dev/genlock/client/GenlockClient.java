@@ -52,7 +52,13 @@ public final class GenlockClient implements AutoCloseable {
       throw GenlockException.invalidArgument("addresses is empty; name at least one store node");
     }
     this.context = new ClientContext(loop, options);
-    this.engine = new ClientEngine(addresses, context, network);
+    this.engine =
+        new ClientEngine(
+            addresses,
+            context,
+            options.credentials() == null
+                ? network
+                : network.withCredentials(options.credentials()));
     this.ownedNetwork = ownedNetwork;
     loop.execute(engine::start);
   }
@@ -62,11 +68,14 @@ public final class GenlockClient implements AutoCloseable {
     return connect(Arrays.asList(addresses.split(",", -1)));
   }
 
-  /** Connects to the cluster of the given store nodes, each {@code host:port}. */
+  /**
+   * Connects to the cluster of the given store nodes, each {@code host:port}, with {@link
+   * ClientOptions#fromEnvironment}.
+   */
   public static GenlockClient connect(List<String> addresses) {
     return connect(
         addresses.stream().map(text -> Address.parse(text.strip())).toList(),
-        ClientOptions.DEFAULT);
+        ClientOptions.fromEnvironment());
   }
 
   /** Starts a client with its own thread, and waits until one of the store nodes has answered. */

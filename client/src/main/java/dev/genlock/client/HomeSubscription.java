@@ -102,13 +102,13 @@ final class HomeSubscription {
             String message =
                 "it belongs to cluster %s, but this client is bound to cluster %s; create a new client"
                     .formatted(update.clusterId(), clusterId);
-            context.setClusterMismatch(
+            context.setClusterRefusal(
                 new GenlockException(ErrorCode.CONFLICT, target.describeFailure(message)));
             failOver(target.describeFailure(message));
             return;
           }
           clusterId = update.clusterId();
-          context.setClusterMismatch(null);
+          context.setClusterRefusal(null);
           applyUpdate(update);
           sendPing(target, /* first= */ true);
         });

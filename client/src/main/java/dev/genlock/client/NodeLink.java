@@ -57,6 +57,9 @@ final class NodeLink {
 
     void onUpdate(NodeLink link, ClientReply.Update update);
 
+    /** Precedes {@link #onClosed} if a token or certificate was not accepted. */
+    void onUnauthenticated(NodeLink link, String reason);
+
     void onClosed(NodeLink link, String reason);
   }
 
@@ -303,7 +306,12 @@ final class NodeLink {
     public void onClosed() {
       if (handler == this && connection != null) {
         suspect = true;
-        close(Objects.requireNonNullElse(connection.getCloseReason(), "the connection closed"));
+        String reason =
+            Objects.requireNonNullElse(connection.getCloseReason(), "the connection closed");
+        if (connection.isUnauthenticated()) {
+          listener.onUnauthenticated(NodeLink.this, reason);
+        }
+        close(reason);
       }
     }
   }

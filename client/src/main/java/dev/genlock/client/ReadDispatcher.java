@@ -98,12 +98,12 @@ final class ReadDispatcher {
   }
 
   private void startRound(ReadCall call, long nowNanos) {
-    GenlockException mismatch = context.getClusterMismatch();
+    GenlockException clusterRefusal = context.getClusterRefusal();
     if (context.isClosed() || call.reader.isClosed()) {
       fail(call, new GenlockException(ErrorCode.UNAVAILABLE, "the reader or its client is closed"));
       return;
-    } else if (mismatch != null) {
-      fail(call, mismatch);
+    } else if (clusterRefusal != null) {
+      fail(call, clusterRefusal);
       return;
     } else if (nowNanos - call.deadlineNanos >= 0) {
       failAtDeadline(call);

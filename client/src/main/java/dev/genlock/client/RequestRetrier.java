@@ -83,9 +83,9 @@ final class RequestRetrier {
         return;
       }
       long remainingNanos = deadlineNanos - context.loop.getNanoTime();
-      GenlockException mismatch = context.getClusterMismatch();
-      if (mismatch != null) {
-        future.completeExceptionally(mismatch);
+      GenlockException refusal = context.getClusterRefusal();
+      if (refusal != null) {
+        future.completeExceptionally(refusal);
       } else if (remainingNanos <= 0) {
         future.completeExceptionally(
             new GenlockException(

@@ -253,15 +253,15 @@ final class WriteDispatcher {
   private void sweep() {
     sweepScheduled = false;
     long nowNanos = context.loop.getNanoTime();
-    GenlockException mismatch = context.getClusterMismatch();
+    GenlockException refusal = context.getClusterRefusal();
     for (Call call :
         calls.stream()
-            .takeWhile(c -> mismatch != null || nowNanos - c.deadlineNanos >= 0)
+            .takeWhile(c -> refusal != null || nowNanos - c.deadlineNanos >= 0)
             .toList()) {
       String timeout = Durations.format(context.options.writeTimeout());
       String cause =
-          mismatch != null
-              ? mismatch.getMessage()
+          refusal != null
+              ? refusal.getMessage()
               : "the write was not acknowledged within " + timeout + "; " + call.lastFailure;
       failCall(
           call,

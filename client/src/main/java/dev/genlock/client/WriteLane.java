@@ -90,7 +90,7 @@ final class WriteLane {
     primaryLink = topology.findPrimaryLink(shard);
     while (!backingOff
         && messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT
-        && context.getClusterMismatch() == null) {
+        && context.getClusterRefusal() == null) {
       WriteDispatcher.Fragment first = peekSendable();
       if (first == null || primaryLink == null) {
         return;

@@ -1,5 +1,6 @@
 package dev.genlock.gateway;
 
+import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import dev.genlock.client.ClientOptions;
@@ -15,12 +16,13 @@ import dev.genlock.gateway.http.OriginCheck;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.protocol.netty.NettyNetwork;
-import dev.genlock.protocol.security.Authenticator;
+import dev.genlock.protocol.security.NodeCredentials;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running gateway. It owns one {@link GenlockClient} and one Armeria server, and has no durable
@@ -36,21 +38,25 @@ public final class GatewayServer implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(70);
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_CONNECTION_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 10), 1, 50_000);
+  private static final int MAX_STREAMS_PER_CONNECTION = 1024;
 
-  private final NettyNetwork network = new NettyNetwork();
+  private final NettyNetwork network;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final GenlockClient client;
   private final Server server;
 
   private GatewayServer(GatewaySettings settings, InetSocketAddress address) {
+    network = new NettyNetwork(settings.credentials());
     client =
         GenlockClient.create(
             settings.storeAddresses(),
             ClientOptions.DEFAULT,
             network,
             network.createLoop("genlock-gateway-client"));
-    server = createServer(address);
+    server = createServer(address, settings.credentials());
   }
 
   /** Returns once the port is bound. The cluster may start later: see {@link #isReady}. */
@@ -74,10 +80,11 @@ public final class GatewayServer implements AutoCloseable {
     return gateway;
   }
 
-  private Server createServer(InetSocketAddress address) {
+  private Server createServer(InetSocketAddress address, @Nullable NodeCredentials credentials) {
     ServerBuilder builder =
         Server.builder()
-            .http(address)
+            .maxNumConnections(MAX_CONNECTION_COUNT)
+            .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
             .defaultHostname("genlock")
             .disableServerHeader()
             .maxRequestLength(Router.MAX_BODY_SIZE)
@@ -85,8 +92,18 @@ public final class GatewayServer implements AutoCloseable {
             .idleTimeout(IDLE_TIMEOUT)
             .unloggedExceptionsReportInterval(Duration.ZERO)
             .errorHandler(new ErrorReplies())
-            .decorator(new Authentication(Authenticator.NONE))
+            .decorator(
+                new Authentication(
+                    NodeCredentials.getAuthenticator(credentials), credentials != null))
             .decorator(new OriginCheck(address.getAddress().isLoopbackAddress()));
+    if (credentials == null) {
+      builder.http(address);
+    } else {
+      // Plain HTTP is parsed and refused, because TLS would log its bytes, including the token.
+      builder
+          .port(address, SessionProtocol.HTTP, SessionProtocol.HTTPS)
+          .tls(credentials.getKeyManagers());
+    }
     Router router = new Router(builder, meters);
     ReaderCache readers = new ReaderCache(client);
     new AdminRoutes(client).register(router);

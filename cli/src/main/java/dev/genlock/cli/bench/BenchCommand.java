@@ -2,6 +2,7 @@ package dev.genlock.cli.bench;
 
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
+import dev.genlock.client.ClientOptions;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.bench.BenchOptions;
 import dev.genlock.harness.bench.BenchReport;
@@ -63,6 +64,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Add a JVM option to the local cluster's nodes. Repeatable.")
   private List<String> serverJvmOptions = new ArrayList<>();
 
+  @Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
+  private boolean secure;
+
   @Mixin private PeerOptions peerOptions;
   @Mixin private Output output;
 
@@ -77,7 +81,10 @@ public final class BenchCommand implements Callable<Integer> {
             fault,
             peerOptions.createPeer(),
             peerOptions.isPeerOnly(),
-            ClusterOptions.DEFAULT.withFreeBasePort().withJvmOptions(serverJvmOptions));
+            ClusterOptions.DEFAULT
+                .withFreeBasePort()
+                .withJvmOptions(serverJvmOptions)
+                .withSecure(secure));
     return printReport(new Benchmark(workload, options, output::printMessage).run(), output);
   }
 
@@ -102,7 +109,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public void run() {
       Workload workload = workloadOptions.readWorkload();
-      ClusterSetup.run(workload, stores, output::printMessage);
+      ClusterSetup.run(workload, stores, ClientOptions.fromEnvironment(), output::printMessage);
       int count = workload.getDeployments().size();
       output.printResult(Map.of("deployment_count", count), () -> count + " deployments are ready");
     }

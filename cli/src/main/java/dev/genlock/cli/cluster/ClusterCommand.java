@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class ClusterCommand {
     Path directory;
   }
 
-  record ClusterStatus(URI url, List<NodeProcess> nodes) {}
+  record ClusterStatus(URI url, Map<String, String> environment, List<NodeProcess> nodes) {}
 
   record NodeProcess(
       String id,
@@ -68,6 +69,12 @@ public final class ClusterCommand {
         description = "An extra JVM option for every node. Repeatable.")
     @Nullable List<String> jvmOptions;
 
+    @Option(
+        names = "--secure",
+        negatable = true,
+        description = "Use TLS and tokens, with credentials created in DIR/credentials.")
+    @Nullable Boolean secure;
+
     ClusterOptions resolve(Optional<ClusterOptions> existing) {
       ClusterOptions defaults = existing.orElse(ClusterOptions.DEFAULT);
       return new ClusterOptions(
@@ -75,7 +82,8 @@ public final class ClusterCommand {
           resolveCount(registryNodeCount, defaults.registryNodeCount(), existing.isPresent()),
           resolveCount(storeNodeCount, defaults.storeNodeCount(), existing.isPresent()),
           Objects.requireNonNullElse(jvmOptions, defaults.jvmOptions()),
-          defaults.cpusByRole());
+          defaults.cpusByRole(),
+          Objects.requireNonNullElse(secure, defaults.secure()));
     }
 
     private static int resolveCount(
@@ -117,7 +125,13 @@ public final class ClusterCommand {
           node.address(),
           node.logFile());
     }
-    output.printResult(status, () -> table + "\nexport GENLOCK_URL=" + status.url());
+    StringBuilder text = new StringBuilder(table + "\nexport GENLOCK_URL=" + status.url());
+    status
+        .environment()
+        .forEach(
+            (name, value) ->
+                text.append("\nexport %s='%s'".formatted(name, value.replace("'", "'\\''"))));
+    output.printResult(status, text::toString);
   }
 
   private static ClusterStatus getStatus(LocalCluster cluster) {
@@ -135,6 +149,6 @@ public final class ClusterCommand {
               node.getMetricsUrl(),
               node.getLogFile().toString()));
     }
-    return new ClusterStatus(cluster.getUrl(), nodes);
+    return new ClusterStatus(cluster.getUrl(), cluster.getClientEnvironment(), nodes);
   }
 }

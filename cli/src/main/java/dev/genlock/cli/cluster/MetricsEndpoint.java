@@ -2,9 +2,13 @@ package dev.genlock.cli.cluster;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.security.NodeCredentials;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
@@ -14,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /metrics} and {@code /health} for a registry or store node. */
 final class MetricsEndpoint {
@@ -29,15 +34,39 @@ final class MetricsEndpoint {
   }
 
   /** Listens on {@code address} until the process exits. */
-  static void start(Address address, PrometheusMeterRegistry meters, BooleanSupplier isReady) {
+  static void start(
+      Address address,
+      @Nullable NodeCredentials credentials,
+      PrometheusMeterRegistry meters,
+      BooleanSupplier isReady) {
     HttpServer server;
     try {
-      server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+      server = createServer(new InetSocketAddress(address.host(), address.port()), credentials);
     } catch (IOException error) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE, "cannot listen on " + address + ": " + error.getMessage(), error);
     }
-    server.createContext("/metrics", exchange -> sendText(exchange, 200, meters.scrape()));
+    if (credentials != null) {
+      Gauge.builder(
+              "genlock.certificate.expiry.seconds", () -> credentials.getExpiry().getEpochSecond())
+          .register(meters);
+    }
+    server.createContext(
+        "/metrics",
+        exchange -> {
+          try {
+            NodeCredentials.getAuthenticator(credentials)
+                .authenticateHeader(exchange.getRequestHeaders().getFirst("Authorization"))
+                .checkMonitor();
+          } catch (GenlockException error) {
+            sendText(
+                exchange,
+                error.getCode() == ErrorCode.UNAUTHENTICATED ? 401 : 403,
+                error.getMessage() + "\n");
+            return;
+          }
+          sendText(exchange, 200, meters.scrape());
+        });
     server.createContext(
         "/health",
         exchange -> {
@@ -46,6 +75,21 @@ final class MetricsEndpoint {
         });
     server.setExecutor(Thread::startVirtualThread);
     server.start();
+  }
+
+  private static HttpServer createServer(
+      InetSocketAddress address, @Nullable NodeCredentials credentials) throws IOException {
+    // The JDK's server has no other way to set its limits.
+    System.setProperty("jdk.httpserver.maxConnections", "128");
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    System.setProperty("sun.net.httpserver.maxRspTime", "30");
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
+    if (credentials == null) {
+      return HttpServer.create(address, 0);
+    }
+    HttpsServer server = HttpsServer.create(address, 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(credentials.createHttpsContext()));
+    return server;
   }
 
   private static void sendText(HttpExchange exchange, int status, String text) throws IOException {

@@ -4,6 +4,7 @@ import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.gateway.GatewayServer;
 import dev.genlock.gateway.GatewaySettings;
 import dev.genlock.harness.cluster.NodeResources;
+import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistrySettings;
 import dev.genlock.registry.server.RegistrySupervisor;
@@ -35,6 +36,7 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Spec private CommandSpec specification;
   @Mixin private ServerOptions options;
+  private @Nullable NodeCredentials credentials;
 
   /** A started node. {@code termination} completes exceptionally if the node fails. */
   private record RunningNode(Runnable closeAction, CompletableFuture<?> termination) {}
@@ -42,6 +44,10 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     options.validate();
+    if (options.credentialsDirectory != null) {
+      credentials = NodeCredentials.read(options.credentialsDirectory);
+      credentials.startReloading();
+    }
     if (options.parentPid != null) {
       ProcessHandle.of(options.parentPid)
           .map(ProcessHandle::onExit)
@@ -77,10 +83,11 @@ public final class ServerCommand implements Callable<Integer> {
             requireOption(options.dataDirectory, "--data-dir"),
             options.format,
             options.vouchForDisk,
-            options.getRollbackWindow());
+            options.getRollbackWindow(),
+            credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     RegistrySupervisor server = RegistrySupervisor.start(settings, meters);
-    MetricsEndpoint.start(options.getMetricsAddress(), meters, server::isReady);
+    MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady);
     return new RunningNode(server::close, server.getTermination());
   }
 
@@ -101,10 +108,11 @@ public final class ServerCommand implements Callable<Integer> {
             requireOption(options.dataDirectory, "--data-dir"),
             options.host,
             Objects.requireNonNullElse(
-                options.threadCount, Math.max(1, resources.processorCount() / 2)));
+                options.threadCount, Math.max(1, resources.processorCount() / 2)),
+            credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     StoreServer server = StoreServer.start(settings, meters);
-    MetricsEndpoint.start(options.getMetricsAddress(), meters, server::isReady);
+    MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady);
     return new RunningNode(server::close, server.getTermination());
   }
 
@@ -112,7 +120,9 @@ public final class ServerCommand implements Callable<Integer> {
     GatewayServer server =
         GatewayServer.start(
             new GatewaySettings(
-                options.getAddress(), requireOption(options.storeAddresses, "--stores")));
+                options.getAddress(),
+                requireOption(options.storeAddresses, "--stores"),
+                credentials));
     return new RunningNode(server::close, new CompletableFuture<>());
   }
 

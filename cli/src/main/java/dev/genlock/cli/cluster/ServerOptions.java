@@ -37,9 +37,16 @@ final class ServerOptions {
   String host = "127.0.0.1";
 
   @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description =
+          "A copy of the node directory from 'genlock credentials create'. Turns on TLS and tokens.")
+  @Nullable Path credentialsDirectory;
+
+  @Option(
       names = "--insecure",
       description =
-          "Permit a HOST other than loopback, although traffic is neither authenticated nor encrypted.")
+          "Permit a HOST other than loopback without --credentials, although traffic is neither authenticated nor encrypted.")
   boolean insecure;
 
   @Option(
@@ -182,11 +189,16 @@ final class ServerOptions {
       throw GenlockException.invalidArgument(
           "--host must be an address by which other nodes reach this one, but is " + host);
     }
-    if (!insecure && !Stream.of(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
+    if (insecure && credentialsDirectory != null) {
+      throw GenlockException.invalidArgument("--insecure and --credentials are mutually exclusive");
+    }
+    if (!insecure
+        && credentialsDirectory == null
+        && !Stream.of(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
       throw GenlockException.invalidArgument(
           "--host "
               + host
-              + " is not loopback, and traffic is neither authenticated nor encrypted. On a trusted network, add --insecure.");
+              + " is not loopback, and traffic is neither authenticated nor encrypted. Add --credentials or, on a trusted network, --insecure.");
     }
   }
 

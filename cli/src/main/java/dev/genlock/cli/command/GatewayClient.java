@@ -3,15 +3,19 @@ package dev.genlock.cli.command;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.security.ClientCredentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +31,7 @@ public final class GatewayClient {
   private static final int READ_TIMEOUT_MILLIS = 60_000;
 
   private final String baseUrl;
+  private final @Nullable ClientCredentials credentials;
 
   public GatewayClient(String url) {
     String absoluteUrl = url.contains("://") ? url : "http://" + url;
@@ -35,6 +40,13 @@ public final class GatewayClient {
           "--url must be http://host:port, but is " + GenlockException.formatValue(url));
     }
     baseUrl = absoluteUrl.replaceAll("/+$", "");
+    credentials =
+        baseUrl.startsWith("https:") ? ClientCredentials.fromEnvironment(System.getenv()) : null;
+  }
+
+  /** Returns the environment's credentials if the URL is HTTPS, so no token is sent in clear. */
+  public @Nullable ClientCredentials getCredentials() {
+    return credentials;
   }
 
   /** Escapes a user's text for use as one path segment or query value. */
@@ -71,6 +83,11 @@ public final class GatewayClient {
     HttpURLConnection connection;
     try {
       connection = (HttpURLConnection) URI.create(baseUrl + path).toURL().openConnection();
+      if (credentials != null && connection instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(credentials.createHttpsContext().getSocketFactory());
+        https.setRequestProperty("Authorization", credentials.getAuthorizationHeader());
+      }
+      connection.setInstanceFollowRedirects(false);
       connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
       connection.setReadTimeout(READ_TIMEOUT_MILLIS);
       connection.setRequestMethod(method);
@@ -85,6 +102,13 @@ public final class GatewayClient {
         connection.setFixedLengthStreamingMode(body.length);
       }
       connection.connect();
+    } catch (SSLException error) {
+      throw new GenlockException(
+          error.getCause() instanceof CertificateException
+              ? ErrorCode.UNAUTHENTICATED
+              : ErrorCode.UNAVAILABLE,
+          "the TLS handshake with %s failed (%s). GENLOCK_CA_FILE must name the cluster's ca.pem."
+              .formatted(baseUrl, error.getMessage()));
     } catch (IOException | IllegalArgumentException error) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE,
@@ -118,6 +142,12 @@ public final class GatewayClient {
       return reply;
     }
     JsonNode error = reply.path("error");
+    if (status == HttpURLConnection.HTTP_UNAUTHORIZED && !error.has("message")) {
+      // HttpURLConnection discards the body of this reply to a streamed request.
+      throw new GenlockException(
+          ErrorCode.UNAUTHENTICATED,
+          "the token in GENLOCK_TOKEN or GENLOCK_TOKEN_FILE is missing, invalid, expired or revoked");
+    }
     if (!error.has("message")) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE,

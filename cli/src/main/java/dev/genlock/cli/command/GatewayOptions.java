@@ -1,5 +1,6 @@
 package dev.genlock.cli.command;
 
+import dev.genlock.client.ClientOptions;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.cluster.ClusterOptions;
 import java.util.List;
@@ -23,6 +24,13 @@ public final class GatewayOptions {
       client = new GatewayClient(url);
     }
     return client;
+  }
+
+  /**
+   * Returns the default options with this command's credentials, for {@code GenlockClient.connect}.
+   */
+  public ClientOptions getClientOptions() {
+    return ClientOptions.DEFAULT.withCredentials(getClient().getCredentials());
   }
 
   /** Returns the store nodes' client addresses, for {@code GenlockClient.connect}. */

@@ -3,7 +3,6 @@ package dev.genlock.cli.row;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
-import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
@@ -94,7 +93,8 @@ public final class LoadCommand implements Callable<Integer> {
             Set.copyOf(nullTexts));
     LoadResult result;
     try (GenlockClient client =
-            GenlockClient.connect(gatewayOptions.fetchStoreAddresses(), ClientOptions.DEFAULT);
+            GenlockClient.connect(
+                gatewayOptions.fetchStoreAddresses(), gatewayOptions.getClientOptions());
         LoadProgressBar bar = new LoadProgressBar()) {
       result =
           FileLoader.loadFiles(

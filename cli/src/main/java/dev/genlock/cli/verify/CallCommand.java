@@ -88,7 +88,7 @@ final class CallCommand implements Callable<Integer> {
             name,
             prefix,
             storeAddresses,
-            ClientOptions.DEFAULT.withReadTimeout(Duration.ofMillis(readTimeoutMillis)),
+            ClientOptions.fromEnvironment().withReadTimeout(Duration.ofMillis(readTimeoutMillis)),
             Duration.ofNanos((long) (clockUncertaintyMillis * 1e6)),
             historyPath);
     try (CallerGroup callers =

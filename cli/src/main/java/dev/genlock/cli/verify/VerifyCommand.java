@@ -66,6 +66,9 @@ public final class VerifyCommand implements Callable<Integer> {
           "A new directory for the logs and histories. Default: a temporary one, kept only after a failure.")
   @Nullable Path outputDirectory;
 
+  @Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
+  boolean secure;
+
   @Option(names = "--in-namespaces", hidden = true)
   boolean inNamespaces;
 
@@ -140,7 +143,7 @@ public final class VerifyCommand implements Callable<Integer> {
     Verification.Report report =
         Verification.run(
             new Verification.Settings(
-                spec, faults, Duration.ofSeconds(maxFaultSeconds), directory, obstacle),
+                spec, faults, Duration.ofSeconds(maxFaultSeconds), secure, directory, obstacle),
             output::printMessage);
     output.printResult(report, () -> formatReport(report));
     return report.failures().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.REFUSED;

@@ -3,6 +3,7 @@ package dev.genlock.cli.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.genlock.client.ClientOptions;
 import dev.genlock.harness.bench.BenchOptions;
 import dev.genlock.harness.bench.BenchReport;
 import dev.genlock.harness.bench.Benchmark;
@@ -75,7 +76,7 @@ class BenchmarkTest {
 
   @Test
   void workersMergeIntoOneRunAtTheTotalRate(@TempDir Path directory) throws Exception {
-    ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), NO_PROGRESS);
+    ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), ClientOptions.DEFAULT, NO_PROGRESS);
     Instant startTime = Instant.now().plusSeconds(10);
     List<Path> files = List.of(directory.resolve("0.json"), directory.resolve("1.json"));
     try (ExecutorService threads = Executors.newCachedThreadPool()) {

@@ -28,8 +28,10 @@ public final class Authentication implements DecoratingHttpServiceFunction {
   private static final int GRPC_UNAUTHENTICATED = 16;
 
   private final Authenticator authenticator;
+  private final boolean requireTls;
 
-  public Authentication(Authenticator authenticator) {
+  public Authentication(Authenticator authenticator, boolean requireTls) {
+    this.requireTls = requireTls;
     this.authenticator = authenticator;
   }
 
@@ -41,6 +43,11 @@ public final class Authentication implements DecoratingHttpServiceFunction {
   @Override
   public HttpResponse serve(
       HttpService delegate, ServiceRequestContext context, HttpRequest request) throws Exception {
+    if (requireTls && !context.sessionProtocol().isTls()) {
+      return createRejection(
+          request.contentType(),
+          GenlockException.invalidArgument("this gateway accepts only TLS; use an https:// URL"));
+    }
     if (!PUBLIC_PATHS.contains(context.path())) {
       try {
         context.setAttr(

@@ -1,5 +1,6 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.client.ClientOptions;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.cluster.LocalCluster;
@@ -59,13 +60,16 @@ public final class Benchmark {
 
   private BenchReport.Series measureGenlock(
       List<Address> addresses, @Nullable LocalCluster cluster) {
-    ClusterSetup.run(workload, addresses, progress);
+    ClientOptions clientOptions =
+        cluster == null ? ClientOptions.fromEnvironment() : cluster.getClientOptions();
+    ClusterSetup.run(workload, addresses, clientOptions, progress);
     List<LocalNode> nodes = cluster == null ? List.of() : cluster.getNodes();
     CpuMeter serverCpu =
         new CpuMeter(() -> nodes.stream().flatMap(node -> node.findProcess().stream()).toList());
     EventLog events = new EventLog(progress);
     try (NettyNetwork network = new NettyNetwork();
-        GenlockTarget target = new GenlockTarget(workload, addresses, network, events)) {
+        GenlockTarget target =
+            new GenlockTarget(workload, addresses, clientOptions, network, events)) {
       LoadRunner runner = createRunner(target, network, serverCpu, events);
       try (RolloutDriver rollouts = target.createRolloutDriver()) {
         rollouts.start();

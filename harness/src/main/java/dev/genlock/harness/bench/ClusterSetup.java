@@ -31,9 +31,13 @@ public final class ClusterSetup {
 
   private ClusterSetup() {}
 
-  public static void run(Workload workload, List<Address> addresses, Consumer<String> progress) {
+  public static void run(
+      Workload workload,
+      List<Address> addresses,
+      ClientOptions baseOptions,
+      Consumer<String> progress) {
     ClientOptions options =
-        ClientOptions.DEFAULT
+        baseOptions
             .withRequestTimeout(Duration.ofMinutes(2))
             .withWriteTimeout(Duration.ofMinutes(2));
     try (GenlockClient client = GenlockClient.connect(addresses, options)) {

@@ -1,5 +1,6 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.json.JsonCodec;
@@ -55,7 +56,9 @@ public final class DistributedBench {
     // An unwritable path fails now, and not after the run.
     Files.write(resultFile, new byte[0]);
     try (NettyNetwork network = new NettyNetwork();
-        GenlockTarget target = new GenlockTarget(workload, addresses, network, events);
+        GenlockTarget target =
+            new GenlockTarget(
+                workload, addresses, ClientOptions.fromEnvironment(), network, events);
         RolloutDriver rollouts = share.index() == 0 ? target.createRolloutDriver() : null) {
       LoadRunner runner =
           new LoadRunner(

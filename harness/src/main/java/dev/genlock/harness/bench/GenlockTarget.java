@@ -26,18 +26,25 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class GenlockTarget implements Target {
   private final Workload workload;
   private final List<Address> addresses;
+  private final ClientOptions clientOptions;
   private final NettyNetwork network;
   private final EventLog events;
   private final GenlockClient adminClient;
   private final ManifestCache manifests;
   private final List<GenlockClient> clients = new CopyOnWriteArrayList<>();
 
-  GenlockTarget(Workload workload, List<Address> addresses, NettyNetwork network, EventLog events) {
+  GenlockTarget(
+      Workload workload,
+      List<Address> addresses,
+      ClientOptions clientOptions,
+      NettyNetwork network,
+      EventLog events) {
+    this.clientOptions = clientOptions;
     this.workload = workload;
     this.addresses = addresses;
     this.network = network;
     this.events = events;
-    adminClient = GenlockClient.connect(addresses, ClientOptions.DEFAULT);
+    adminClient = GenlockClient.connect(addresses, clientOptions);
     manifests = new ManifestCache(adminClient);
   }
 
@@ -113,7 +120,7 @@ final class GenlockTarget implements Target {
 
   private GenlockClient createClient(EventLoop loop) {
     ClientOptions options =
-        ClientOptions.DEFAULT
+        clientOptions
             .withReadTimeout(workload.getSpec().reads().toTimeout())
             .withWriteTimeout(WriteLoad.TIMEOUT);
     GenlockClient client = GenlockClient.create(addresses, options, network, loop);

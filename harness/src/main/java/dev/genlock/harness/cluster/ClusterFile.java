@@ -8,13 +8,15 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The contents of {@code cluster.json}, which marks a directory as a local cluster's. */
 record ClusterFile(int version, ClusterOptions options) {
   private static final String FILE_NAME = "cluster.json";
   private static final int CURRENT_VERSION = 1;
-  private static final JsonMapper MAPPER = JsonMapper.shared();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   static Optional<ClusterOptions> readOptions(Path directory) {
     Path file = directory.resolve(FILE_NAME);

@@ -11,19 +11,21 @@ import java.util.Map;
  * @param basePort the gateway's port, and the first of the cluster's {@link #PORT_COUNT} ports
  * @param jvmOptions appended to every node's computed JVM options, which they override
  * @param cpusByRole the CPUs to which {@code taskset} pins each role; an absent role is not pinned
+ * @param secure whether nodes use TLS and tokens, from the cluster's credentials directory
  */
 public record ClusterOptions(
     int basePort,
     int registryNodeCount,
     int storeNodeCount,
     List<String> jvmOptions,
-    Map<NodeRole, List<Integer>> cpusByRole) {
+    Map<NodeRole, List<Integer>> cpusByRole,
+    boolean secure) {
   public static final int PORT_COUNT = 200;
   public static final int DEFAULT_BASE_PORT = 7700;
   private static final int MAX_STORE_NODE_COUNT = 50;
 
   public static final ClusterOptions DEFAULT =
-      new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of());
+      new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of(), false);
 
   public ClusterOptions {
     checkRange("base port", basePort, 1024, 65536 - PORT_COUNT);
@@ -37,7 +39,8 @@ public record ClusterOptions(
   }
 
   public ClusterOptions withBasePort(int port) {
-    return new ClusterOptions(port, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole);
+    return new ClusterOptions(
+        port, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure);
   }
 
   /** Selects a port range that is unused now. */
@@ -46,22 +49,29 @@ public record ClusterOptions(
   }
 
   public ClusterOptions withRegistryNodeCount(int count) {
-    return new ClusterOptions(basePort, count, storeNodeCount, jvmOptions, cpusByRole);
+    return new ClusterOptions(basePort, count, storeNodeCount, jvmOptions, cpusByRole, secure);
   }
 
   public ClusterOptions withStoreNodeCount(int count) {
-    return new ClusterOptions(basePort, registryNodeCount, count, jvmOptions, cpusByRole);
+    return new ClusterOptions(basePort, registryNodeCount, count, jvmOptions, cpusByRole, secure);
   }
 
   public ClusterOptions withJvmOptions(List<String> options) {
-    return new ClusterOptions(basePort, registryNodeCount, storeNodeCount, options, cpusByRole);
+    return new ClusterOptions(
+        basePort, registryNodeCount, storeNodeCount, options, cpusByRole, secure);
+  }
+
+  public ClusterOptions withSecure(boolean enabled) {
+    return new ClusterOptions(
+        basePort, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, enabled);
   }
 
   /** Pins all nodes of {@code role} to {@code cpus}, which they share. Needs {@code taskset}. */
   public ClusterOptions withCpus(NodeRole role, List<Integer> cpus) {
     Map<NodeRole, List<Integer>> updated = new HashMap<>(cpusByRole);
     updated.put(role, List.copyOf(cpus));
-    return new ClusterOptions(basePort, registryNodeCount, storeNodeCount, jvmOptions, updated);
+    return new ClusterOptions(
+        basePort, registryNodeCount, storeNodeCount, jvmOptions, updated, secure);
   }
 
   private static void checkRange(String name, int value, int minimum, int maximum) {

@@ -2,19 +2,23 @@ package dev.genlock.harness.cluster;
 
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.security.ClientCredentials;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Asks local nodes over HTTP whether they serve. */
 public final class HealthProbe implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpCaller http;
+
+  public HealthProbe(@Nullable ClientCredentials credentials) {
+    http = new HttpCaller(credentials);
+  }
 
   public boolean isReady(LocalNode node) {
     return fetchBody(node.getMetricsUrl().resolve("/health")).isPresent();
@@ -33,8 +37,7 @@ public final class HealthProbe implements AutoCloseable {
 
   private Optional<byte[]> fetchBody(URI url) {
     return http.sendAsync(
-            HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT).build(),
-            BodyHandlers.ofByteArray())
+            HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT), BodyHandlers.ofByteArray())
         .thenApply(
             response -> Optional.of(response.body()).filter(_ -> response.statusCode() == 200))
         .exceptionally(_ -> Optional.empty())

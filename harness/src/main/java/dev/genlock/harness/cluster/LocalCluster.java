@@ -2,9 +2,12 @@ package dev.genlock.harness.cluster;
 
 import static dev.genlock.harness.cluster.Polling.waitUntil;
 
+import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.credentials.Authority;
+import dev.genlock.protocol.security.ClientCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
     this.options = options;
     this.hosts = hosts;
     this.nodes = createNodes(this.directory, options);
-    this.launcher = new NodeLauncher(options, nodes, !temporary);
+    this.launcher = new NodeLauncher(options, nodes, getAuthority().getNodeDirectory(), !temporary);
     this.cleanupHook = temporary ? new Thread(this::destroy, "local-cluster-cleanup") : null;
   }
 
@@ -109,6 +113,40 @@ public final class LocalCluster implements AutoCloseable {
     return directory;
   }
 
+  /** Returns the credentials directory, which exists only in a secure cluster. */
+  public Authority getAuthority() {
+    return new Authority(directory.resolve("credentials"));
+  }
+
+  /** Creates the credentials of a secure cluster, unless they exist. Starting it does so too. */
+  public void createCredentials() {
+    if (options.secure() && !Files.exists(getAuthority().directory())) {
+      Authority.create(
+          getAuthority().directory(),
+          nodes.stream().map(node -> node.getAddress().host()).toList());
+    }
+  }
+
+  /** Returns the admin's credentials, or null if the cluster is not secure. */
+  public @Nullable ClientCredentials getCredentials() {
+    return options.secure() ? getAuthority().getAdminCredentials() : null;
+  }
+
+  public ClientOptions getClientOptions() {
+    return ClientOptions.DEFAULT.withCredentials(getCredentials());
+  }
+
+  /** Returns the variables with which a client process finds {@link #getCredentials}. */
+  public Map<String, String> getClientEnvironment() {
+    Map<String, String> variables = new TreeMap<>();
+    if (options.secure()) {
+      variables.put(ClientCredentials.CA_FILE_VARIABLE, getAuthority().getCaFile().toString());
+      variables.put(
+          ClientCredentials.TOKEN_FILE_VARIABLE, getAuthority().getAdminTokenFile().toString());
+    }
+    return variables;
+  }
+
   /** Returns the gateway's URL. */
   public URI getUrl() {
     return getNodes(NodeRole.GATEWAY).getFirst().getMetricsUrl();
@@ -142,6 +180,7 @@ public final class LocalCluster implements AutoCloseable {
           findOptions(directory).ifPresent(this::checkCompatible);
           List<LocalNode> missingNodes = nodes.stream().filter(node -> !isRunning(node)).toList();
           missingNodes.forEach(LocalCluster::checkPortsFree);
+          createCredentials();
           ClusterFile.writeOptions(directory, options);
           Map<LocalNode, Process> launched = new LinkedHashMap<>();
           try {
@@ -240,7 +279,12 @@ public final class LocalCluster implements AutoCloseable {
           "the cluster in %s has base port %d, which cannot be changed to %d"
               .formatted(directory, existing.basePort(), options.basePort()));
     }
-    if (!nodes.containsAll(createNodes(directory, existing))) {
+    if (options.secure() != existing.secure() && nodes.stream().anyMatch(LocalCluster::isRunning)) {
+      throw GenlockException.invalidArgument(
+          "the cluster in %s is running %s TLS; stop it before changing that"
+              .formatted(directory, existing.secure() ? "with" : "without"));
+    }
+    if (!nodes.containsAll(createNodes(directory, existing.withSecure(options.secure())))) {
       throw GenlockException.invalidArgument(
           "the cluster in %s has %d registry and %d store nodes, which cannot be reduced"
               .formatted(directory, existing.registryNodeCount(), existing.storeNodeCount()));
@@ -259,9 +303,9 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static void waitUntilReady(List<LocalNode> nodes, Map<LocalNode, Process> launched) {
+  private void waitUntilReady(List<LocalNode> nodes, Map<LocalNode, Process> launched) {
     List<LocalNode> pendingNodes = new ArrayList<>(nodes);
-    try (HealthProbe probe = new HealthProbe()) {
+    try (HealthProbe probe = new HealthProbe(getCredentials())) {
       BooleanSupplier allReady =
           () -> {
             for (LocalNode node : nodes) {
@@ -284,7 +328,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** After a restart, nodes are ready before their shards have primaries and all replicas. */
   private void waitUntilShardsServe() {
-    try (HealthProbe probe = new HealthProbe()) {
+    try (HealthProbe probe = new HealthProbe(getCredentials())) {
       if (!waitUntil(
           START_TIMEOUT,
           () ->
@@ -378,7 +422,8 @@ public final class LocalCluster implements AutoCloseable {
             case GATEWAY -> 1;
           };
       for (int number = 1; number <= nodeCount; number++) {
-        nodes.add(new LocalNode(role, number, options.basePort(), directory, hosts));
+        nodes.add(
+            new LocalNode(role, number, options.basePort(), directory, hosts, options.secure()));
       }
     }
     return List.copyOf(nodes);

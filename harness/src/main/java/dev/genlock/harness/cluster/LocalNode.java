@@ -12,7 +12,12 @@ import java.util.Optional;
  * @param number counts from 1 within the role
  */
 public record LocalNode(
-    NodeRole role, int number, int basePort, Path clusterDirectory, NodeHosts hosts) {
+    NodeRole role,
+    int number,
+    int basePort,
+    Path clusterDirectory,
+    NodeHosts hosts,
+    boolean secure) {
   private static final int ZONE_COUNT = 3;
   private static final int PORTS_PER_NODE = 3;
 
@@ -41,7 +46,9 @@ public record LocalNode(
 
   /** Returns the HTTP root under which the node serves {@code /metrics} and {@code /health}. */
   public URI getMetricsUrl() {
-    return URI.create("http://" + new Address(hosts.getHost(getId()), getPorts().getLast()));
+    return URI.create(
+        (secure ? "https://" : "http://")
+            + new Address(hosts.getHost(getId()), getPorts().getLast()));
   }
 
   /** Returns the node's process if it is running. */

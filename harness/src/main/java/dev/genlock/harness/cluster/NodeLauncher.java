@@ -15,10 +15,13 @@ final class NodeLauncher {
 
   private final ClusterOptions options;
   private final List<LocalNode> nodes;
+  private final Path credentialsDirectory;
   private final boolean detached;
 
   /** A node that is not {@code detached} exits when the current process does. */
-  NodeLauncher(ClusterOptions options, List<LocalNode> nodes, boolean detached) {
+  NodeLauncher(
+      ClusterOptions options, List<LocalNode> nodes, Path credentialsDirectory, boolean detached) {
+    this.credentialsDirectory = credentialsDirectory;
     this.options = options;
     this.nodes = nodes;
     this.detached = detached;
@@ -68,7 +71,13 @@ final class NodeLauncher {
     command.addAll(JavaCommand.createCommand(jvmOptions));
     command.addAll(List.of("server", "--role=" + node.role()));
     if (!node.getAddress().host().equals(Ports.HOST)) {
-      command.addAll(List.of("--host=" + node.getAddress().host(), "--insecure"));
+      command.add("--host=" + node.getAddress().host());
+      if (!options.secure()) {
+        command.add("--insecure");
+      }
+    }
+    if (options.secure()) {
+      command.add("--credentials=" + credentialsDirectory);
     }
     command.add("--port=" + node.getAddress().port());
     command.add("--memory=" + resources.memoryBytes());

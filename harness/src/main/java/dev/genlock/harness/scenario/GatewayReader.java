@@ -4,12 +4,12 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.harness.cluster.HttpCaller;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.history.Operation.Read;
 import dev.genlock.harness.history.Operation.RowRead;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -37,7 +37,7 @@ final class GatewayReader implements Actor {
   private final Caller caller;
   private final ScenarioSchema schema;
   private final ScenarioSettings settings;
-  private final HttpClient http;
+  private final HttpCaller http;
   private final URI url;
   private @Nullable Manifest manifest;
 
@@ -45,7 +45,7 @@ final class GatewayReader implements Actor {
       Caller caller,
       ScenarioSchema schema,
       ScenarioSettings settings,
-      HttpClient http,
+      HttpCaller http,
       URI gatewayUrl) {
     this.caller = caller;
     this.schema = schema;
@@ -96,12 +96,11 @@ final class GatewayReader implements Actor {
             .writeValueAsString(
                 Map.of(
                     "deployment", deployment, "manifest", manifestId, "entities", List.of(keys)));
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofString(body))
-            .timeout(TIMEOUT)
-            .build();
+            .timeout(TIMEOUT);
     long invokeNanos = caller.clock().getAsLong();
     return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .handleAsync(

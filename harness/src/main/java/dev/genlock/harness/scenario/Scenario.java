@@ -1,9 +1,9 @@
 package dev.genlock.harness.scenario;
 
+import dev.genlock.harness.cluster.HttpCaller;
 import dev.genlock.harness.history.Operation.QuietPeriod;
 import dev.genlock.protocol.serving.RouteKey;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,7 +45,7 @@ public final class Scenario {
   }
 
   /** Starts a reader that sends its reads to a gateway instead of through the caller's client. */
-  public void startGatewayReader(Caller caller, HttpClient http, URI gatewayUrl) {
+  public void startGatewayReader(Caller caller, HttpCaller http, URI gatewayUrl) {
     startActor(caller, new GatewayReader(caller, schema, settings, http, gatewayUrl));
   }
 

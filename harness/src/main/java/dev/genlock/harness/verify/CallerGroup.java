@@ -5,6 +5,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.cluster.HttpCaller;
 import dev.genlock.harness.history.HistoryFile;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.scenario.Caller;
@@ -14,7 +15,6 @@ import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,8 +34,7 @@ public final class CallerGroup implements AutoCloseable {
   private final Scenario scenario;
   private final HistoryFile historyFile;
   private final NettyNetwork network = new NettyNetwork();
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpCaller http;
   private final LongSupplier clock = Caller.createRealClock();
 
   /**
@@ -56,6 +55,7 @@ public final class CallerGroup implements AutoCloseable {
   /** Starts the readers and writers, which wait until an operator has created the definitions. */
   public CallerGroup(Settings settings, CallerLoad load) throws IOException {
     this.settings = settings;
+    http = new HttpCaller(settings.clientOptions().credentials());
     scenario = new Scenario(new ScenarioSchema(settings.prefix()), load.toSettings());
     historyFile = new HistoryFile(settings.historyPath(), settings.clockUncertainty().toNanos());
     for (int number = 1; number <= load.readerCount(); number++) {
@@ -93,7 +93,7 @@ public final class CallerGroup implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    http.shutdownNow();
+    http.close();
     network.close();
     historyFile.close();
   }

@@ -42,12 +42,13 @@ final class TestBed implements NodeHosts, AutoCloseable {
   private final Optional<Namespaces> namespaces;
   private final Optional<WallClocks> clocks;
   private final LocalCluster cluster;
-  private final HealthProbe probe = new HealthProbe();
+  private final HealthProbe probe;
   private @Nullable Process client;
 
   TestBed(
       Path directory,
       WorkloadSpec.Cluster size,
+      boolean secure,
       Optional<Namespaces> namespaces,
       Optional<WallClocks> clocks) {
     this.directory = directory;
@@ -56,10 +57,13 @@ final class TestBed implements NodeHosts, AutoCloseable {
     ClusterOptions options =
         ClusterOptions.DEFAULT
             .withFreeBasePort()
+            .withSecure(secure)
             .withRegistryNodeCount(Math.max(size.registryNodeCount(), MIN_REGISTRY_NODE_COUNT))
             .withStoreNodeCount(Math.max(size.storeNodeCount(), MIN_STORE_NODE_COUNT))
             .withJvmOptions(Verification.createJvmOptions("-Xmx512m"));
     cluster = LocalCluster.create(directory, options, this);
+    cluster.createCredentials();
+    probe = new HealthProbe(cluster.getCredentials());
     namespaces.ifPresent(
         mounts -> cluster.getNodes().forEach(node -> mounts.mountDisk(node.getDataDirectory())));
   }
@@ -122,11 +126,11 @@ final class TestBed implements NodeHosts, AutoCloseable {
                     .map(Address::toString)
                     .collect(Collectors.joining(","))));
     command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().keySet().removeIf(name -> name.startsWith("GENLOCK_"));
+    builder.environment().putAll(cluster.getClientEnvironment());
     client =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(getLogFile(CLIENT_ID).toFile())
-            .start();
+        builder.redirectErrorStream(true).redirectOutput(getLogFile(CLIENT_ID).toFile()).start();
   }
 
   /** Makes the client process run its final calls. The result completes with its exit. */

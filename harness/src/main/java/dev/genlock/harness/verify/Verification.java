@@ -1,6 +1,5 @@
 package dev.genlock.harness.verify;
 
-import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.Polling;
@@ -45,6 +44,7 @@ public final class Verification {
       WorkloadSpec workload,
       List<Fault> faults,
       Duration maxFaultDuration,
+      boolean secure,
       Path directory,
       @Nullable String namespaceObstacle) {}
 
@@ -110,7 +110,8 @@ public final class Verification {
     List<String> failures = new ArrayList<>();
     List<FaultSchedule.Round> rounds;
 
-    try (TestBed testBed = new TestBed(directory, workload.cluster(), namespaces, clocks)) {
+    try (TestBed testBed =
+        new TestBed(directory, workload.cluster(), settings.secure(), namespaces, clocks)) {
       LocalCluster cluster = testBed.getCluster();
       cluster.startMissingNodes();
       testBed.startClient(createClientArguments(load, historyFiles.getLast()));
@@ -119,7 +120,7 @@ public final class Verification {
               GROUP_NAME,
               DEFAULT_PREFIX,
               cluster.getStoreAddresses(),
-              ClientOptions.DEFAULT,
+              cluster.getClientOptions(),
               CLOCK_UNCERTAINTY,
               historyFiles.getFirst());
       try (CallerGroup callers = new CallerGroup(group, load)) {

@@ -19,7 +19,7 @@ public final class AdminCodec {
   }
 
   public static AdminEnvelope decodeRequest(byte[] bytes) {
-    return MessageCodec.decodeVersioned(REQUEST_V1, bytes, AdminEnvelope.class);
+    return MessageCodec.decodeRequest(REQUEST_V1, bytes, 0, bytes.length, AdminEnvelope.class);
   }
 
   public static byte[] encodeReply(Object reply) {

@@ -1,6 +1,7 @@
 package dev.genlock.protocol.netty;
 
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameHandler;
 import io.netty.buffer.ByteBuf;
@@ -9,9 +10,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +38,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final int PREAMBLE_BYTES = 8;
   private static final int MIN_CHUNK_BYTES = 2 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /** Budgets count whole units, so that small frames touch no shared counter. */
+  private static final long BUDGET_UNIT_BYTES = 16 << 10;
+
   private static final byte[] NO_BYTES = new byte[0];
 
   private final NettyEventLoop loop;
@@ -44,6 +52,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private @Nullable FrameHandler handler;
   private @Nullable Channel channel;
+  private @Nullable PortBudget budget;
+  private long budgetedBytes;
+  private @Nullable Principal principal;
+  private volatile boolean unauthenticated;
   private boolean established;
   private volatile @Nullable String closeReason;
 
@@ -71,8 +83,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   static NettyConnection createAccepted(
-      NettyEventLoop loop, String peer, Function<Connection, FrameHandler> createHandler) {
-    return new NettyConnection(loop, peer, null, createHandler);
+      NettyEventLoop loop,
+      String peer,
+      PortBudget budget,
+      Function<Connection, FrameHandler> createHandler) {
+    NettyConnection connection = new NettyConnection(loop, peer, null, createHandler);
+    connection.budget = budget;
+    return connection;
+  }
+
+  void setPrincipal(Principal peerPrincipal) {
+    principal = peerPrincipal;
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return Objects.requireNonNull(principal, "the peer has not been authenticated");
   }
 
   @Override
@@ -97,6 +123,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (chunk == null || chunk.writableBytes() < byteCount) {
       if (getUnsentBytes() + byteCount > MAX_UNSENT_BYTES) {
         closeWithWarning("the peer has not consumed " + getUnsentBytes() + " bytes");
+        return;
+      }
+      if (!updateBudget(byteCount)) {
         return;
       }
       chunk = reserveChunk(byteCount);
@@ -139,6 +168,24 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     writeChunk();
     channel.flush();
+    updateBudget(0);
+  }
+
+  /** Reports the buffered bytes to the port's budget. Returns false after closing for it. */
+  private boolean updateBudget(int addedBytes) {
+    if (budget == null) {
+      return true;
+    }
+    long bytes = closeReason != null ? 0 : incompleteInput.length + getUnsentBytes() + addedBytes;
+    long previousBytes = budgetedBytes;
+    budgetedBytes = bytes / BUDGET_UNIT_BYTES * BUDGET_UNIT_BYTES;
+    if (budgetedBytes == previousBytes || budget.updateUse(previousBytes, budgetedBytes)) {
+      return true;
+    }
+    closeWithWarning(
+        "it needs %d bytes of buffers, and the port's limit of %d bytes is reached"
+            .formatted(bytes, budget.getMaxBytes()));
+    return false;
   }
 
   private long getUnsentBytes() {
@@ -182,6 +229,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (createHandler != null) {
       context.channel().config().setAutoRead(context.channel().isWritable());
+      updateBudget(0);
     }
   }
 
@@ -191,6 +239,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     try {
       if (closeReason == null && handler != null) {
         receive(input, handler);
+        updateBudget(0);
       }
     } finally {
       input.release();
@@ -275,6 +324,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void closeAfterError(Throwable error) {
+    if (error instanceof DecoderException && error.getCause() instanceof SSLException) {
+      // The message may quote the bytes received.
+      closeWithReason("the peer sent an invalid TLS record, or refused this process's certificate");
+      return;
+    }
     closeWithReason(
         error instanceof IOException ? String.valueOf(error.getMessage()) : error.toString());
     if (error instanceof Error) {
@@ -288,7 +342,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closeWithReason("closed by the peer");
+    closeWithReason(
+        preambleReceived
+            ? "closed by the peer"
+            : "closed by the peer before its preamble; it may require TLS credentials (GENLOCK_CA_FILE) or be at its connection limit");
   }
 
   @Override
@@ -299,6 +356,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public @Nullable String getCloseReason() {
     return closeReason;
+  }
+
+  @Override
+  public boolean isUnauthenticated() {
+    return unauthenticated;
+  }
+
+  synchronized void closeAsUnauthenticated(String reason) {
+    if (closeReason == null) {
+      unauthenticated = true;
+      closeWithReason(reason);
+    }
   }
 
   private void closeWithWarning(String reason) {
@@ -326,6 +395,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       sendChunk = null;
     }
     incompleteInput = NO_BYTES;
+    updateBudget(0);
     if (handler != null) {
       handler.onClosed();
     }

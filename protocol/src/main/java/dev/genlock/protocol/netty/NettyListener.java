@@ -3,6 +3,8 @@ package dev.genlock.protocol.netty;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.security.Authenticator;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
@@ -13,11 +15,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,18 +32,29 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
   private static final long ACCEPT_BACKOFF_NANOS = 1_000_000_000L;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
+  /**
+   * Who may connect to a port.
+   *
+   * @param tls null for a port without TLS, which trusts every peer
+   */
+  record Policy(@Nullable SslContext tls, Authenticator authenticator, PortBudget budget) {}
+
   private final Channel serverChannel;
+  private final Policy policy;
   private final List<NettyEventLoop> loops;
   private final Function<Connection, FrameHandler> createHandler;
   private final ChannelGroup acceptedChannels =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
   private int nextLoopIndex;
+  private boolean atConnectionLimit;
 
   private NettyListener(
       Channel serverChannel,
+      Policy policy,
       List<NettyEventLoop> loops,
       Function<Connection, FrameHandler> createHandler) {
     this.serverChannel = serverChannel;
+    this.policy = policy;
     this.loops = loops;
     this.createHandler = createHandler;
   }
@@ -47,9 +62,10 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
   static NettyListener bind(
       Channel serverChannel,
       Address address,
+      Policy policy,
       List<NettyEventLoop> loops,
       Function<Connection, FrameHandler> createHandler) {
-    NettyListener listener = new NettyListener(serverChannel, loops, createHandler);
+    NettyListener listener = new NettyListener(serverChannel, policy, loops, createHandler);
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     serverChannel.pipeline().addLast(listener);
@@ -72,10 +88,34 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel channel = NettyNetwork.configureChannel((Channel) message);
+    boolean admitted = policy.budget.tryAddConnection();
+    if (!admitted && !atConnectionLimit) {
+      LOG.warn(
+          "refusing connections to {}: the limit is {}",
+          serverChannel.localAddress(),
+          policy.budget.getMaxConnectionCount());
+    }
+    atConnectionLimit = !admitted;
+    if (!admitted) {
+      channel.unsafe().closeForcibly();
+      return;
+    }
+    channel.closeFuture().addListener(closed -> policy.budget.removeConnection());
     NettyEventLoop loop = loops.get(nextLoopIndex);
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
     String peer = String.valueOf(channel.remoteAddress());
-    channel.pipeline().addLast(NettyConnection.createAccepted(loop, peer, createHandler));
+    NettyConnection connection =
+        NettyConnection.createAccepted(loop, peer, policy.budget, createHandler);
+    if (policy.tls == null) {
+      connection.setPrincipal(Principal.TRUSTED);
+    } else {
+      channel
+          .pipeline()
+          .addLast(
+              policy.tls.newHandler(channel.alloc()),
+              new Handshake.Server(connection, policy.authenticator));
+    }
+    channel.pipeline().addLast(connection);
     if (loop.getExecutor().register(channel).cause() == null) {
       acceptedChannels.add(channel);
     }

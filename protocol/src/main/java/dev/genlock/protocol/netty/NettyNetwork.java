@@ -1,6 +1,8 @@
 package dev.genlock.protocol.netty;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.security.ClientCredentials;
+import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -12,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -29,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +58,19 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private volatile Thread.UncaughtExceptionHandler uncaughtExceptionHandler =
       (thread, error) -> LOG.error("uncaught exception on {}", thread.getName(), error);
 
+  private final @Nullable NodeCredentials nodeCredentials;
+  private final @Nullable ClientCredentials outboundCredentials;
+
+  public NettyNetwork() {
+    this(null);
+  }
+
+  /** Creates a node's network. With {@code credentials}, every connection uses TLS. */
+  public NettyNetwork(@Nullable NodeCredentials credentials) {
+    nodeCredentials = credentials;
+    outboundCredentials = credentials == null ? null : credentials.createClientCredentials();
+  }
+
   /** Starts a loop on a new thread, which runs until this network is closed. */
   public EventLoop createLoop(String threadName) {
     NettyEventLoop loop =
@@ -74,17 +91,45 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public Network withCredentials(ClientCredentials credentials) {
+    // An unreadable file fails here, on the caller's thread.
+    credentials.getNettyContext();
+    return new Network() {
+      @Override
+      public Connection connect(Address address, EventLoop loop, FrameHandler handler) {
+        return openConnection(address, loop, handler, credentials);
+      }
+
+      @Override
+      public Listener listen(
+          Address address,
+          List<EventLoop> loops,
+          Function<Connection, FrameHandler> createHandler) {
+        return NettyNetwork.this.listen(address, loops, createHandler);
+      }
+    };
+  }
+
+  @Override
   public Connection connect(Address address, EventLoop loop, FrameHandler handler) {
+    return openConnection(address, loop, handler, outboundCredentials);
+  }
+
+  private Connection openConnection(
+      Address address,
+      EventLoop loop,
+      FrameHandler handler,
+      @Nullable ClientCredentials credentials) {
     NettyConnection connection =
         NettyConnection.createOutbound((NettyEventLoop) loop, address.toString(), handler);
     if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
-      openChannel(connection, new InetSocketAddress(address.host(), address.port()));
+      openChannel(connection, new InetSocketAddress(address.host(), address.port()), credentials);
     } else {
       // A name lookup blocks, so it must not run on the loop.
       resolver.execute(
           () -> {
             InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-            loop.execute(() -> openChannel(connection, resolved));
+            loop.execute(() -> openChannel(connection, resolved, credentials));
           });
     }
     return connection;
@@ -97,7 +142,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return new Bootstrap().group(((NettyEventLoop) loop).getExecutor()).channelFactory(factory);
   }
 
-  private void openChannel(NettyConnection connection, InetSocketAddress address) {
+  private void openChannel(
+      NettyConnection connection,
+      InetSocketAddress address,
+      @Nullable ClientCredentials credentials) {
     if (address.isUnresolved()) {
       connection.closeWithReason("cannot resolve host name " + address.getHostString());
       return;
@@ -105,7 +153,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     ChannelFuture unused =
         createBootstrap(connection.getLoop())
-            .handler(connection)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (credentials != null) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              credentials.getNettyContext().newHandler(channel.alloc()),
+                              new Handshake.Client(connection, credentials));
+                    }
+                    channel.pipeline().addLast(connection);
+                  }
+                })
             .connect(address)
             .addListener(
                 result -> {
@@ -139,12 +200,42 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return channel;
   }
 
+  /** With credentials, the port accepts only nodes. */
   @Override
   public Listener listen(
       Address address, List<EventLoop> loops, Function<Connection, FrameHandler> createHandler) {
+    return bindPort(
+        address,
+        true,
+        PortBudget.createForNodes(Runtime.getRuntime().maxMemory()),
+        loops,
+        createHandler);
+  }
+
+  /** As {@link #listen}, but also accepts tokens, and bounds the memory of the connections. */
+  public Listener listenForClients(
+      Address address, List<EventLoop> loops, Function<Connection, FrameHandler> createHandler) {
+    return bindPort(
+        address,
+        false,
+        PortBudget.createForClients(Runtime.getRuntime().maxMemory()),
+        loops,
+        createHandler);
+  }
+
+  Listener bindPort(
+      Address address,
+      boolean nodesOnly,
+      PortBudget budget,
+      List<EventLoop> loops,
+      Function<Connection, FrameHandler> createHandler) {
     return NettyListener.bind(
         useEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel(),
         address,
+        new NettyListener.Policy(
+            nodeCredentials == null ? null : nodeCredentials.createServerContext(nodesOnly),
+            NodeCredentials.getAuthenticator(nodeCredentials),
+            budget),
         loops.stream().map(NettyEventLoop.class::cast).toList(),
         createHandler);
   }

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.transport;
 
+import dev.genlock.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,16 @@ public interface Connection {
 
   /** Closes the connection, which later calls {@link FrameHandler#onClosed}. Thread-safe. */
   void close();
+
+  /** Returns the peer of an accepted connection. */
+  default Principal getPrincipal() {
+    return Principal.TRUSTED;
+  }
+
+  /** Returns whether the connection closed because a token or certificate was not accepted. */
+  default boolean isUnauthenticated() {
+    return false;
+  }
 
   /** Returns why the connection closed, for error messages, or null if it is open or unknown. */
   default @Nullable String getCloseReason() {

@@ -3,8 +3,10 @@ package dev.genlock.protocol.transport;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -12,13 +14,26 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  * sealed interface needs {@code @JsonTypeInfo(use = SIMPLE_NAME)}.
  */
 public final class MessageCodec {
-  private static final CBORMapper MAPPER =
-      CBORMapper.builder()
-          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
-          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .build();
+  /** Bounds the objects that one client request decodes into, which its length does not. */
+  private static final long MAX_REQUEST_TOKEN_COUNT = 1_000_000;
+
+  private static final int MAX_REQUEST_DEPTH = 32;
+  private static final CBORMapper MAPPER = createMapper(StreamReadConstraints.defaults());
+  private static final CBORMapper REQUEST_MAPPER =
+      createMapper(
+          StreamReadConstraints.builder()
+              .maxTokenCount(MAX_REQUEST_TOKEN_COUNT)
+              .maxNestingDepth(MAX_REQUEST_DEPTH)
+              .build());
 
   private MessageCodec() {}
+
+  private static CBORMapper createMapper(StreamReadConstraints limits) {
+    return CBORMapper.builder(CBORFactory.builder().streamReadConstraints(limits).build())
+        .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .build();
+  }
 
   public static byte[] encode(Object value) {
     return MAPPER.writeValueAsBytes(value);
@@ -29,8 +44,25 @@ public final class MessageCodec {
   }
 
   private static <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
+    return decode(MAPPER, bytes, offset, length, type);
+  }
+
+  /**
+   * Decodes a client's input, whose first byte must be {@code expectedFormat}. It limits the number
+   * of values, and refuses null in any component that is not declared nullable.
+   */
+  public static <T> T decodeRequest(
+      byte expectedFormat, byte[] bytes, int offset, int length, Class<T> type) {
+    checkFormat(expectedFormat, bytes, offset, length, type);
+    T request = decode(REQUEST_MAPPER, bytes, offset + 1, length - 1, type);
+    NullCheck.checkValue(type.getSimpleName(), request);
+    return request;
+  }
+
+  private static <T> T decode(
+      CBORMapper mapper, byte[] bytes, int offset, int length, Class<T> type) {
     try {
-      return MAPPER.readValue(bytes, offset, length, type);
+      return mapper.readValue(bytes, offset, length, type);
     } catch (JacksonException e) {
       throw new GenlockException(
           ErrorCode.INVALID_ARGUMENT,
@@ -49,13 +81,18 @@ public final class MessageCodec {
 
   /** Decodes the output of {@link #encodeVersioned}, and refuses any other format. */
   public static <T> T decodeVersioned(byte expectedFormat, byte[] bytes, Class<T> type) {
-    if (bytes.length == 0 || bytes[0] != expectedFormat) {
+    checkFormat(expectedFormat, bytes, 0, bytes.length, type);
+    return decode(bytes, 1, bytes.length - 1, type);
+  }
+
+  private static void checkFormat(
+      byte expectedFormat, byte[] bytes, int offset, int length, Class<?> type) {
+    if (length == 0 || bytes[offset] != expectedFormat) {
       throw GenlockException.invalidArgument(
           "%s has format %s; expected %d"
               .formatted(
-                  type.getSimpleName(), bytes.length == 0 ? "none" : bytes[0], expectedFormat));
+                  type.getSimpleName(), length == 0 ? "none" : bytes[offset], expectedFormat));
     }
-    return decode(bytes, 1, bytes.length - 1, type);
   }
 
   /** Returns a {@link FrameType#MESSAGE} frame. */

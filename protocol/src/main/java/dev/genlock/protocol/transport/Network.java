@@ -1,6 +1,7 @@
 package dev.genlock.protocol.transport;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.security.ClientCredentials;
 import java.util.List;
 import java.util.function.Function;
 
@@ -8,6 +9,11 @@ import java.util.function.Function;
 public interface Network {
   /** Starts to connect and returns at once. Must be called on {@code loop}. */
   Connection connect(Address address, EventLoop loop, FrameHandler handler);
+
+  /** Returns a view of this network that connects with TLS and presents {@code credentials}. */
+  default Network withCredentials(ClientCredentials credentials) {
+    throw new UnsupportedOperationException(getClass().getName() + " has no TLS");
+  }
 
   /**
    * Accepts connections and spreads them over {@code loops}. {@code createHandler} runs on the new

@@ -1,12 +1,16 @@
 package dev.genlock.registry.ratis;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.security.NodeCredentials;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -40,7 +44,8 @@ final class RatisGroup implements AutoCloseable {
       MemberDirectory directory,
       RpcGuard guard,
       RatisStateMachine stateMachine,
-      int snapshotInterval)
+      int snapshotInterval,
+      @Nullable NodeCredentials credentials)
       throws IOException {
     // Ratis would otherwise end the JVM when it cannot bind its port.
     ExitUtils.disableSystemExit();
@@ -50,12 +55,21 @@ final class RatisGroup implements AutoCloseable {
         directory.getFounders().contains(member) ? directory.getFounders() : List.of();
     RaftProperties properties =
         RatisProperties.create(member, directory.getStorageDirectory(), snapshotInterval);
+    Parameters parameters = GuardedGrpc.configure(properties, guard);
+    if (credentials != null) {
+      GrpcConfigKeys.TLS.setConf(
+          parameters,
+          new GrpcTlsConfig(
+              credentials.getKeyManagers().getKeyManagers()[0],
+              credentials.getTrustManager(),
+              /* mTlsEnabled= */ true));
+    }
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(member.getPeerId())
             .setGroup(RaftGroup.valueOf(directory.getGroupId(), toPeers(initialVoters)))
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setParameters(GuardedGrpc.configure(properties, guard))
+            .setParameters(parameters)
             .setProperties(properties)
             .setStateMachine(stateMachine)
             .build();

@@ -1,6 +1,7 @@
 package dev.genlock.registry.ratis;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -52,7 +53,8 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
       Path dataDirectory,
       boolean format,
       boolean vouchForDisk,
-      int snapshotInterval) {}
+      int snapshotInterval,
+      @Nullable NodeCredentials credentials) {}
 
   private final Settings settings;
   private final EventLoop loop;
@@ -309,7 +311,8 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
                     directory,
                     new RpcGuard(directory.getMember().getPeerId(), gate, sync),
                     new RatisStateMachine(loop, listener, sync, onFatalError),
-                    settings.snapshotInterval());
+                    settings.snapshotInterval(),
+                    settings.credentials());
           } catch (IOException | RuntimeException e) {
             onFatalError.accept(e);
           }

@@ -65,7 +65,8 @@ public final class RegistryServer implements AutoCloseable {
                 settings.dataDirectory(),
                 settings.format(),
                 settings.vouchForDisk(),
-                RatisLog.DEFAULT_SNAPSHOT_INTERVAL),
+                RatisLog.DEFAULT_SNAPSHOT_INTERVAL,
+                settings.credentials()),
             loop,
             network,
             this::fail);
@@ -87,7 +88,7 @@ public final class RegistryServer implements AutoCloseable {
   /** As {@link #start(RegistrySettings)}, with another catalog. */
   public static RegistryServer start(
       RegistrySettings settings, Function<CatalogHost, Catalog> createCatalog) {
-    NettyNetwork network = new NettyNetwork();
+    NettyNetwork network = new NettyNetwork(settings.credentials());
     try {
       RegistryServer server = new RegistryServer(settings, network, createCatalog);
       network.listen(settings.node().address(), List.of(server.loop), server::accept);

@@ -1,9 +1,11 @@
 package dev.genlock.registry.server;
 
+import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.registry.catalog.ReplicatedCatalog;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a registry process.
@@ -16,6 +18,7 @@ import java.time.Duration;
  * @param vouchForDisk the operator's statement that the disk is not an old copy, which lets the
  *     node vote without hearing from the other voters first
  * @param rollbackWindow how long the generations of a rollback target stay pinned
+ * @param credentials null for a node without TLS
  */
 public record RegistrySettings(
     RegistryNodeSettings node,
@@ -23,8 +26,9 @@ public record RegistrySettings(
     Path dataDirectory,
     boolean format,
     boolean vouchForDisk,
-    Duration rollbackWindow) {
-  /** Creates settings with the default rollback window. */
+    Duration rollbackWindow,
+    @Nullable NodeCredentials credentials) {
+  /** Creates settings with the default rollback window and without TLS. */
   public RegistrySettings(
       RegistryNodeSettings node,
       int consensusPort,
@@ -37,11 +41,13 @@ public record RegistrySettings(
         dataDirectory,
         format,
         vouchForDisk,
-        ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW);
+        ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW,
+        null);
   }
 
   /** Returns the settings of a later start, for which the operator has not vouched. */
   RegistrySettings withoutVouching() {
-    return new RegistrySettings(node, consensusPort, dataDirectory, format, false, rollbackWindow);
+    return new RegistrySettings(
+        node, consensusPort, dataDirectory, format, false, rollbackWindow, credentials);
   }
 }

@@ -141,7 +141,8 @@ final class TestGroup implements AutoCloseable {
               getDirectory(index),
               true,
               vouchForDisk,
-              snapshotInterval);
+              snapshotInterval,
+              null);
       log = new RatisLog(settings, loop, network, fatalError::complete);
       FrameHandler ignoring =
           new FrameHandler() {

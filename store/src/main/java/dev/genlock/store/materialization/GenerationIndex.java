@@ -5,6 +5,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowProjector;
 import dev.genlock.protocol.transport.EventLoop;
@@ -40,6 +41,7 @@ final class GenerationIndex {
   /** A source generation and the older ones that its writes feed. */
   record Source(
       SourceGeneration generation,
+      KeyCodec keyCodec,
       RowLayout layout,
       long maxLagMicros,
       List<Projection> projections) {}
@@ -131,7 +133,11 @@ final class GenerationIndex {
     sources.put(
         sourceId,
         new Source(
-            source, RowLayout.of(source.definition()), source.getMaxLagMicros(), projections));
+            source,
+            KeyCodec.of(source.definition().entities()),
+            RowLayout.of(source.definition()),
+            source.getMaxLagMicros(),
+            projections));
   }
 
   private void updateView(int viewId, @Nullable ViewGeneration generation) {

@@ -47,6 +47,7 @@ final class WriteValidator {
             ErrorCode.NOT_PRIMARY,
             "a key of shard " + shardId + " was sent to shard " + write.shardId());
       }
+      source.keyCodec().validate(block, rows.getKeyOffset(), rows.getKeyLength());
       source.layout().validate(block, rows.getRowOffset(), rows.getRowLength());
       checkTime(
           generation,

@@ -5,6 +5,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.node.StoreNode;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class StoreIncarnation implements AutoCloseable {
   private static final long STOP_MESSAGE_DELAY_NANOS = 20_000_000;
 
-  private final NettyNetwork network = new NettyNetwork();
-  private final EventLoop loop = network.createLoop("genlock-protocol");
+  private final NettyNetwork network;
+  private final EventLoop loop;
   private final TableMemory memory = new TableMemory();
   private final ExecutorService compilerThread =
       Executors.newSingleThreadExecutor(
@@ -33,6 +34,11 @@ final class StoreIncarnation implements AutoCloseable {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile @Nullable DiskStorage disk;
   private volatile @Nullable StoreNode node;
+
+  StoreIncarnation(@Nullable NodeCredentials credentials) {
+    network = new NettyNetwork(credentials);
+    loop = network.createLoop("genlock-protocol");
+  }
 
   /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
   void start(StoreSettings settings, MeterRegistry meterRegistry) {
@@ -59,7 +65,7 @@ final class StoreIncarnation implements AutoCloseable {
         new Address(settings.bindHost(), settings.node().peerAddress().port()),
         List.of(loop),
         created::acceptPeer);
-    network.listen(
+    network.listenForClients(
         new Address(settings.bindHost(), settings.node().clientAddress().port()),
         readLoops,
         created::acceptClient);

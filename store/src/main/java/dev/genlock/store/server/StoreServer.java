@@ -89,7 +89,7 @@ public final class StoreServer implements AutoCloseable {
   }
 
   private void runIncarnation() throws Throwable {
-    try (StoreIncarnation current = new StoreIncarnation()) {
+    try (StoreIncarnation current = new StoreIncarnation(settings.credentials())) {
       current.start(settings, meterRegistry);
       incarnation = current;
       hasStarted = true;

@@ -2,6 +2,7 @@ package dev.genlock.store.serving;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ReadFrames;
@@ -20,10 +21,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * the protocol loop, which owns {@link #subscription}.
  */
 final class ClientConnection implements FrameHandler {
-  /** The limit on requests that have not reached the protocol loop, for the whole node. */
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  /** The limit on the cost of the requests that wait for the protocol loop or the registry. */
+  private static final long MAX_QUEUED_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   final Subscription subscription = new Subscription();
+
+  final Principal principal;
 
   private final Connection connection;
   private final ReadExecutor executor;
@@ -40,6 +46,7 @@ final class ClientConnection implements FrameHandler {
 
   ClientConnection(Connection connection, ReadExecutor executor, ClientService service) {
     this.connection = connection;
+    principal = connection.getPrincipal();
     this.executor = executor;
     this.service = service;
     directSink = connection::send;
@@ -56,18 +63,41 @@ final class ClientConnection implements FrameHandler {
       readRanges[readRangeCount++] = length;
       return;
     }
-    ClientRequest request = MessageCodec.decodeFrame(buffer, offset, length, ClientRequest.class);
+    ClientRequest request =
+        MessageCodec.decodeRequest(FrameType.MESSAGE, buffer, offset, length, ClientRequest.class);
     if (service.queuedBytes.get() > MAX_QUEUED_BYTES) {
       sendFailure(
           request, new GenlockException(ErrorCode.OVERLOADED, "the node's request queue is full"));
       return;
     }
-    service.queuedBytes.addAndGet(length);
+    ClientRequest authorized;
+    try {
+      authorized =
+          request.body() instanceof ClientRequest.Admin admin
+              ? new ClientRequest(request.requestId(), AccessRules.authorizeRelay(principal, admin))
+              : request;
+    } catch (GenlockException e) {
+      sendFailure(request, e);
+      return;
+    }
+    long costBytes = length + estimateCostBytes(request.body());
+    service.queuedBytes.addAndGet(costBytes);
     protocolTasks.add(
-        () -> {
-          service.queuedBytes.addAndGet(-length);
-          service.handleRequest(this, request);
-        });
+        () ->
+            service.handleRequest(
+                this, authorized, () -> service.queuedBytes.addAndGet(-costBytes)));
+  }
+
+  /** Counts large replies and decoded objects, which a request's length does not show. */
+  private static long estimateCostBytes(ClientRequest.Body body) {
+    return switch (body) {
+      case ClientRequest.Scan _ -> 1 << 20;
+      case ClientRequest.Subscribe _ -> 64 << 10;
+      case ClientRequest.Admin _ -> 16 << 10;
+      case ClientRequest.ResolveRoutes resolve ->
+          (1L + resolve.keys().size()) * REQUEST_OVERHEAD_BYTES;
+      default -> REQUEST_OVERHEAD_BYTES;
+    };
   }
 
   @Override
@@ -124,7 +154,7 @@ final class ClientConnection implements FrameHandler {
     readRangeCount = 0;
     for (int i = 0; i < count; i += 2) {
       ReadExecutor.Plan plan =
-          executor.plan(view, readBuffer, readRanges[i], readRanges[i + 1], true);
+          executor.plan(view, principal, readBuffer, readRanges[i], readRanges[i + 1], true);
       if (plan != ReadExecutor.Plan.PLANNED) {
         deferOrRefuse(view, plan, readRanges[i], readRanges[i + 1]);
       } else if (executor.isFull()) {
@@ -144,6 +174,7 @@ final class ClientConnection implements FrameHandler {
       protocolTasks.add(
           () ->
               service.deferredReads.submit(
+                  principal,
                   request,
                   (frame, start, frameLength) ->
                       sendFrame(Arrays.copyOfRange(frame, start, start + frameLength))));

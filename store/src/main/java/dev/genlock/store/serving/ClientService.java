@@ -91,11 +91,12 @@ public final class ClientService {
     return subscriptions.listRouteUse(view);
   }
 
-  void handleRequest(ClientConnection client, ClientRequest request) {
+  /** {@code onDone} runs once, when the request no longer waits outside a write queue. */
+  void handleRequest(ClientConnection client, ClientRequest request, Runnable onDone) {
     if (needsRenewal(request.body())) {
-      session.runAfterRenewal(() -> answer(client, request));
+      session.runAfterRenewal(() -> answer(client, request, onDone));
     } else {
-      answer(client, request);
+      answer(client, request, onDone);
     }
   }
 
@@ -113,12 +114,21 @@ public final class ClientService {
     };
   }
 
-  private void answer(ClientConnection client, ClientRequest request) {
+  private void answer(ClientConnection client, ClientRequest request, Runnable onDone) {
     Consumer<ClientReply.Body> reply =
         body -> client.send(new ClientReply(request.requestId(), body));
     Consumer<GenlockException> fail = failure -> client.sendFailure(request, failure);
+    if (request.body() instanceof ClientRequest.Admin) {
+      dispatch(
+          client,
+          request.body(),
+          reply.andThen(_ -> onDone.run()),
+          fail.andThen(_ -> onDone.run()));
+      return;
+    }
+    onDone.run();
     try {
-      if (!(request.body() instanceof ClientRequest.Admin) && !session.hasLease()) {
+      if (!session.hasLease()) {
         throw new GenlockException(
             ErrorCode.LEASE_EXPIRED,
             "node " + session.getSelf().nodeId() + " has no lease from the registry");
@@ -135,9 +145,12 @@ public final class ClientService {
       Consumer<ClientReply.Body> reply,
       Consumer<GenlockException> fail) {
     ClusterImage image = session.getImage();
+    if (body instanceof ClientRequest.Write write) {
+      checkEpoch(write.epoch());
+    }
+    AccessRules.checkRequest(client.principal, body, image);
     switch (body) {
       case ClientRequest.Write write -> {
-        checkEpoch(write.epoch());
         metrics.writeRequests.increment();
         materializer.write(
             write,
@@ -159,7 +172,7 @@ public final class ClientService {
         reply.accept(new ClientReply.Routes(subscriptions.openRoutes(client, resolve.keys())));
       }
       case ClientRequest.ReleaseRoutes release -> {
-        release.keys().forEach(client.subscription.routes::remove);
+        subscriptions.releaseRoutes(client, release.keys());
         reply.accept(new ClientReply.Done());
       }
       case ClientRequest.ResolveSource resolve ->
@@ -228,6 +241,10 @@ public final class ClientService {
       throw new GenlockException(
           ErrorCode.CONFLICT,
           "the primary of shard " + scan.shardId() + " changed during the scan");
+    }
+    if (cursor != null && !RowTable.isScanCursor(cursor.position())) {
+      throw GenlockException.invalidArgument(
+          "cursor position " + cursor.position() + " did not come from a scan");
     }
     ShardTable table = replica.getState().findTable(scan.tableId());
     RowBlockWriter rows = new RowBlockWriter();

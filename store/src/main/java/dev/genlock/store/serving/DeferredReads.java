@@ -1,6 +1,7 @@
 package dev.genlock.store.serving;
 
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
@@ -50,23 +51,27 @@ final class DeferredReads {
     return true;
   }
 
-  void submit(byte[] request, ReadExecutor.ReplySink destination) {
+  void submit(Principal principal, byte[] request, ReadExecutor.ReplySink destination) {
     ReadExecutor.ReplySink sink =
         (frame, offset, length) -> {
           waitingBytes.addAndGet(-request.length - OVERHEAD_BYTES);
           destination.send(frame, offset, length);
         };
     ServingView view = currentView.get();
-    ReadExecutor.Plan plan = executor.plan(view, request, 0, request.length, true);
+    ReadExecutor.Plan plan = executor.plan(view, principal, request, 0, request.length, true);
     if (needsNewerImage(plan, view, request, 0)) {
       session.runAfterRenewal(
           () -> {
             ServingView renewed = currentView.get();
             resolve(
-                renewed, request, executor.plan(renewed, request, 0, request.length, true), sink);
+                principal,
+                renewed,
+                request,
+                executor.plan(renewed, principal, request, 0, request.length, true),
+                sink);
           });
     } else {
-      resolve(view, request, plan, sink);
+      resolve(principal, view, request, plan, sink);
     }
   }
 
@@ -78,9 +83,13 @@ final class DeferredReads {
   }
 
   private void resolve(
-      ServingView view, byte[] request, ReadExecutor.Plan plan, ReadExecutor.ReplySink sink) {
+      Principal principal,
+      ServingView view,
+      byte[] request,
+      ReadExecutor.Plan plan,
+      ReadExecutor.ReplySink sink) {
     if (plan == ReadExecutor.Plan.BLOCKED) {
-      awaitShards(view, request, new LinkedHashSet<>(executor.getBlockedShards()), sink);
+      awaitShards(principal, view, request, new LinkedHashSet<>(executor.getBlockedShards()), sink);
     } else {
       answer(view, request, plan, sink);
     }
@@ -91,7 +100,11 @@ final class DeferredReads {
    * every shard during the whole wait.
    */
   private void awaitShards(
-      ServingView view, byte[] request, Set<ShardState> shards, ReadExecutor.ReplySink sink) {
+      Principal principal,
+      ServingView view,
+      byte[] request,
+      Set<ShardState> shards,
+      ReadExecutor.ReplySink sink) {
     Consumer<Boolean> onShardDone =
         new Consumer<>() {
           private int remainingCount = shards.size();
@@ -105,7 +118,7 @@ final class DeferredReads {
                   view,
                   request,
                   allCaughtUp
-                      ? executor.plan(view, request, 0, request.length, false)
+                      ? executor.plan(view, principal, request, 0, request.length, false)
                       : ReadExecutor.Plan.BLOCKED,
                   sink);
             }

@@ -6,6 +6,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameType;
@@ -33,6 +34,11 @@ final class ReadExecutor {
   private static final int MAX_BATCH_REQUESTS = 32;
   private static final int INITIAL_OUTPUT_BYTES = 4 << 10;
   private static final int MAX_RETAINED_OUTPUT_BYTES = 4 << 20;
+
+  /** The limit on the replies of one batch, which is lower on a heap of less than 2 GiB. */
+  private static final int MAX_OUTPUT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 2 << 20, ReadFrames.MAX_REPLY_BYTES);
+
   private static final int KEYS_PER_SAMPLE = 61;
   private static final long LAST_READ_RESOLUTION_MICROS = 1_000_000;
 
@@ -66,6 +72,7 @@ final class ReadExecutor {
     BLOCKED(ErrorCode.UNAVAILABLE),
     ROUTE_UNKNOWN(ErrorCode.ROUTE_UNKNOWN),
     NOT_READER(ErrorCode.NOT_READER),
+    FORBIDDEN(ErrorCode.PERMISSION_DENIED),
     MALFORMED(ErrorCode.INVALID_ARGUMENT),
     TOO_LARGE(ErrorCode.LIMIT_EXCEEDED);
 
@@ -102,11 +109,20 @@ final class ReadExecutor {
    *
    * @param checkPending false if the request's blocked shards have caught up since it arrived
    */
-  Plan plan(ServingView view, byte[] buffer, int offset, int length, boolean checkPending) {
+  Plan plan(
+      ServingView view,
+      Principal principal,
+      byte[] buffer,
+      int offset,
+      int length,
+      boolean checkPending) {
     ServingRoute route =
         view.findRoute(LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_ROUTE_OFFSET));
     if (route == null) {
       return Plan.ROUTE_UNKNOWN;
+    }
+    if (!route.isReadableBy(principal)) {
+      return Plan.FORBIDDEN;
     }
     blockedShards.clear();
     int firstLookup = lookupCount;
@@ -232,8 +248,10 @@ final class ReadExecutor {
         sendError(view, requestIds[i], ErrorCode.LEASE_EXPIRED, sink);
       } else if (!lease.isValid(nowNanos)) {
         sendError(view, requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
-      } else if (replyEnds[i] - start > ReadFrames.MAX_REPLY_BYTES) {
-        sendError(view, requestIds[i], ErrorCode.LIMIT_EXCEEDED, sink);
+      } else if (replyEnds[i] > MAX_OUTPUT_BYTES) {
+        // A request that shared the limit with others may fit when it is retried.
+        sendError(
+            view, requestIds[i], i == 0 ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED, sink);
       } else {
         putHeader(output, start, requestIds[i], ReadFrames.STATUS_OK, lease.epoch());
         LittleEndian.putInt(
@@ -258,10 +276,10 @@ final class ReadExecutor {
     int lookup = 0;
     int touchedEnd = 0;
     for (int i = 0; i < requestCount; i++) {
-      int limit = position + ReadFrames.MAX_REPLY_BYTES;
+
       position += REPLY_HEADER_BYTES;
       reserveOutput(position);
-      for (; lookup < lookupEnds[i] && position <= limit; lookup++) {
+      for (; lookup < lookupEnds[i] && position <= MAX_OUTPUT_BYTES; lookup++) {
         if (lookup >= touchedEnd) {
           touchedEnd = Math.min(lookup + WINDOW_LOOKUPS, lookupCount);
           touchWindow(lookup, touchedEnd);
@@ -317,11 +335,13 @@ final class ReadExecutor {
       case ROUTE_UNKNOWN -> "the route is not admitted, or one of its generations is not READY";
       case NOT_READER -> "the node is not a reader of a requested shard";
       case LEASE_EXPIRED -> "the node has no lease from the registry";
-      case OVERLOADED -> "too many reads are waiting for pending rows";
+      case OVERLOADED -> "the node's memory for waiting reads or for replies is in use";
+      case PERMISSION_DENIED ->
+          "a read needs the reader role of its deployment, or without a manifest the admin role";
       case INVALID_ARGUMENT -> "the read request is malformed";
       case LIMIT_EXCEEDED ->
           "a read may return at most %d rows and %d bytes from one node"
-              .formatted(ReadFrames.MAX_ROWS_PER_REQUEST, ReadFrames.MAX_REPLY_BYTES);
+              .formatted(ReadFrames.MAX_ROWS_PER_REQUEST, MAX_OUTPUT_BYTES);
       default -> "a requested row is being written, and its primary does not answer";
     };
   }

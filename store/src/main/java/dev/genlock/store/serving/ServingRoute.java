@@ -1,6 +1,7 @@
 package dev.genlock.store.serving;
 
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,13 +13,18 @@ final class ServingRoute {
   final int[] keyspaceIds;
   final long[] backfillEpochs;
 
+  /** Null for a view generation that is read without a manifest, which only an admin may do. */
+  private final Principal.@Nullable RouteRoles roles;
+
   /** The last lease that admits the route, or null if the newest image admits it. */
   final @Nullable Lease lastLease;
 
   /** The cluster time of a recent read, shared by all versions of the route. */
   final AtomicLong lastReadMicros;
 
-  ServingRoute(List<ViewGeneration> views, AtomicLong lastReadMicros) {
+  ServingRoute(
+      List<ViewGeneration> views, Principal.@Nullable RouteRoles roles, AtomicLong lastReadMicros) {
+    this.roles = roles;
     viewIds = views.stream().mapToInt(ViewGeneration::id).toArray();
     keyspaceIds = views.stream().mapToInt(ViewGeneration::keyspaceId).toArray();
     backfillEpochs = views.stream().mapToLong(ViewGeneration::backfillEpoch).toArray();
@@ -28,10 +34,15 @@ final class ServingRoute {
 
   /** Copies a route that a new image no longer admits. */
   ServingRoute(ServingRoute route, Lease lastLease) {
+    roles = route.roles;
     viewIds = route.viewIds;
     keyspaceIds = route.keyspaceIds;
     backfillEpochs = route.backfillEpochs;
     lastReadMicros = route.lastReadMicros;
     this.lastLease = lastLease;
+  }
+
+  boolean isReadableBy(Principal principal) {
+    return roles == null ? principal.isAdmin() : principal.mayRead(roles);
   }
 }

@@ -7,6 +7,7 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
@@ -92,13 +93,17 @@ public final class ServingView {
     for (ViewGeneration view : image.views().values()) {
       if (view.state() == GenerationState.READY) {
         readyViews.put(view.id(), view);
-        addRoute(next, view.id(), List.of(view));
+        addRoute(next, view.id(), List.of(view), null);
       }
     }
     for (Deployment deployment : image.deployments().values()) {
       for (Route route : deployment.routes()) {
         if (readyViews.keySet().containsAll(route.viewIds())) {
-          addRoute(next, route.id(), route.viewIds().stream().map(readyViews::get).toList());
+          addRoute(
+              next,
+              route.id(),
+              route.viewIds().stream().map(readyViews::get).toList(),
+              Principal.RouteRoles.of(deployment.name(), route.manifestId()));
         }
       }
     }
@@ -115,11 +120,15 @@ public final class ServingView {
   }
 
   private void addRoute(
-      LongObjectMap<ServingRoute> next, long routeId, List<ViewGeneration> views) {
+      LongObjectMap<ServingRoute> next,
+      long routeId,
+      List<ViewGeneration> views,
+      Principal.@Nullable RouteRoles roles) {
     ServingRoute existing = routes.get(routeId);
     next.put(
         routeId,
-        new ServingRoute(views, existing == null ? new AtomicLong() : existing.lastReadMicros));
+        new ServingRoute(
+            views, roles, existing == null ? new AtomicLong() : existing.lastReadMicros));
   }
 
   private static @Nullable ShardState[][] buildShards(

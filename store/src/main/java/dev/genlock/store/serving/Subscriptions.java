@@ -1,5 +1,7 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
@@ -29,11 +31,13 @@ import org.jspecify.annotations.Nullable;
 /** Passes the topology and the routes on to clients, so that they never contact the registry. */
 final class Subscriptions {
   private static final int MAX_ROUTES_PER_CONNECTION = 20_000;
+  private static final long MAX_ROUTE_COUNT = Runtime.getRuntime().maxMemory() / 4096;
 
   private final RegistrySession session;
   private final Set<ClientConnection> clients = new LinkedHashSet<>();
   private final Map<RouteKey, RouteState> stateCache = new HashMap<>();
   private ClientReply.@Nullable Update wholeTopology;
+  private long routeCount;
 
   Subscriptions(RegistrySession session) {
     this.session = session;
@@ -56,15 +60,50 @@ final class Subscriptions {
       throw GenlockException.limitExceeded(
           "a client may open at most " + MAX_ROUTES_PER_CONNECTION + " manifests");
     }
+    if (routeCount + keys.size() > MAX_ROUTE_COUNT) {
+      throw new GenlockException(
+          ErrorCode.OVERLOADED,
+          "the node's clients may open at most " + MAX_ROUTE_COUNT + " manifests");
+    }
     add(client);
-    List<RouteState> states = keys.stream().map(this::getState).toList();
-    states.forEach(state -> client.subscription.routes.put(state.key(), state));
-    return states;
+    return keys.stream().map(key -> openRoute(client, key)).toList();
+  }
+
+  private RouteState openRoute(ClientConnection client, RouteKey key) {
+    try {
+      if (Math.max(key.deployment().length(), key.manifestId().length()) > Names.MAX_NAME_LENGTH) {
+        throw GenlockException.limitExceeded(
+            "a deployment name or manifest id exceeds " + Names.MAX_NAME_LENGTH + " characters");
+      }
+      client.principal.checkRead(key.deployment(), key.manifestId());
+    } catch (GenlockException e) {
+      return new RouteState(
+          key,
+          session.getImage().epoch(),
+          null,
+          0,
+          List.of(),
+          new RouteState.Refusal(e.getCode(), e.getMessage()));
+    }
+    RouteState state = getState(key);
+    if (!client.subscription.closed && client.subscription.routes.put(key, state) == null) {
+      routeCount++;
+    }
+    return state;
+  }
+
+  void releaseRoutes(ClientConnection client, List<RouteKey> keys) {
+    for (RouteKey key : keys) {
+      if (client.subscription.routes.remove(key) != null) {
+        routeCount--;
+      }
+    }
   }
 
   void remove(ClientConnection client) {
     client.subscription.closed = true;
     clients.remove(client);
+    releaseRoutes(client, List.copyOf(client.subscription.routes.keySet()));
   }
 
   RouteState getState(RouteKey key) {

@@ -143,7 +143,7 @@ public final class RowTable {
    * @return the next cursor, or {@link #SCAN_END}
    */
   public long scan(long cursor, int maxBytes, int tableId, RowBlockWriter output) {
-    if (cursor < 0 || cursor >= SlotIndex.POSITION_LIMIT) {
+    if (!isScanCursor(cursor)) {
       throw new IllegalArgumentException("cursor " + cursor + " did not come from a scan");
     }
     Scratch scratch = SCRATCH.get();
@@ -151,6 +151,10 @@ public final class RowTable {
         visitSlots(
             (int) cursor, maxBytes, scratch, slot -> scratch.copyRecord(slot, tableId, output));
     return position == SlotIndex.POSITION_LIMIT ? SCAN_END : position;
+  }
+
+  public static boolean isScanCursor(long cursor) {
+    return cursor >= 0 && cursor < SlotIndex.POSITION_LIMIT;
   }
 
   /** Adds {@code count} distinct, uniformly chosen rows to {@code output}, or all if fewer. */

@@ -1,0 +1,61 @@
+package dev.genlock.protocol.netty;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the connections of one port, and the bytes that they hold in incomplete frames and unsent
+ * replies. Above the limit only a connection with more than an equal share is closed, so one peer
+ * cannot displace the others. Thread-safe.
+ */
+final class PortBudget {
+  private static final int MAX_CONNECTION_COUNT = 50_000;
+  private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
+
+  private final int maxConnectionCount;
+  private final long maxBytes;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  PortBudget(int maxConnectionCount, long maxBytes) {
+    this.maxConnectionCount = maxConnectionCount;
+    this.maxBytes = maxBytes;
+  }
+
+  static PortBudget createForClients(long heapBytes) {
+    return new PortBudget(
+        (int) Math.min(MAX_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION), heapBytes / 8);
+  }
+
+  /** Nodes bound what they send to each other, so only the number of connections is limited. */
+  static PortBudget createForNodes(long heapBytes) {
+    return new PortBudget(createForClients(heapBytes).maxConnectionCount, Long.MAX_VALUE);
+  }
+
+  boolean tryAddConnection() {
+    if (connectionCount.incrementAndGet() > maxConnectionCount) {
+      removeConnection();
+      return false;
+    }
+    return true;
+  }
+
+  void removeConnection() {
+    connectionCount.decrementAndGet();
+  }
+
+  /** Records a connection's new use, and returns false if that connection must close. */
+  boolean updateUse(long previousBytes, long bytes) {
+    return usedBytes.addAndGet(bytes - previousBytes) <= maxBytes
+        || bytes <= previousBytes
+        || bytes <= maxBytes / Math.max(1, connectionCount.get());
+  }
+
+  int getMaxConnectionCount() {
+    return maxConnectionCount;
+  }
+
+  long getMaxBytes() {
+    return maxBytes;
+  }
+}
