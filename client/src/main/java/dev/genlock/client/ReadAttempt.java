@@ -9,17 +9,22 @@ final class ReadAttempt {
   /** In ascending order of key group. */
   final KeyLookup[] lookups;
 
+  /** Whether the node reports pending keys instead of waiting for them. */
+  final boolean skipsPending;
+
   final long sentNanos;
   int requestId;
 
   /** When the dispatcher next considers hedging or expiring the attempt. */
   long checkAtNanos;
 
-  ReadAttempt(ReadCall call, NodeLink link, KeyLookup[] lookups, long sentNanos) {
+  ReadAttempt(
+      ReadCall call, NodeLink link, KeyLookup[] lookups, boolean skipsPending, long sentNanos) {
     this.call = call;
     this.round = call.round;
     this.link = link;
     this.lookups = lookups;
+    this.skipsPending = skipsPending;
     this.sentNanos = sentNanos;
   }
 

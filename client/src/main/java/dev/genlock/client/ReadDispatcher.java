@@ -33,6 +33,7 @@ final class ReadDispatcher {
   private static final int MAX_ROWS_PER_FRAME = 2048;
 
   private static final long MIN_FORCED_HEDGE_NANOS = 50_000_000L;
+  private static final long SCAN_INTERVAL_NANOS_PER_ATTEMPT = 2_000L;
   private static final long MIN_BACKOFF_NANOS = 2_000_000L;
   private static final long MAX_BACKOFF_NANOS = 200_000_000L;
 
@@ -49,6 +50,7 @@ final class ReadDispatcher {
   private final ReadAttemptTable attempts = new ReadAttemptTable();
   private final ReadFrameCodec codec = new ReadFrameCodec();
   private final ReaderSelector selector = new ReaderSelector(this::sendLookups);
+  private final PendingKeyRouter pendingKeys = new PendingKeyRouter();
   private List<ReadCall> waitingCalls = new ArrayList<>();
 
   long readCount;
@@ -129,6 +131,7 @@ final class ReadDispatcher {
     }
     call.beginRound(plan, nowNanos);
     hedgePolicy.recordCall();
+    pendingKeys.recordKeys(call.lookups.length);
     if (call.lookups.length == 0) {
       call.epoch = state.epoch();
       loop.execute(() -> succeed(call, new byte[0]));
@@ -140,8 +143,9 @@ final class ReadDispatcher {
   }
 
   private void sendLookups(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos) {
+    boolean skipsPending = pendingKeys.maySkipPendingKeys(call);
     if (call.rowOffsets.length <= MAX_ROWS_PER_FRAME) {
-      sendAttempt(new ReadAttempt(call, link, lookups, nowNanos));
+      sendAttempt(new ReadAttempt(call, link, lookups, skipsPending, nowNanos));
       return;
     }
     int start = 0;
@@ -149,7 +153,9 @@ final class ReadDispatcher {
     for (int end = 1; end <= lookups.length; end++) {
       rowCount += call.getPlan().decoders[lookups[end - 1].groupIndex].length;
       if (rowCount >= MAX_ROWS_PER_FRAME || end == lookups.length) {
-        sendAttempt(new ReadAttempt(call, link, Arrays.copyOfRange(lookups, start, end), nowNanos));
+        sendAttempt(
+            new ReadAttempt(
+                call, link, Arrays.copyOfRange(lookups, start, end), skipsPending, nowNanos));
         start = end;
         rowCount = 0;
       }
@@ -203,6 +209,9 @@ final class ReadDispatcher {
       fail(call, e);
       return;
     }
+    if (acceptedCount < attempt.lookups.length && attempt.skipsPending) {
+      resendPendingKeys(attempt, loop.getNanoTime());
+    }
     if (acceptedCount == 0) {
       return;
     }
@@ -220,6 +229,16 @@ final class ReadDispatcher {
     if (call.missingLookupCount == 0) {
       finishRound(call);
     }
+  }
+
+  private void resendPendingKeys(ReadAttempt attempt, long nowNanos) {
+    pendingKeys
+        .assignPendingKeys(attempt, nowNanos)
+        .forEach(
+            (link, lookups) ->
+                sendAttempt(
+                    new ReadAttempt(
+                        attempt.call, link, lookups.toArray(new KeyLookup[0]), false, nowNanos)));
   }
 
   private void finishRound(ReadCall call) {
@@ -403,8 +422,7 @@ final class ReadDispatcher {
       attempts.shrinkIfEmpty();
     } else {
       // Attempts that fell due while the timer was late wait for the next firing. The loop reads
-      // its
-      // sockets first, so a pause of this process does not look like silent nodes.
+      // its sockets first, so a pause of this process does not look like silent nodes.
       long nowNanos = loop.getNanoTime();
       long nextNanos = nowNanos + timeoutNanos;
       for (ReadAttempt attempt : attempts.listMatching(unused -> true)) {
@@ -414,7 +432,9 @@ final class ReadDispatcher {
           nextNanos = attempt.checkAtNanos;
         }
       }
-      timer.requestFiring(nextNanos);
+      // The scan costs time per attempt, so a congested client must not repeat it at once.
+      long earliestNanos = nowNanos + attempts.size() * SCAN_INTERVAL_NANOS_PER_ATTEMPT;
+      timer.requestFiring(nextNanos - earliestNanos < 0 ? earliestNanos : nextNanos);
     }
     resumeWaitingCalls();
   }

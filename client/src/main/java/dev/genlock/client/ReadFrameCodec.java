@@ -24,6 +24,8 @@ final class ReadFrameCodec {
     LittleEndian.putInt(buffer, ReadFrames.REQUEST_ID_OFFSET, attempt.requestId);
     LittleEndian.putLong(buffer, ReadFrames.REQUEST_ROUTE_OFFSET, plan.routeId);
     LittleEndian.putLong(buffer, ReadFrames.REQUEST_EPOCH_OFFSET, epoch);
+    buffer[ReadFrames.REQUEST_FLAGS_OFFSET] =
+        attempt.skipsPending ? ReadFrames.FLAG_SKIP_PENDING : 0;
     int position = ReadFrames.REQUEST_HEADER_BYTES;
     int groupIndex = -1;
     int keyCountOffset = 0;
@@ -75,8 +77,8 @@ final class ReadFrameCodec {
   }
 
   /**
-   * Gives the reply's rows to each of the attempt's lookups that has none yet, and returns how many
-   * those were. The rows stay encoded, in one copy of the frame.
+   * Gives the reply's rows to each of the attempt's lookups that has none yet and no pending row,
+   * and returns how many those were. The rows stay encoded, in one copy of the frame.
    *
    * @throws GenlockException if the reply is malformed or a row has another generation's tag
    */
@@ -88,23 +90,29 @@ final class ReadFrameCodec {
     int position = 0;
     int acceptedCount = 0;
     for (KeyLookup lookup : attempt.lookups) {
-      boolean missing = lookup.reply == null;
+      boolean accepted = lookup.reply == null;
       int rowIndex = lookup.firstRowIndex;
       for (ViewDecoder decoder : decoders[lookup.groupIndex]) {
         int rowOffset = position + Integer.BYTES;
-        int rowLength = rowOffset > reply.length ? -1 : LittleEndian.getInt(reply, position);
+        int rowLength =
+            rowOffset > reply.length ? Integer.MAX_VALUE : LittleEndian.getInt(reply, position);
+        if (rowLength == ReadFrames.PENDING_ROW_LENGTH && attempt.skipsPending) {
+          accepted = false;
+          position = rowOffset;
+          continue;
+        }
         if (rowLength < 0 || rowLength > reply.length - rowOffset) {
           throw createError(attempt, "the reply ends within a row of " + decoder.name);
         }
         if (rowLength > 0 && !decoder.isValidRow(reply, rowOffset, rowLength)) {
           throw createError(attempt, "a row lacks the tag or the size of " + decoder.name);
         }
-        if (missing) {
+        if (accepted) {
           rowOffsets[rowIndex++] = rowLength == 0 ? ReadCall.NO_ROW : rowOffset;
         }
         position = rowOffset + rowLength;
       }
-      if (missing) {
+      if (accepted) {
         lookup.reply = reply;
         acceptedCount++;
       }

@@ -33,6 +33,16 @@ final class Topology {
     private Shard(int id) {
       this.id = id;
     }
+
+    /** Returns the read link to the primary, or null if the primary is not among the readers. */
+    @Nullable NodeLink findPrimaryReader() {
+      for (NodeLink link : readers) {
+        if (primary != null && link.address.equals(primary.clientAddress())) {
+          return link;
+        }
+      }
+      return null;
+    }
   }
 
   /** The current shards of a keyspace. */

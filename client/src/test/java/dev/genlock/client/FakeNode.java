@@ -34,6 +34,10 @@ final class FakeNode {
 
   boolean dead;
   boolean dropUpdates;
+
+  /** A key whose rows are skipped in the requests that allow it. */
+  ByteBuffer pendingKey;
+
   ErrorCode readRefusal;
   int leaseMillis = 3000;
   long epochLag;
@@ -115,6 +119,12 @@ final class FakeNode {
         byte[] key = new byte[request.getChar()];
         request.get(key);
         for (int viewIndex : viewIndexes) {
+          if (ByteBuffer.wrap(key).equals(pendingKey)
+              && request.get(ReadFrames.REQUEST_FLAGS_OFFSET) == ReadFrames.FLAG_SKIP_PENDING) {
+            reply.writeBytes(
+                allocateBuffer(Integer.BYTES).putInt(ReadFrames.PENDING_ROW_LENGTH).array());
+            continue;
+          }
           List<?> rowKey = List.of(viewIds.get(viewIndex), ByteBuffer.wrap(key));
           byte[] row = cluster.rows.getOrDefault(rowKey, new byte[0]);
           reply.writeBytes(allocateBuffer(Integer.BYTES).putInt(row.length).array());

@@ -117,6 +117,7 @@ final class ReplicaProbe {
               .putInt(nextRequestId++)
               .putLong(request.route.id())
               .putLong(0) // epoch
+              .put((byte) 0) // flags
               .putShort((short) 1) // viewCount
               .putShort((short) 1) // keyCount
               .putShort((short) 0) // viewIndex

@@ -4,7 +4,7 @@ package dev.genlock.protocol.serving;
  * The layout of read requests and replies. All numbers are little-endian.
  *
  * <pre>
- * request: u8 type, i32 requestId, i64 routeId, i64 epoch, group*
+ * request: u8 type, i32 requestId, i64 routeId, i64 epoch, u8 flags, group*
  * group:   u16 viewCount, u16 keyCount, u16 viewIndex * viewCount, (u16 length, key) * keyCount
  * reply:   u8 type, i32 requestId, u8 status, i64 epoch, i32 leaseMicros, i64 clusterTimeMicros,
  *          (i32 length, row) for each group, then each key, then each view
@@ -24,7 +24,17 @@ public final class ReadFrames {
 
   public static final int REQUEST_ROUTE_OFFSET = 5;
   public static final int REQUEST_EPOCH_OFFSET = 13;
-  public static final int REQUEST_HEADER_BYTES = 21;
+  public static final int REQUEST_FLAGS_OFFSET = 21;
+  public static final int REQUEST_HEADER_BYTES = 22;
+
+  /**
+   * Asks a reader not to wait for rows that an uncommitted entry writes, and to give them {@link
+   * #PENDING_ROW_LENGTH} instead.
+   */
+  public static final byte FLAG_SKIP_PENDING = 1;
+
+  /** The length of a skipped row, which has no bytes. */
+  public static final int PENDING_ROW_LENGTH = -1;
 
   public static final int REPLY_STATUS_OFFSET = 5;
   public static final int REPLY_EPOCH_OFFSET = 6;

@@ -53,8 +53,8 @@ final class ReadExecutor {
   private final int[] replyEnds = new int[MAX_BATCH_REQUESTS];
   private int requestCount;
 
-  // Their lookups. A key's length precedes it in the request.
-  private RowTable[] tables = new RowTable[2 * WINDOW_LOOKUPS];
+  // Their lookups. A key's length precedes it in the request. A skipped row has no table.
+  private @Nullable RowTable[] tables = new RowTable[2 * WINDOW_LOOKUPS];
   private long[] hashes = new long[2 * WINDOW_LOOKUPS];
   private int[] keyOffsets = new int[2 * WINDOW_LOOKUPS];
   private int lookupCount;
@@ -133,7 +133,8 @@ final class ReadExecutor {
             buffer,
             offset + ReadFrames.REQUEST_HEADER_BYTES,
             offset + length,
-            checkPending);
+            checkPending,
+            (buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET] & ReadFrames.FLAG_SKIP_PENDING) != 0);
     if (plan != Plan.PLANNED) {
       lookupCount = firstLookup;
       return plan;
@@ -150,7 +151,8 @@ final class ReadExecutor {
       byte[] buffer,
       int start,
       int end,
-      boolean checkPending) {
+      boolean checkPending,
+      boolean skipsPending) {
     int lookupLimit = lookupCount + ReadFrames.MAX_ROWS_PER_REQUEST;
     int position = start;
     while (position < end) {
@@ -195,11 +197,12 @@ final class ReadExecutor {
           int viewIndex = LittleEndian.getUnsignedShort(buffer, viewOffset);
           int viewId = route.viewIds[viewIndex];
           RowTable rows = shard.findCompleteRows(viewId, route.backfillEpochs[viewIndex]);
-          if (rows == null || pending.contains(viewId, hash)) {
+          boolean isPending = pending.contains(viewId, hash);
+          if (rows == null || (isPending && !skipsPending)) {
             blockedShards.add(shard);
             break;
           }
-          tables[lookupCount] = rows;
+          tables[lookupCount] = isPending ? null : rows;
           hashes[lookupCount] = hash;
           keyOffsets[lookupCount++] = keyOffset;
         }
@@ -293,7 +296,10 @@ final class ReadExecutor {
 
   private void touchWindow(int start, int end) {
     for (int i = start; i < end; i++) {
-      prefetcher.addKey(tables[i], hashes[i]);
+      RowTable table = tables[i];
+      if (table != null) {
+        prefetcher.addKey(table, hashes[i]);
+      }
     }
     prefetcher.flush();
   }
@@ -303,12 +309,16 @@ final class ReadExecutor {
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
     int rowOffset = position + 4;
     reserveOutput(rowOffset);
+    RowTable table = tables[lookup];
+    if (table == null) {
+      metrics.skippedRows.increment();
+      LittleEndian.putInt(output, position, ReadFrames.PENDING_ROW_LENGTH);
+      return rowOffset;
+    }
     while (true) {
       int length =
           Math.max(
-              0,
-              tables[lookup].copyRow(
-                  hashes[lookup], buffer, keyOffset, keyLength, output, rowOffset));
+              0, table.copyRow(hashes[lookup], buffer, keyOffset, keyLength, output, rowOffset));
       if (length <= output.length - rowOffset) {
         LittleEndian.putInt(output, position, length);
         return rowOffset + length;

@@ -13,6 +13,7 @@ final class ServingMetrics {
   private final Counter readRows;
   private final Map<ErrorCode, Counter> refusals = new ConcurrentHashMap<>();
   final Counter deferredReads;
+  final Counter skippedRows;
   final Counter writeRequests;
 
   ServingMetrics(MeterRegistry registry) {
@@ -20,6 +21,7 @@ final class ServingMetrics {
     readRequests = registry.counter("genlock.store.read.requests");
     readRows = registry.counter("genlock.store.read.rows");
     deferredReads = registry.counter("genlock.store.reads.deferred");
+    skippedRows = registry.counter("genlock.store.read.rows.skipped");
     writeRequests = registry.counter("genlock.store.write.requests");
   }
 
