@@ -13,6 +13,7 @@ import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowPrefetcher;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
@@ -55,6 +56,9 @@ final class ReadExecutor {
 
   // Their lookups. A key's length precedes it in the request. A skipped row has no table.
   private @Nullable RowTable[] tables = new RowTable[2 * WINDOW_LOOKUPS];
+  private ShardState[] lookupShards = new ShardState[2 * WINDOW_LOOKUPS];
+  private @Nullable ShardTable[] shardTables = new ShardTable[2 * WINDOW_LOOKUPS];
+  private int[] viewIndexes = new int[2 * WINDOW_LOOKUPS];
   private long[] hashes = new long[2 * WINDOW_LOOKUPS];
   private int[] keyOffsets = new int[2 * WINDOW_LOOKUPS];
   private int lookupCount;
@@ -127,14 +131,13 @@ final class ReadExecutor {
     blockedShards.clear();
     int firstLookup = lookupCount;
     Plan plan =
-        planGroups(
-            view,
-            route,
-            buffer,
-            offset + ReadFrames.REQUEST_HEADER_BYTES,
-            offset + length,
-            checkPending,
-            (buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET] & ReadFrames.FLAG_SKIP_PENDING) != 0);
+        planGroups(view, route, buffer, offset + ReadFrames.REQUEST_HEADER_BYTES, offset + length);
+    if (plan == Plan.PLANNED) {
+      int flags = buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET];
+      plan =
+          resolveTables(
+              route, firstLookup, checkPending, (flags & ReadFrames.FLAG_SKIP_PENDING) != 0);
+    }
     if (plan != Plan.PLANNED) {
       lookupCount = firstLookup;
       return plan;
@@ -145,14 +148,7 @@ final class ReadExecutor {
     return plan;
   }
 
-  private Plan planGroups(
-      ServingView view,
-      ServingRoute route,
-      byte[] buffer,
-      int start,
-      int end,
-      boolean checkPending,
-      boolean skipsPending) {
+  private Plan planGroups(ServingView view, ServingRoute route, byte[] buffer, int start, int end) {
     int lookupLimit = lookupCount + ReadFrames.MAX_ROWS_PER_REQUEST;
     int position = start;
     while (position < end) {
@@ -192,20 +188,37 @@ final class ReadExecutor {
           keysUntilSample = KEYS_PER_SAMPLE - 1;
           shard.addReadKeyCount(KEYS_PER_SAMPLE);
         }
-        PendingKeys pending = checkPending ? shard.getPendingKeys() : PendingKeys.NONE;
         for (int viewOffset = viewsStart; viewOffset < viewsEnd; viewOffset += 2) {
-          int viewIndex = LittleEndian.getUnsignedShort(buffer, viewOffset);
-          int viewId = route.viewIds[viewIndex];
-          RowTable rows = shard.findCompleteRows(viewId, route.backfillEpochs[viewIndex]);
-          boolean isPending = pending.contains(viewId, hash);
-          if (rows == null || (isPending && !skipsPending)) {
-            blockedShards.add(shard);
-            break;
-          }
-          tables[lookupCount] = isPending ? null : rows;
+          viewIndexes[lookupCount] = LittleEndian.getUnsignedShort(buffer, viewOffset);
+          lookupShards[lookupCount] = shard;
           hashes[lookupCount] = hash;
           keyOffsets[lookupCount++] = keyOffset;
         }
+      }
+    }
+    return Plan.PLANNED;
+  }
+
+  /**
+   * Finds the table of each lookup from {@code firstLookup} on, and checks the pending keys. Each
+   * loop follows one reference per lookup, so that the cache misses of all lookups overlap.
+   */
+  private Plan resolveTables(
+      ServingRoute route, int firstLookup, boolean checkPending, boolean skipsPending) {
+    for (int i = firstLookup; i < lookupCount; i++) {
+      shardTables[i] = lookupShards[i].findTable(route.viewIds[viewIndexes[i]]);
+    }
+    for (int i = firstLookup; i < lookupCount; i++) {
+      tables[i] = ShardTable.findCompleteRows(shardTables[i], route.backfillEpochs[viewIndexes[i]]);
+    }
+    for (int i = firstLookup; i < lookupCount; i++) {
+      ShardState shard = lookupShards[i];
+      PendingKeys pending = checkPending ? shard.getPendingKeys() : PendingKeys.NONE;
+      boolean isPending = pending.contains(route.viewIds[viewIndexes[i]], hashes[i]);
+      if (tables[i] == null || (isPending && !skipsPending)) {
+        blockedShards.add(shard);
+      } else if (isPending) {
+        tables[i] = null;
       }
     }
     return blockedShards.isEmpty() ? Plan.PLANNED : Plan.BLOCKED;
@@ -372,6 +385,9 @@ final class ReadExecutor {
   private void reserveLookups(int count) {
     if (count > tables.length) {
       tables = Arrays.copyOf(tables, 2 * count);
+      lookupShards = Arrays.copyOf(lookupShards, 2 * count);
+      shardTables = Arrays.copyOf(shardTables, 2 * count);
+      viewIndexes = Arrays.copyOf(viewIndexes, 2 * count);
       hashes = Arrays.copyOf(hashes, 2 * count);
       keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
     }

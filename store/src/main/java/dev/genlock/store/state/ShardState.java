@@ -53,9 +53,7 @@ public final class ShardState {
 
   /** Returns the view's rows if this replica has applied the end of that backfill. Thread-safe. */
   public @Nullable RowTable findCompleteRows(int viewId, long backfillEpoch) {
-    return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch
-        ? view.getRows()
-        : null;
+    return ShardTable.findCompleteRows(findTable(viewId), backfillEpoch);
   }
 
   /** Thread-safe. */

@@ -4,6 +4,7 @@ import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.store.table.RowTable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one generation in one shard. Only {@link ShardState} changes a table. */
 public abstract sealed class ShardTable {
@@ -21,6 +22,16 @@ public abstract sealed class ShardTable {
 
   public final RowTable getRows() {
     return rows;
+  }
+
+  /**
+   * Returns the rows of {@code table} if it is a view that has ended that backfill. Thread-safe.
+   */
+  public static @Nullable RowTable findCompleteRows(
+      @Nullable ShardTable table, long backfillEpoch) {
+    return table instanceof View view && view.completedEpoch >= backfillEpoch
+        ? view.getRows()
+        : null;
   }
 
   /** A source generation's newest rows, and the progress of its writers. */

@@ -38,6 +38,9 @@ final class SlotIndex {
   private final TableMemory memory;
   private volatile long[] directory = EMPTY_DIRECTORY;
 
+  /** The segment of a directory of length 1, or else 0. It saves small tables a cache miss. */
+  private volatile long onlySegment;
+
   /** The used slots of each segment, at the segment's first directory index. */
   private int[] slotCounts = {0};
 
@@ -177,7 +180,7 @@ final class SlotIndex {
   /** Empties the index and hands its segments to deferred reclamation. */
   void retireSegments() {
     long[] segments = directory;
-    directory = EMPTY_DIRECTORY;
+    publishDirectory(EMPTY_DIRECTORY);
     long previous = 0;
     for (long segment : segments) {
       if (segment != previous) {
@@ -189,14 +192,14 @@ final class SlotIndex {
 
   private void growSegment(long segment, int position) {
     if (segment == 0) {
-      directory = new long[] {allocateSegment(0, MIN_CAPACITY_BITS)};
+      publishDirectory(new long[] {allocateSegment(0, MIN_CAPACITY_BITS)});
       return;
     }
     int depth = getDepth(segment);
     if (getCapacity(segment) < MAX_SEGMENT_SLOT_COUNT) {
       long larger = allocateSegment(0, getCapacityBits(segment) + 1);
       copySlots(segment, larger, larger);
-      directory = new long[] {larger};
+      publishDirectory(new long[] {larger});
     } else {
       if (depth == POSITION_BITS - WINDOW_BITS) {
         throw new IllegalStateException("too many keys have hashes near position " + position);
@@ -225,7 +228,12 @@ final class SlotIndex {
     int[] counts = slotCounts;
     slotCounts = new int[doubledSegments.length];
     Arrays.setAll(slotCounts, index -> counts[index / 2]);
-    directory = doubledSegments;
+    publishDirectory(doubledSegments);
+  }
+
+  private void publishDirectory(long[] segments) {
+    directory = segments;
+    onlySegment = segments.length == 1 ? segments[0] : 0;
   }
 
   /** Distributes the slots by their next position bit, and returns how many went to upper. */
@@ -259,6 +267,10 @@ final class SlotIndex {
 
   /** Returns the segment that covers {@code position}, or 0 if the index is empty. Any thread. */
   long findSegment(int position) {
+    long segment = onlySegment;
+    if (segment != 0) {
+      return segment;
+    }
     long[] segments = directory;
     return (long) SEGMENTS.getAcquire(segments, getDirectoryIndex(segments, position));
   }
