@@ -134,9 +134,9 @@ final class ReadExecutor {
         planGroups(view, route, buffer, offset + ReadFrames.REQUEST_HEADER_BYTES, offset + length);
     if (plan == Plan.PLANNED) {
       int flags = buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET];
-      plan =
-          resolveTables(
-              route, firstLookup, checkPending, (flags & ReadFrames.FLAG_SKIP_PENDING) != 0);
+      boolean skipsPending = (flags & ReadFrames.FLAG_SKIP_PENDING) != 0;
+      // A request that skips pending rows has not waited for their shards, so it always checks.
+      plan = resolveTables(route, firstLookup, checkPending || skipsPending, skipsPending);
     }
     if (plan != Plan.PLANNED) {
       lookupCount = firstLookup;
