@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryChecker;
@@ -12,6 +13,8 @@ import dev.genlock.harness.history.Operation;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.catalog.ReplicatedCatalog;
+import dev.genlock.registry.host.Catalog;
+import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistryServer;
 import dev.genlock.registry.server.RegistrySettings;
@@ -28,10 +31,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,13 +48,16 @@ class ScenarioTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @TempDir Path directory;
+  private List<Address> storeAddresses;
+  private RegistrySettings registrySettings;
+  private StoreSettings storeSettings;
 
-  @Test
-  void recordsACorrectHistoryOnRealEventLoops() throws Exception {
+  @BeforeEach
+  void createSettings() throws IOException {
     List<Address> addresses = findFreeAddresses(4);
     List<Address> registryAddresses = addresses.subList(0, 1);
-    List<Address> storeAddresses = addresses.subList(1, 2);
-    RegistrySettings registrySettings =
+    storeAddresses = addresses.subList(1, 2);
+    registrySettings =
         new RegistrySettings(
             new RegistryNodeSettings(addresses.get(0), registryAddresses, 1, TIMEOUT),
             addresses.get(3).port(),
@@ -63,7 +73,43 @@ class ScenarioTest {
             registryAddresses,
             1L << 30,
             BatchLimits.DEFAULT);
-    StoreSettings storeSettings = new StoreSettings(node, directory.resolve("store"), HOST, 1);
+    storeSettings = new StoreSettings(node, directory.resolve("store"), HOST, 1);
+  }
+
+  /** The generation could have been acknowledged on the other side of a partition. */
+  @Test
+  void nodeWithoutTheRegistryDoesNotClaimThatAGenerationIsAbsent() {
+    AtomicReference<EventLoop> registryLoop = new AtomicReference<>();
+    Function<CatalogHost, Catalog> createCatalog =
+        host -> {
+          registryLoop.set(host.getLoop());
+          return new ReplicatedCatalog(host);
+        };
+    ClientOptions options = ClientOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(4));
+    try (RegistryServer _ = RegistryServer.start(registrySettings, createCatalog);
+        StoreServer store = StoreServer.start(storeSettings, new SimpleMeterRegistry());
+        NettyNetwork network = new NettyNetwork()) {
+      await().atMost(TIMEOUT).until(store::isReady);
+      GenlockClient client =
+          GenlockClient.create(storeAddresses, options, network, network.createLoop("client"));
+      Supplier<ErrorCode> openAbsentSource =
+          () ->
+              client
+                  .openWriterAsync("absent", 1, null)
+                  .handle((_, failure) -> Caller.getCode(failure))
+                  .join();
+      await().atMost(TIMEOUT).until(() -> openAbsentSource.get() == ErrorCode.NOT_FOUND);
+
+      // The registry's loop grants no lease while it waits for this call.
+      ErrorCode error =
+          CompletableFuture.supplyAsync(openAbsentSource, registryLoop.get()::execute).join();
+
+      assertThat(error).matches(ErrorCode::isRetryable);
+    }
+  }
+
+  @Test
+  void recordsACorrectHistoryOnRealEventLoops() throws Exception {
     ScenarioSchema schema = new ScenarioSchema("real");
     Duration interval = Duration.ofMillis(10);
     Scenario scenario =

@@ -65,7 +65,8 @@ public final class RegistrySession {
     NodeStatus collectStatus(RegistryMessage.StatusRequest request);
   }
 
-  private record RenewalWaiter(long firstRequestId, long deadlineNanos, Runnable callback) {}
+  private record RenewalWaiter(
+      long firstRequestId, long deadlineNanos, Consumer<Boolean> callback) {}
 
   private record AdminCall(
       Address address, long deadlineNanos, Consumer<byte @Nullable []> callback) {}
@@ -141,10 +142,10 @@ public final class RegistrySession {
   }
 
   /**
-   * Runs {@code callback} once the image includes every change that was acknowledged before this
-   * call, or after a timeout.
+   * Passes true to {@code callback} once the image includes every change that was acknowledged
+   * before this call, or false after a timeout, which the lease can outlast.
    */
-  public void runAfterRenewal(Runnable callback) {
+  public void runAfterRenewal(Consumer<Boolean> callback) {
     renewalWaiters.add(
         new RenewalWaiter(nextRequestId, loop.getNanoTime() + RENEWAL_TIMEOUT_NANOS, callback));
     renewSoon();
@@ -185,7 +186,7 @@ public final class RegistrySession {
       connections.sendHeartbeat(listener.createLeaseRequest(requestId));
       askWitnessesIfLate(now);
     }
-    releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0);
+    releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0, false);
     failAdminCalls(call -> now - call.deadlineNanos >= 0);
   }
 
@@ -265,12 +266,12 @@ public final class RegistrySession {
     image = next;
     lease = lease.renew(image.epoch(), sentNanos, loop.getNanoTime(), grant.clusterTimeMicros());
     listener.onLease(previous, applied);
-    releaseRenewalWaiters(waiter -> waiter.firstRequestId <= grant.requestId());
+    releaseRenewalWaiters(waiter -> waiter.firstRequestId <= grant.requestId(), true);
   }
 
-  private void releaseRenewalWaiters(Predicate<RenewalWaiter> condition) {
+  private void releaseRenewalWaiters(Predicate<RenewalWaiter> condition, boolean renewed) {
     while (!renewalWaiters.isEmpty() && condition.test(renewalWaiters.getFirst())) {
-      renewalWaiters.removeFirst().callback.run();
+      renewalWaiters.removeFirst().callback.accept(renewed);
     }
   }
 

@@ -94,7 +94,16 @@ public final class ClientService {
   /** {@code onDone} runs once, when the request no longer waits outside a write queue. */
   void handleRequest(ClientConnection client, ClientRequest request, Runnable onDone) {
     if (needsRenewal(request.body())) {
-      session.runAfterRenewal(() -> answer(client, request, onDone));
+      session.runAfterRenewal(
+          renewed -> {
+            if (renewed) {
+              answer(client, request, onDone);
+            } else {
+              String message = "node " + session.getSelf().nodeId() + " cannot reach the registry";
+              client.sendFailure(request, new GenlockException(ErrorCode.UNAVAILABLE, message));
+              onDone.run();
+            }
+          });
     } else {
       answer(client, request, onDone);
     }

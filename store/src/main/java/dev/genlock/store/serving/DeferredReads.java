@@ -61,7 +61,7 @@ final class DeferredReads {
     ReadExecutor.Plan plan = executor.plan(view, principal, request, 0, request.length, true);
     if (needsNewerImage(plan, view, request, 0)) {
       session.runAfterRenewal(
-          () -> {
+          _ -> {
             ServingView renewed = currentView.get();
             resolve(
                 principal,
