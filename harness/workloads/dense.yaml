@@ -63,6 +63,7 @@ reads:
 writes:
   rows_per_second: 100000
   rows_per_call: 100
+  generation_count: 1
   client_count: 2
   streaming_source_fraction: 0.2
   late_fraction: 0.02

@@ -46,7 +46,7 @@ public final class ClusterSetup {
       progress.accept("Registering %d sources and views".formatted(views.size()));
       for (int from = 0; from < views.size(); from += VIEWS_PER_APPLY) {
         int to = Math.min(views.size(), from + VIEWS_PER_APPLY);
-        admin.applyGenerations(mapToFirstGeneration(views.subList(from, to)));
+        admin.applyGenerations(mapToGeneration(views.subList(from, to), 1));
       }
       List<SourceGeneration> sources = admin.getSources(views);
 
@@ -68,17 +68,23 @@ public final class ClusterSetup {
                 view.getSourceName(), 1, rowCount, rowCount, null, eventTime, false));
       }
       admin.callAll(seals);
-      admin.waitUntilReady(mapToFirstGeneration(views));
+      admin.waitUntilReady(mapToGeneration(views, 1));
 
       List<WorkloadDeployment> deployments = workload.getDeployments();
       progress.accept("Promoting %d deployments".formatted(deployments.size()));
       admin.promote(deployments, admin.createManifests(deployments, (deployment, view) -> 1));
+
+      List<WorkloadView> streaming = views.stream().filter(WorkloadView::isStreaming).toList();
+      for (int number = 2; number <= workload.getSpec().writes().generationCount(); number++) {
+        admin.applyGenerations(mapToGeneration(streaming, number));
+        admin.waitUntilReady(mapToGeneration(streaming, number));
+      }
     }
   }
 
-  private static Map<WorkloadView, Integer> mapToFirstGeneration(List<WorkloadView> views) {
+  private static Map<WorkloadView, Integer> mapToGeneration(List<WorkloadView> views, int number) {
     Map<WorkloadView, Integer> generations = new LinkedHashMap<>();
-    views.forEach(view -> generations.put(view, 1));
+    views.forEach(view -> generations.put(view, number));
     return generations;
   }
 

@@ -127,6 +127,7 @@ public record WorkloadSpec(
    * The streaming writes. One call writes {@code rowsPerCall} rows of one source.
    *
    * @param maxLagSeconds the {@code max_lag} of streaming sources; 0 for never
+   * @param generationCount the view generations that each streamed row feeds from the start
    */
   public record Writes(
       double rowsPerSecond,
@@ -135,7 +136,8 @@ public record WorkloadSpec(
       double streamingSourceFraction,
       double lateFraction,
       double maxLatenessSeconds,
-      long maxLagSeconds) {
+      long maxLagSeconds,
+      int generationCount) {
     public Writes {
       checkRange("rows_per_second", rowsPerSecond, 0, 1e9);
       checkRange("rows_per_call", rowsPerCall, 1, 10_000);
@@ -144,6 +146,7 @@ public record WorkloadSpec(
       checkRange("late_fraction", lateFraction, 0, 1);
       checkRange("max_lateness_seconds", maxLatenessSeconds, 0, 86_400);
       checkRange("max_lag_seconds", (double) maxLagSeconds, 0, 1e9);
+      checkRange("generation_count", generationCount, 1, 100);
     }
   }
 
