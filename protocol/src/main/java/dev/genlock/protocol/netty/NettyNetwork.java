@@ -51,6 +51,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       new WriteBufferWaterMark(
           NettyConnection.WRITABLE_LIMIT_BYTES / 2, NettyConnection.WRITABLE_LIMIT_BYTES);
 
+  private static final boolean URING = Boolean.getBoolean("experiment.uring");
   private final boolean useEpoll = Epoll.isAvailable();
   private final List<NettyEventLoop> createdLoops = new CopyOnWriteArrayList<>();
   private final ExecutorService resolver =
@@ -76,7 +77,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
     NettyEventLoop loop =
         new NettyEventLoop(
             threadName,
-            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            URING
+                ? io.netty.channel.uring.IoUringIoHandler.newFactory()
+                : useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             (thread, error) -> uncaughtExceptionHandler.uncaughtException(thread, error));
     createdLoops.add(loop);
     return loop;
@@ -138,7 +141,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Returns a bootstrap of sockets on {@code loop}, for any protocol. */
   public Bootstrap createBootstrap(EventLoop loop) {
     ChannelFactory<Channel> factory =
-        () -> configureChannel(useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
+        () ->
+            configureChannel(
+                URING
+                    ? new io.netty.channel.uring.IoUringSocketChannel()
+                    : useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
     return new Bootstrap().group(((NettyEventLoop) loop).getExecutor()).channelFactory(factory);
   }
 
@@ -230,7 +237,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
       List<EventLoop> loops,
       Function<Connection, FrameHandler> createHandler) {
     return NettyListener.bind(
-        useEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel(),
+        URING
+            ? new io.netty.channel.uring.IoUringServerSocketChannel()
+            : useEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel(),
         address,
         new NettyListener.Policy(
             nodeCredentials == null ? null : nodeCredentials.createServerContext(nodesOnly),
