@@ -18,7 +18,6 @@ final class PendingKeyRouter {
   static final int MAX_BURST_KEY_COUNT = 4096;
   private static final int MAX_CREDITS = MAX_BURST_KEY_COUNT * CREDITS_PER_PENDING_KEY;
 
-  private static final boolean WAIT = Boolean.getBoolean("experiment.wait");
   private long credits = MAX_CREDITS;
 
   void recordKeys(int keyCount) {
@@ -27,7 +26,7 @@ final class PendingKeyRouter {
 
   /** Returns whether the next attempt of {@code call} asks its reader to report pending keys. */
   boolean maySkipPendingKeys(ReadCall call) {
-    return !WAIT && credits > 0 && (call.triedLinks == null || call.assignsSecondCopy);
+    return credits > 0 && call.triedLinks == null;
   }
 
   /**

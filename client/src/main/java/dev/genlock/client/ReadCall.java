@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadCall {
   static final int NO_ROW = -1;
 
-  /** Reads each key of a single vector from two nodes. It neither compares nor repairs them. */
-  static final boolean MAJORITY = Boolean.getBoolean("experiment.majority");
-
-  boolean assignsSecondCopy;
-
   private static final AtomicIntegerFieldUpdater<ReadCall> CALLBACK_CLAIMED =
       AtomicIntegerFieldUpdater.newUpdater(ReadCall.class, "callbackClaimed");
 
@@ -82,11 +77,7 @@ final class ReadCall {
         lookupsByVector[group] = createLookup(keys, 0, groups, group, rowCount);
         rowCount += groups[group].bindingIndexes().length;
       }
-      lookups = MAJORITY ? Arrays.copyOf(lookupsByVector, 2 * groups.length) : lookupsByVector;
-      for (int group = 0; MAJORITY && group < groups.length; group++) {
-        lookups[groups.length + group] = createLookup(keys, 0, groups, group, rowCount);
-        rowCount += groups[group].bindingIndexes().length;
-      }
+      lookups = lookupsByVector;
     } else {
       List<KeyLookup> distinct = new ArrayList<>();
       @Nullable KeyLookup[] table = new KeyLookup[Integer.highestOneBit(4 * vectorCount + 1)];

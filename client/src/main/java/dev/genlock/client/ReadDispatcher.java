@@ -135,19 +135,6 @@ final class ReadDispatcher {
     if (call.lookups.length == 0) {
       call.epoch = state.epoch();
       loop.execute(() -> succeed(call, new byte[0]));
-    } else if (ReadCall.MAJORITY) {
-      int half = call.lookups.length / 2;
-      KeyLookup[] first = Arrays.copyOf(call.lookups, half);
-      resend(call, first, NodeLink.SUSPECT, nowNanos);
-      for (KeyLookup lookup : first) {
-        if (lookup.attempt != null) {
-          call.markTried(lookup.attempt.link);
-        }
-      }
-      call.assignsSecondCopy = true;
-      resend(call, Arrays.copyOfRange(call.lookups, half, 2 * half), NodeLink.SUSPECT, nowNanos);
-      call.assignsSecondCopy = false;
-      call.triedLinks = null;
     } else if (selector.assign(call, call.lookups, NodeLink.SUSPECT, nowNanos)
         < call.lookups.length) {
       call.lastFailure = "a shard has no reachable reader";

@@ -108,9 +108,7 @@ public final class ServerCommand implements Callable<Integer> {
             requireOption(options.dataDirectory, "--data-dir"),
             options.host,
             Objects.requireNonNullElse(
-                options.threadCount,
-                Integer.getInteger(
-                    "experiment.readThreads", Math.max(1, resources.processorCount() / 2))),
+                options.threadCount, Math.max(1, resources.processorCount() / 2)),
             credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     StoreServer server = StoreServer.start(settings, meters);

@@ -51,7 +51,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
       new WriteBufferWaterMark(
           NettyConnection.WRITABLE_LIMIT_BYTES / 2, NettyConnection.WRITABLE_LIMIT_BYTES);
 
-  private static final boolean URING = Boolean.getBoolean("experiment.uring");
   private final boolean useEpoll = Epoll.isAvailable();
   private final List<NettyEventLoop> createdLoops = new CopyOnWriteArrayList<>();
   private final ExecutorService resolver =
@@ -77,9 +76,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     NettyEventLoop loop =
         new NettyEventLoop(
             threadName,
-            URING
-                ? io.netty.channel.uring.IoUringIoHandler.newFactory()
-                : useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             (thread, error) -> uncaughtExceptionHandler.uncaughtException(thread, error));
     createdLoops.add(loop);
     return loop;
@@ -141,11 +138,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Returns a bootstrap of sockets on {@code loop}, for any protocol. */
   public Bootstrap createBootstrap(EventLoop loop) {
     ChannelFactory<Channel> factory =
-        () ->
-            configureChannel(
-                URING
-                    ? new io.netty.channel.uring.IoUringSocketChannel()
-                    : useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
+        () -> configureChannel(useEpoll ? new EpollSocketChannel() : new NioSocketChannel());
     return new Bootstrap().group(((NettyEventLoop) loop).getExecutor()).channelFactory(factory);
   }
 
@@ -237,9 +230,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       List<EventLoop> loops,
       Function<Connection, FrameHandler> createHandler) {
     return NettyListener.bind(
-        URING
-            ? new io.netty.channel.uring.IoUringServerSocketChannel()
-            : useEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel(),
+        useEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel(),
         address,
         new NettyListener.Policy(
             nodeCredentials == null ? null : nodeCredentials.createServerContext(nodesOnly),

@@ -65,9 +65,6 @@ final class CachePlanner {
         draft.getImage().nodes().values().stream()
             .filter(node -> !leavingIds.contains(node.id()))
             .toList();
-    if (Boolean.getBoolean("experiment.noCaches")) {
-      return;
-    }
     removeUnaffordableCaches(draft, leavingIds, nowNanos);
     List<KeyspaceLoad> keyspaces = measureKeyspaces(draft.getImage(), load);
     KeyspaceLoad largest =
