@@ -1,0 +1,56 @@
+# Scale-out on small machines
+
+All runs used cloud VMs with 1 core and 4 GiB for store nodes and clients, and 2 cores for registry nodes. Their traffic passes through tunnels that
+use the same core, and their processors differ by up to 2x. A bare TCP round trip between six idle pairs had p50 1.1 to 2.8 ms and p99 2.4 to 5.0 ms; an
+fdatasync had p50 0.8 to 1.2 ms. Half of the 10 ms budget is therefore gone before Genlock does anything. `docs/capacity.md` has the current figures.
+
+## JVM options for one core
+
+The first run (6 stores, 6 clients, one key per vector, rollouts on) failed at every rate: p99 was 17 ms at 1,000 vectors/s per store. I first
+suspected the disk, because writes had p99 166 ms, but fdatasync's p99 was under 5 ms. The C2 compiler had used 10.5 s of the only core in 90 s, more than
+the read and protocol threads each. A first touch of a page also cost about 20 µs, and class loading caused full collections of 30 to 56 ms.
+
+With a lower compiler priority, a pre-touched heap, a 32 MiB young generation and no rollouts, the same rate had p99 7.9 ms once warm. These changed
+together, so their separate gains are unknown, and part of the gain is the absence of rollouts. With rollouts, no run on one core met 10 ms.
+
+## The curve, twice
+
+| Stores | Shards | p99 at 500, 750, 1,000, 1,500 vectors/s per store |
+|---|---|---|
+| 6 | 12 | 8.4, 6.9, 6.6 to 10.8, 8.8 ms |
+| 24, first run | 11 | 6.2, 6.7, 7.8 to 11.2, 20.8 ms |
+| 24 | 48 | 8.7, 10.5, 10.4 to 12.1, 22.9 ms |
+| 96, first run | 45 | 9.8, 16.5, 46 to 56, 89 ms |
+| 96 | 192 | 7.7, 10.7, 34 to 47, 71 ms |
+
+In the first run the automatic reshard shrank the idle keyspace between the load and the traffic (48 to 11 and 192 to 45 shards, each in about 8.5 s, with
+no wrong answer afterwards). At 96 nodes that left one or two replicas per node, so I blamed the imbalance and delayed shrinking by a day. That helped a
+little at 96 and not at all at 24: the guess explained only a small part.
+
+What remains fits the slowest machines setting p99. The median stays at 1.9 ms up to 1,000 vectors/s per store at every size, and all sizes carry
+12,000 vectors/s per store once queues let frames share packets. One saturated machine in 96 holds 1% of the reads. I did not profile those machines, so this is an
+inference. A client that weighs readers by their measured latency is the next thing to try.
+
+## Many caches
+
+Each entry costs its primary three messages per peer. A shard with 48 readers would need about 29,000 messages/s at 200 entries/s, against the 1,000 to 2,500
+that these machines sustain. A shard with more than 6 peers now waits 1 ms per additional peer between entries. This was calculated, not measured.
+The threshold for a hot shard fell from 5,000 to 500 keys/s per reader, since 5,000 is beyond such a machine.
+
+## Rehearsal at 96 stores and 576 client processes
+
+The full 600 views and 1,200 deployments with 1M entities loaded in 2 minutes. At 6,000 and 12,000 vectors/s (3.8 to 3.9 messages each) every measured read
+succeeded, with window p99 from 15 to 275 ms. The worst windows held the mass promotion, when six JVMs on one core all swap models. It reached 99% of the
+clients in 0.48 and 0.94 s, and the rollback in 0.45 and 0.68 s. Some reads timed out in the warm-ups, once naming the three nodes of one replica set; I did
+not find the cause.
+
+## Changing the cluster under load
+
+| Change | Load | Failed reads | Window p99 | Windows without a change |
+|---|---|---|---|---|
+| Restart of 6 stores and 3 registry nodes in turn | 3,000/s | 0 | 9.1 to 13.5 ms | 6.7 to 9.6 ms |
+| 3 to 6 stores | 2,000/s | 0 | 21.3, 16.7 ms | 6.3 to 13.8 ms |
+| Drain of one of 6 | 2,000/s | 0 | 6.5 to 8.3 ms | the same run |
+
+A joining node runs cold code on its only core, which is the likely cause of the two misses. A run that doubled 12 stores to 24 moved half of the shards in
+about 5 s, but its load processes had started before the set-up ended, so it has no latency figures.
