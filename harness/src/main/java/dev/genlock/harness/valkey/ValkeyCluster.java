@@ -125,7 +125,7 @@ final class ValkeyCluster implements AutoCloseable {
                 "repl-diskless-load=swapdb",
                 // A listpack is scanned for each field, so hashes of many views are better as
                 // tables.
-                "hash-max-listpack-entries=64",
+                "hash-max-listpack-entries=0",
                 "hash-max-listpack-value=4096"));
     allSettings.addAll(settings);
     for (String setting : allSettings) {
