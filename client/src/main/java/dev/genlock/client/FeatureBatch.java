@@ -49,6 +49,11 @@ public final class FeatureBatch {
     return epoch;
   }
 
+  /** Returns the monotonic time from which a relay must no longer hand this batch to a caller. */
+  public long getLeaseEndNanos() {
+    return leaseEndNanos;
+  }
+
   /** Returns the number, in this cluster, of the generation that the feature was read from. */
   public int getGeneration(int featureIndex) {
     return plan.featureDecoders[featureIndex].name.number();

@@ -77,6 +77,11 @@ public final class SourceWriter {
         () -> dispatcher.submit(source.keyspaceId(), encodeRows(rows), kind, null, false));
   }
 
+  /** Throws what {@link #write(List)} would throw for an invalid row, and writes nothing. */
+  public void validate(List<? extends Map<String, ?>> rows) {
+    dispatcher.validateBlock(encodeRows(rows));
+  }
+
   /** Encodes rows as a block. Among equal event times of a key, the later row wins. */
   byte[] encodeRows(List<? extends Map<String, ?>> rows) {
     return encodeRows(rows, reserveCreatedTimes(rows.size()));

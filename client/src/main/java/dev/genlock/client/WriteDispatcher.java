@@ -137,7 +137,7 @@ final class WriteDispatcher {
   }
 
   /** Checks the framing and the event times, and returns the number of rows. */
-  private int validateBlock(byte[] block) {
+  int validateBlock(byte[] block) {
     long clusterMicros = context.getClusterTimeMicros();
     int rowCount = 0;
     for (RowBlockReader reader = new RowBlockReader(block); reader.next(); rowCount++) {

@@ -1,8 +1,10 @@
 package dev.genlock.gateway;
 
 import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.grpc.GrpcService;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
@@ -10,6 +12,8 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.api.AdminRoutes;
 import dev.genlock.gateway.api.SourceRoutes;
 import dev.genlock.gateway.api.VectorRoutes;
+import dev.genlock.gateway.grpc.FeatureService;
+import dev.genlock.gateway.grpc.GrpcCalls;
 import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.ErrorReplies;
 import dev.genlock.gateway.http.OriginCheck;
@@ -109,6 +113,12 @@ public final class GatewayServer implements AutoCloseable {
     new AdminRoutes(client).register(router);
     new SourceRoutes(client).register(router);
     new VectorRoutes(client, readers).register(router);
+    GrpcCalls calls = new GrpcCalls(router);
+    builder.service(
+        GrpcService.builder()
+            .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+            .addService(new FeatureService(client, readers, calls))
+            .build());
     new MonitoringRoutes(client, meters).register(builder);
     return builder.build();
   }

@@ -8,17 +8,24 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A generation that a manifest accepts.
  *
  * @param number its number in the cluster that created the manifest; another cluster may number the
  *     same {@code fingerprint} differently
+ * @param sourceNumber the number of its source generation in that cluster, or null if unknown
  */
-public record AcceptedGeneration(int number, String fingerprint, ViewDefinition definition) {
+public record AcceptedGeneration(
+    int number, String fingerprint, ViewDefinition definition, @Nullable Integer sourceNumber) {
   public AcceptedGeneration {
     Objects.requireNonNull(fingerprint, "fingerprint");
     Objects.requireNonNull(definition, "definition");
+  }
+
+  public AcceptedGeneration(int number, String fingerprint, ViewDefinition definition) {
+    this(number, fingerprint, definition, null);
   }
 
   public static AcceptedGeneration of(int number, ViewDefinition definition) {

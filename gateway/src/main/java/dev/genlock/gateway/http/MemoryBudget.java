@@ -5,7 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import java.util.concurrent.Semaphore;
 
 /** Bounds the estimated heap use of the requests in progress. Thread-safe. */
-final class MemoryBudget {
+public final class MemoryBudget {
   private static final int UNIT_BYTES = 1024;
 
   private final int capacityUnits;
@@ -17,14 +17,14 @@ final class MemoryBudget {
   }
 
   /** One request's share. It is used by one thread at a time. */
-  final class Reservation {
+  public final class Reservation {
     private int units;
 
     /**
      * Raises the share to {@code byteCount}, or throws OVERLOADED. A share is capped at the whole
      * budget, so that any request within the size limits succeeds on an idle gateway.
      */
-    void growTo(long byteCount) {
+    public void growTo(long byteCount) {
       int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, capacityUnits);
       if (!availableUnits.tryAcquire(requiredUnits - units)) {
         throw new GenlockException(
@@ -33,7 +33,7 @@ final class MemoryBudget {
       units = requiredUnits;
     }
 
-    void release() {
+    public void release() {
       availableUnits.release(units);
       units = 0;
     }

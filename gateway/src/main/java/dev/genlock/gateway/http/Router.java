@@ -90,7 +90,21 @@ public final class Router {
     addPost(path, CHANGE_PARAMETERS, handler);
   }
 
-  static long estimateHeapBytes(long bodySize) {
+  /** Returns an empty share of the memory budget, for a request that is not served by a route. */
+  public MemoryBudget.Reservation createReservation() {
+    return budget.createReservation();
+  }
+
+  /** Returns the latency timer of the requests to {@code path} that end with {@code status}. */
+  public Timer createTimer(String path, String status) {
+    return Timer.builder("genlock.gateway.requests")
+        .tags("route", path, "status", status)
+        .serviceLevelObjectives(LATENCY_BUCKETS)
+        .register(meters);
+  }
+
+  /** Returns an upper estimate of the heap that a request body takes once it is parsed. */
+  public static long estimateHeapBytes(long bodySize) {
     return MIN_RESERVED_BYTES + Math.clamp(bodySize, 0, MAX_BODY_SIZE) * PARSED_BYTES_PER_BODY_BYTE;
   }
 
@@ -153,16 +167,9 @@ public final class Router {
 
     private HttpResponse recordReply(AggregatedHttpResponse reply, long startNanos) {
       timersByStatus
-          .computeIfAbsent(reply.status().code(), this::createTimer)
+          .computeIfAbsent(reply.status().code(), status -> createTimer(path, status.toString()))
           .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
       return reply.toHttpResponse();
-    }
-
-    private Timer createTimer(int status) {
-      return Timer.builder("genlock.gateway.requests")
-          .tags("route", path, "status", Integer.toString(status))
-          .serviceLevelObjectives(LATENCY_BUCKETS)
-          .register(meters);
     }
   }
 }

@@ -67,7 +67,10 @@ public final class ManifestManager {
         GenerationRecord view = editor.views.get(editor.views.resolveId(viewId));
         generations.add(
             new AcceptedGeneration(
-                view.name().number(), view.fingerprint(), editor.getViewDefinition(view.id())));
+                view.name().number(),
+                view.fingerprint(),
+                editor.getViewDefinition(view.id()),
+                editor.sources.get(view.sourceId()).name().number()));
       }
       bindings.add(
           new ViewBinding(binding.alias(), binding.view(), binding.keyFields(), generations));

@@ -1,0 +1,187 @@
+package dev.genlock.gateway.grpc;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.KeyBatch;
+import dev.genlock.client.KeyColumn;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.gateway.read.ReaderCache;
+import dev.genlock.gateway.v1.DescribeReaderRequest;
+import dev.genlock.gateway.v1.DescribeReaderResponse;
+import dev.genlock.gateway.v1.FeatureServiceGrpc;
+import dev.genlock.gateway.v1.GetVectorsRequest;
+import dev.genlock.gateway.v1.GetVectorsResponse;
+import dev.genlock.gateway.v1.ReaderId;
+import dev.genlock.gateway.v1.WriteRowsRequest;
+import dev.genlock.gateway.v1.WriteRowsResponse;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@code genlock.v1.FeatureService} by converting columns for the Java client. */
+public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplBase {
+  private static final int MAX_READ_VALUE_COUNT = 8_000_000;
+  private static final int MAX_WRITE_VALUE_COUNT = 1_000_000;
+
+  /** Covers a scalar in the store's reply, in the response and in the encoded frame. */
+  private static final long HEAP_BYTES_PER_READ_VALUE = 48;
+
+  /** Covers a boxed value, its map entry and its encoded form. */
+  private static final long HEAP_BYTES_PER_WRITTEN_VALUE = 128;
+
+  private final GenlockClient client;
+  private final ReaderCache readers;
+  private final GrpcCalls calls;
+  private final LoadingCache<FeatureReader, VectorPacker> packers =
+      Caffeine.newBuilder().weakKeys().build(reader -> new VectorPacker(reader.getFeatures()));
+
+  public FeatureService(GenlockClient client, ReaderCache readers, GrpcCalls calls) {
+    this.client = client;
+    this.readers = readers;
+    this.calls = calls;
+  }
+
+  @Override
+  public void describeReader(
+      DescribeReaderRequest request, StreamObserver<DescribeReaderResponse> observer) {
+    calls.run(request, observer, call -> createDescription(call, request));
+  }
+
+  @Override
+  public void getVectors(GetVectorsRequest request, StreamObserver<GetVectorsResponse> observer) {
+    calls.run(request, observer, call -> readVectors(call, request));
+  }
+
+  @Override
+  public void writeRows(WriteRowsRequest request, StreamObserver<WriteRowsResponse> observer) {
+    calls.run(request, observer, call -> saveRows(call, request));
+  }
+
+  private FeatureReader getReader(GrpcCalls.Call call, ReaderId id) {
+    call.principal().checkRead(id.getDeployment(), id.getManifestId());
+    return readers.getReader(
+        id.getDeployment(),
+        id.getManifestId(),
+        id.getFeaturesCount() == 0 ? null : id.getFeaturesList());
+  }
+
+  private DescribeReaderResponse createDescription(
+      GrpcCalls.Call call, DescribeReaderRequest request) {
+    FeatureReader reader = getReader(call, request.getReader());
+    if (!request.getManifestJson().isEmpty()) {
+      checkManifest(request.getManifestJson(), reader.getManifest().id());
+    }
+    DescribeReaderResponse.Builder response =
+        DescribeReaderResponse.newBuilder()
+            .addAllFeatures(packers.get(reader).getDescriptions())
+            .setActiveManifestId(Objects.requireNonNullElse(reader.getActiveManifestId(), ""));
+    for (KeyColumn key : reader.getKeyColumns()) {
+      response.addKeysBuilder().setName(key.name()).setType(key.type().getTypeName());
+    }
+    return response.build();
+  }
+
+  private static void checkManifest(String json, String expectedId) {
+    try {
+      String id = Manifest.fromJson(json).id();
+      if (!id.equals(expectedId)) {
+        throw invalidArgument("its id is " + id + ", but manifest_id is " + expectedId);
+      }
+    } catch (GenlockException e) {
+      throw e.withContext("manifest");
+    }
+  }
+
+  private GetVectorsResponse readVectors(GrpcCalls.Call call, GetVectorsRequest request) {
+    FeatureReader reader = getReader(call, request.getReader());
+    long valueCount =
+        checkValueCount(
+            request.getVectorCount(), reader.getFeatures().size(), MAX_READ_VALUE_COUNT);
+    call.memory().growTo(valueCount * HEAP_BYTES_PER_READ_VALUE);
+    FeatureBatch batch = reader.getVectors(convertKeys(reader, request));
+    // The request arrived after it was sent, so the caller's lease ends no later than this one.
+    long leaseMicros = Math.max(0, batch.getLeaseEndNanos() - call.arrivalNanos()) / 1000;
+    return packers.get(reader).pack(batch).setLeaseMicros(leaseMicros).build();
+  }
+
+  private static KeyBatch convertKeys(FeatureReader reader, GetVectorsRequest request) {
+    KeyBatch keys = reader.createKeyBatch(request.getVectorCount());
+    Map<String, ColumnReader> columns =
+        ColumnReader.openAll(request.getKeysList(), keys.getVectorCount());
+    for (int keyIndex = 0; keyIndex < reader.getKeyColumns().size(); keyIndex++) {
+      String name = reader.getKeyColumns().get(keyIndex).name();
+      ColumnReader column = columns.get(name);
+      if (column == null) {
+        throw invalidArgument(
+            "key %s is missing; the request has %s".formatted(name, formatValue(columns.keySet())));
+      }
+      for (int index = 0; index < keys.getVectorCount(); index++) {
+        try {
+          keys.set(index, keyIndex, column.getValue(index));
+        } catch (GenlockException e) {
+          throw e.withContext("entities[" + index + "]");
+        }
+      }
+    }
+    return keys;
+  }
+
+  private WriteRowsResponse saveRows(GrpcCalls.Call call, WriteRowsRequest request) {
+    GenerationName source = new GenerationName(request.getSource(), request.getGeneration());
+    call.principal().checkWrite(source.name(), source.number());
+    long valueCount =
+        checkValueCount(request.getRowCount(), request.getColumnsCount(), MAX_WRITE_VALUE_COUNT);
+    call.memory().growTo(valueCount * HEAP_BYTES_PER_WRITTEN_VALUE);
+    SourceWriter writer =
+        client.openWriter(
+            source.name(), source.number(), request.hasRevision() ? request.getRevision() : null);
+    if (request.getDryRun()) {
+      writer.validate(convertRows(request));
+    } else {
+      writer.write(convertRows(request));
+    }
+    return WriteRowsResponse.newBuilder().setRowCount(request.getRowCount()).build();
+  }
+
+  private static List<Map<String, @Nullable Object>> convertRows(WriteRowsRequest request) {
+    Map<String, ColumnReader> columns =
+        ColumnReader.openAll(request.getColumnsList(), request.getRowCount());
+    List<Map<String, @Nullable Object>> rows = new ArrayList<>();
+    for (int index = 0; index < request.getRowCount(); index++) {
+      Map<String, @Nullable Object> row = HashMap.newHashMap(columns.size());
+      for (Map.Entry<String, ColumnReader> column : columns.entrySet()) {
+        try {
+          row.put(column.getKey(), column.getValue().getValue(index));
+        } catch (GenlockException e) {
+          throw e.withContext("rows[%d]: field %s".formatted(index, formatValue(column.getKey())));
+        }
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  /** Returns the number of values in {@code rowCount} rows, which is unsigned on the wire. */
+  private static long checkValueCount(int rowCount, int columnCount, int limit) {
+    long valueCount = Integer.toUnsignedLong(rowCount) * Math.max(1, columnCount);
+    if (valueCount > limit) {
+      throw GenlockException.limitExceeded(
+          "%d rows of %d values each exceed the limit of %d values"
+              .formatted(Integer.toUnsignedLong(rowCount), columnCount, limit));
+    }
+    return valueCount;
+  }
+}

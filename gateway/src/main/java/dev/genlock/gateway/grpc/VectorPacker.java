@@ -1,0 +1,134 @@
+package dev.genlock.gateway.grpc;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureInfo;
+import dev.genlock.client.FeatureVector;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.gateway.v1.DescribeReaderResponse;
+import dev.genlock.gateway.v1.GetVectorsResponse;
+import dev.genlock.gateway.v1.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The layout of one reader's responses. Features of one type share a buffer, so that the cost of
+ * decoding a response depends on the number of types and not of features. Immutable.
+ */
+final class VectorPacker {
+  private static final int MAX_VARIABLE_SIZE = 128 << 20;
+
+  private final Map<ValueType, List<Integer>> featureIndexesByType = new LinkedHashMap<>();
+  private final List<Integer> firstFeatureOfEachView = new ArrayList<>();
+  private final List<DescribeReaderResponse.Feature> descriptions = new ArrayList<>();
+
+  VectorPacker(List<FeatureInfo> features) {
+    List<List<?>> views = new ArrayList<>();
+    for (int index = 0; index < features.size(); index++) {
+      FeatureInfo feature = features.get(index);
+      featureIndexesByType.computeIfAbsent(feature.type(), _ -> new ArrayList<>()).add(index);
+      List<?> view = Arrays.asList(feature.alias(), feature.view());
+      if (!views.contains(view)) {
+        views.add(view);
+        firstFeatureOfEachView.add(index);
+      }
+      descriptions.add(
+          DescribeReaderResponse.Feature.newBuilder()
+              .setName(feature.toString())
+              .setType(feature.type().getTypeName())
+              .setViewIndex(views.indexOf(view))
+              .build());
+    }
+  }
+
+  List<DescribeReaderResponse.Feature> getDescriptions() {
+    return descriptions;
+  }
+
+  GetVectorsResponse.Builder pack(FeatureBatch batch) {
+    GetVectorsResponse.Builder response =
+        GetVectorsResponse.newBuilder().setEpoch(batch.getEpoch());
+    int vectorCount = batch.getVectorCount();
+    byte[] statuses = new byte[batch.getFeatureCount() * vectorCount];
+    for (int feature = 0; feature < batch.getFeatureCount(); feature++) {
+      for (int vector = 0; vector < vectorCount; vector++) {
+        statuses[feature * vectorCount + vector] =
+            (byte) batch.getVector(vector).getStatus(feature).ordinal();
+      }
+    }
+    // The wire numbers start at 1, so that a zero byte is never PRESENT.
+    for (int index = 0; index < statuses.length; index++) {
+      statuses[index]++;
+    }
+    featureIndexesByType.forEach(
+        (type, features) ->
+            response.addValues(
+                type.isFixedWidth()
+                    ? packFixedWidth(batch, type, features)
+                    : packVariableLength(batch, type, features)));
+    byte[] eventTimes = new byte[firstFeatureOfEachView.size() * vectorCount * Long.BYTES];
+    int offset = 0;
+    for (int feature : firstFeatureOfEachView) {
+      response.addGenerations(batch.getGeneration(feature));
+      for (int vector = 0; vector < vectorCount; vector++, offset += Long.BYTES) {
+        LittleEndian.putLong(
+            eventTimes, offset, batch.getVector(vector).getEventTimeMicros(feature));
+      }
+    }
+    return response
+        .setStatuses(UnsafeByteOperations.unsafeWrap(statuses))
+        .setEventTimes(UnsafeByteOperations.unsafeWrap(eventTimes));
+  }
+
+  private static Values packFixedWidth(FeatureBatch batch, ValueType type, List<Integer> features) {
+    int columnSize = batch.getVectorCount() * type.getFixedWidth();
+    byte[] data = new byte[features.size() * columnSize];
+    for (int column = 0; column < features.size(); column++) {
+      int f = features.get(column);
+      for (int v = 0; v < batch.getVectorCount(); v++) {
+        FeatureVector x = batch.getVector(v);
+        int o = column * columnSize + v * type.getFixedWidth();
+        boolean p = x.isPresent(f);
+        switch (type) {
+          case FLOAT32 ->
+              LittleEndian.putInt(data, o, Float.floatToIntBits(p ? x.getFloat(f) : Float.NaN));
+          case FLOAT64 ->
+              LittleEndian.putLong(
+                  data, o, Double.doubleToLongBits(p ? x.getDouble(f) : Double.NaN));
+          case INT32 -> LittleEndian.putInt(data, o, p ? (int) x.getLong(f) : 0);
+          case BOOL -> data[o] = (byte) (p && x.getBoolean(f) ? 1 : 0);
+          default -> LittleEndian.putLong(data, o, p ? x.getLong(f) : 0);
+        }
+      }
+    }
+    return Values.newBuilder()
+        .setType(type.getTypeName())
+        .setData(UnsafeByteOperations.unsafeWrap(data))
+        .build();
+  }
+
+  private static Values packVariableLength(
+      FeatureBatch batch, ValueType type, List<Integer> features) {
+    ValuesWriter writer = new ValuesWriter(type);
+    for (int feature : features) {
+      for (int index = 0; index < batch.getVectorCount(); index++) {
+        FeatureVector vector = batch.getVector(index);
+        writer.append(
+            type == ValueType.LIST_FLOAT32 && vector.isPresent(feature)
+                ? vector.getFloats(feature)
+                : vector.getValue(feature));
+        if (writer.getSize() > MAX_VARIABLE_SIZE) {
+          throw GenlockException.limitExceeded(
+              "the values of type %s exceed %d bytes; request fewer than %d entities"
+                  .formatted(type, MAX_VARIABLE_SIZE, batch.getVectorCount()));
+        }
+      }
+    }
+    return writer.build();
+  }
+}
