@@ -3,6 +3,7 @@ package dev.genlock.registry.ratis;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -28,17 +29,27 @@ public final class DiskFailures {
                 cause ->
                     cause instanceof DamagedDataException
                         || hasText(cause, "Failed to initRaftLog")
+                        || contradictsLog(cause)
                         || (hasText(cause, "Failed to load") && hasText(cause, "raft-meta")));
   }
 
   /** Describes the innermost cause of {@code failure}. */
   public static String describeCause(Throwable failure) {
-    return streamCauses(failure).toList().getLast().toString();
+    Throwable cause = streamCauses(failure).toList().getLast();
+    return contradictsLog(cause) ? "raft-meta.conf contradicts the log" : cause.toString();
   }
 
   /** Moves the data aside and returns where to. The next start rejoins under a new id. */
   public static Path quarantine(Path dataDirectory) throws IOException {
     return MemberDirectory.quarantine(dataDirectory);
+  }
+
+  /** Ratis asserts, with no message, that its file of voters equals the same entry of the log. */
+  private static boolean contradictsLog(Throwable cause) {
+    List<String> frames =
+        Stream.of(cause.getStackTrace()).map(StackTraceElement::getMethodName).toList();
+    return cause instanceof IllegalStateException
+        && frames.containsAll(List.of("addConfiguration", "loadSegment"));
   }
 
   private static boolean hasText(Throwable cause, String text) {

@@ -26,6 +26,9 @@ class RegistrySupervisorTest {
   private final List<RegistrySettings> settings = new ArrayList<>();
   private final List<RegistrySupervisor> nodes = new ArrayList<>();
 
+  /** A negative offset counts from the end of the file. */
+  private record Damage(String namePattern, int offset) {}
+
   @AfterEach
   void stopNodes() {
     nodes.forEach(RegistrySupervisor::close);
@@ -35,9 +38,16 @@ class RegistrySupervisorTest {
   void nodeWithADamagedFileRejoinsFromItsPeers() throws IOException {
     startGroup(3);
     int quarantineCount = 0;
-    for (String namePattern : List.of("log_inprogress_.*", "identity", "raft-meta")) {
+    // The first two are in a voter's disk id and in its port.
+    for (Damage damage :
+        List.of(
+            new Damage("raft-meta.conf", 14),
+            new Damage("raft-meta.conf", 30),
+            new Damage("log_inprogress_.*", 26),
+            new Damage("identity", 26),
+            new Damage("raft-meta", -2))) {
       nodes.getFirst().close();
-      damageFile(namePattern);
+      damageFile(damage);
 
       nodes.set(0, RegistrySupervisor.start(settings.getFirst(), new SimpleMeterRegistry()));
 
@@ -51,7 +61,7 @@ class RegistrySupervisorTest {
   void onlyNodeKeepsItsDamagedDataInPlace() throws IOException {
     startGroup(1);
     nodes.getFirst().close();
-    damageFile("identity");
+    damageFile(new Damage("identity", 26));
 
     RegistrySupervisor restarted =
         RegistrySupervisor.start(settings.getFirst(), new SimpleMeterRegistry());
@@ -89,19 +99,18 @@ class RegistrySupervisorTest {
             });
   }
 
-  /** Damages byte 20, or in the term file the name of the property that holds the term. */
-  private void damageFile(String namePattern) throws IOException {
+  private void damageFile(Damage damage) throws IOException {
     try (Stream<Path> paths = Files.walk(settings.getFirst().dataDirectory())) {
       Path file =
           paths
               .filter(
                   path ->
                       !path.toString().contains("quarantine")
-                          && path.getFileName().toString().matches(namePattern))
+                          && path.getFileName().toString().matches(damage.namePattern()))
               .findFirst()
               .orElseThrow();
       byte[] contents = Files.readAllBytes(file);
-      contents[namePattern.equals("raft-meta") ? Files.readString(file).indexOf("term=") : 20] ^= 1;
+      contents[Math.floorMod(damage.offset(), contents.length)] ^= 0x40;
       Files.write(file, contents);
     }
   }
