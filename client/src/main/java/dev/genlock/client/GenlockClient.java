@@ -135,6 +135,8 @@ public final class GenlockClient implements AutoCloseable {
     return new ClientCounters(
         reads.readCount,
         reads.vectorCount,
+        reads.rowCount,
+        reads.staleRowCount,
         reads.messageCount,
         reads.hedgeCount,
         reads.retryCount,

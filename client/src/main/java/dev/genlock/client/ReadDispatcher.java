@@ -3,6 +3,7 @@ package dev.genlock.client;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.serving.RouteState;
@@ -55,6 +56,8 @@ final class ReadDispatcher {
 
   long readCount;
   long vectorCount;
+  long rowCount;
+  long staleRowCount;
   long messageCount;
   long hedgeCount;
   long retryCount;
@@ -486,6 +489,10 @@ final class ReadDispatcher {
     finish(call);
     readCount++;
     vectorCount += call.vectorCount;
+    rowCount += rowStatuses.length;
+    for (byte status : rowStatuses) {
+      staleRowCount += status == FeatureStatus.STALE.ordinal() ? 1 : 0;
+    }
     try {
       if (call.claimCallback()) {
         call.callback.onSuccess(batch);

@@ -18,6 +18,7 @@ import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.ErrorReplies;
 import dev.genlock.gateway.http.OriginCheck;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.monitoring.MonitoringRoutes;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;

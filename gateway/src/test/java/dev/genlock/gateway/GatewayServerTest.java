@@ -366,6 +366,13 @@ class GatewayServerTest {
   }
 
   @Test
+  void metricsIncludeTheRegistrysStatus() {
+    String metrics = gateway.get("/metrics").body();
+    assertTrue(metrics.contains("genlock_status_available 1.0"), metrics);
+    assertTrue(metrics.contains("genlock_gateway_read_stale_rows_total"), metrics);
+  }
+
+  @Test
   void occupiedPortFailsTheStart() {
     int port = gateway.getPort();
     GatewaySettings settings =

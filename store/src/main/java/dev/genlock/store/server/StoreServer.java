@@ -2,6 +2,7 @@ package dev.genlock.store.server;
 
 import dev.genlock.store.disk.DiskException;
 import dev.genlock.store.disk.DiskStorage;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.File;
@@ -24,6 +25,7 @@ public final class StoreServer implements AutoCloseable {
 
   private final StoreSettings settings;
   private final MeterRegistry meterRegistry;
+  private final Counter diskFailures;
   private final CompletableFuture<Boolean> closeRequested = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private volatile @Nullable StoreIncarnation incarnation;
@@ -32,6 +34,7 @@ public final class StoreServer implements AutoCloseable {
   private StoreServer(StoreSettings settings, MeterRegistry meterRegistry) {
     this.settings = settings;
     this.meterRegistry = meterRegistry;
+    diskFailures = meterRegistry.counter("genlock.store.disk.failures");
   }
 
   /** Returns at once. {@link #getTermination} reports a failure to start. */
@@ -110,7 +113,7 @@ public final class StoreServer implements AutoCloseable {
     if (!failure.isCorruption() && !hasStarted && hasFreeSpace()) {
       throw failure;
     }
-    meterRegistry.counter("genlock.store.disk.failures").increment();
+    diskFailures.increment();
     LOG.error("stopped serving: {}", failure.getMessage());
     if (failure.isCorruption()) {
       LOG.error(

@@ -1,4 +1,4 @@
-package dev.genlock.gateway;
+package dev.genlock.gateway.monitoring;
 
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -21,23 +21,27 @@ import java.util.function.ToDoubleFunction;
 /**
  * /health and /metrics. They bypass the router's admission limit, so they answer under overload.
  */
-final class MonitoringRoutes {
+public final class MonitoringRoutes {
   private static final MediaType PROMETHEUS_TEXT =
       MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
   private final GenlockClient client;
   private final PrometheusMeterRegistry meters;
+  private final ClusterMetrics clusterMetrics;
 
-  MonitoringRoutes(GenlockClient client, PrometheusMeterRegistry meters) {
+  public MonitoringRoutes(GenlockClient client, PrometheusMeterRegistry meters) {
     this.client = client;
     this.meters = meters;
+    clusterMetrics = new ClusterMetrics(client, meters);
   }
 
-  void register(ServerBuilder builder) {
+  public void register(ServerBuilder builder) {
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     Gauge.builder("genlock.gateway.epoch", client, GenlockClient::getEpoch).register(meters);
     registerCounter("vectors", ClientCounters::vectorCount);
+    registerCounter("read.rows", ClientCounters::readRowCount);
+    registerCounter("read.stale.rows", ClientCounters::staleRowCount);
     registerCounter("read.messages", ClientCounters::readMessageCount);
     registerCounter("read.hedges", ClientCounters::hedgeCount);
     registerCounter("read.retries", ClientCounters::readRetryCount);
@@ -54,7 +58,10 @@ final class MonitoringRoutes {
       return ErrorReplies.create(e.getCode(), e.getMessage()).toHttpResponse();
     }
     return HttpResponse.of(
-        () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, meters.scrape()),
+        () -> {
+          clusterMetrics.refresh();
+          return HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, meters.scrape());
+        },
         context.blockingTaskExecutor());
   }
 

@@ -1,0 +1,63 @@
+# docs/operations.md says what to do about each alert. Name the scrape job "genlock".
+groups:
+  - name: genlock
+    rules:
+      - alert: GenlockNodeDown
+        expr: up{job="genlock"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer scrapes"}
+      - alert: GenlockNoRegistryLeader
+        expr: max(genlock_registry_leading) == 0 or absent(genlock_registry_leading)
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The registry has no leader, so all reads and writes are refused"}
+      - alert: GenlockLeaseLost
+        expr: genlock_store_lease_remaining_seconds == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no lease and serves nothing"}
+      - alert: GenlockShardsUnavailable
+        expr: max(genlock_registry_shards_unavailable * genlock_registry_leading) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards have no primary"}
+      - alert: GenlockShardsUnderReplicated
+        expr: max(genlock_registry_shards_under_replicated * genlock_registry_leading) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} shards lack a replica"}
+      - alert: GenlockDiskFailure
+        expr: increase(genlock_store_disk_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} was full or damaged"}
+      - alert: GenlockMemoryLow
+        expr: genlock_store_table_bytes / genlock_store_memory_limit_bytes > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The tables of {{ $labels.instance }} are near its memory limit"}
+      - alert: GenlockSourceLagging
+        expr: max by (source) (genlock_source_lagging) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.source }} is behind"}
+      - alert: GenlockRecordsRejected
+        expr: max by (source) (delta(genlock_source_rejected_records[15m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A writer of {{ $labels.source }} cannot decode some records"}
+      - alert: GenlockRollbackUnavailable
+        expr: min by (deployment) (genlock_deployment_can_roll_back) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A rollback of {{ $labels.deployment }} would be refused"}
+      - alert: GenlockStaleRateHigh
+        expr: >
+          sum(rate(genlock_gateway_read_stale_rows_total[5m]))
+          / sum(rate(genlock_gateway_read_rows_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the rows read are stale"}
+      - alert: GenlockCertificateExpiring
+        expr: genlock_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}

@@ -1,0 +1,102 @@
+package dev.genlock.gateway.monitoring;
+
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.StatusReply;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Exports the registry's status as gauges. A status asks every store node, so it is fetched only
+ * for a scrape, and at most once per {@link #MIN_REFRESH_INTERVAL}. While it cannot be fetched the
+ * gauges are absent rather than old.
+ */
+final class ClusterMetrics {
+  private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(10);
+  private static final long TIMEOUT_SECONDS = 5;
+
+  private final GenlockClient client;
+  private final Map<MultiGauge, Function<StatusReply, List<MultiGauge.Row<Number>>>> gauges =
+      new LinkedHashMap<>();
+  private final MeterRegistry meters;
+  private volatile boolean available;
+  private long nextRefreshNanos = System.nanoTime();
+
+  ClusterMetrics(GenlockClient client, MeterRegistry meters) {
+    this.client = client;
+    this.meters = meters;
+    Gauge.builder("genlock.status.available", () -> available ? 1 : 0).register(meters);
+    addSourceGauge("lag.seconds", StatusReply.Source::lagSeconds);
+    addSourceGauge("lagging", source -> source.lagging() ? 1 : 0);
+    addSourceGauge("gaps", source -> source.gaps().size());
+    addSourceGauge(
+        "rejected.records",
+        source ->
+            source.writers().stream().mapToLong(StatusReply.Writer::rejectedRecordCount).sum());
+    addGauge(
+        "genlock.view.backfill.progress",
+        status ->
+            status.views().stream()
+                .filter(view -> view.state() == GenerationState.BACKFILLING)
+                .toList(),
+        view -> Tags.of("view", view.name() + "@" + view.generation()),
+        StatusReply.View::backfillProgress);
+    addGauge(
+        "genlock.deployment.can.roll.back",
+        status ->
+            status.deployments().stream()
+                .filter(deployment -> deployment.rollbackManifest() != null)
+                .toList(),
+        deployment -> Tags.of("deployment", deployment.name()),
+        deployment -> deployment.canRollBack() ? 1 : 0);
+  }
+
+  /** Blocks for up to {@link #TIMEOUT_SECONDS}. */
+  synchronized void refresh() {
+    if (System.nanoTime() - nextRefreshNanos < 0) {
+      return;
+    }
+    Optional<StatusReply> status =
+        client
+            .callAdminAsync(AdminRequest.GetStatus.ALL)
+            .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .handle((reply, _) -> Optional.ofNullable(reply))
+            .join();
+    nextRefreshNanos = System.nanoTime() + MIN_REFRESH_INTERVAL.toNanos();
+    available = status.isPresent();
+    gauges.forEach(
+        (gauge, createRows) -> gauge.register(status.map(createRows).orElse(List.of()), true));
+  }
+
+  private void addSourceGauge(String name, ToDoubleFunction<StatusReply.Source> getValue) {
+    addGauge(
+        "genlock.source." + name,
+        StatusReply::sources,
+        source -> Tags.of("source", source.name() + "@" + source.generation()),
+        getValue);
+  }
+
+  private <T> void addGauge(
+      String name,
+      Function<StatusReply, List<T>> listItems,
+      Function<T, Tags> getTags,
+      ToDoubleFunction<T> getValue) {
+    gauges.put(
+        MultiGauge.builder(name).register(meters),
+        status ->
+            listItems.apply(status).stream()
+                .map(item -> MultiGauge.Row.of(getTags.apply(item), getValue.applyAsDouble(item)))
+                .toList());
+  }
+}

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Builds dist/genlock-VERSION.tar.gz: the command, the deployment files, the docs, and a Maven
+# repository with the Java client.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+version=$(./genlock --version)
+name=genlock-${version##* }
+staging=$PWD/dist/$name
+rm -rf "$staging"
+mkdir -p "$staging"
+
+distribution=$(GENLOCK_PRINT_DISTRIBUTION=1 ./genlock)
+cp -r "$distribution/bin" "$distribution/lib" LICENSE README.md deploy docs "$staging"
+./mvnw -B -q -Dquick -Dmaven.test.skip -Dmaven.install.skip -pl client -am deploy \
+  "-DaltDeploymentRepository=release::file://$staging/maven"
+
+tar -C dist -czf "dist/$name.tar.gz" "$name"
+rm -rf "$staging"
+echo "dist/$name.tar.gz"
