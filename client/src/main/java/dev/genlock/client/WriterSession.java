@@ -63,6 +63,11 @@ public final class WriterSession implements AutoCloseable {
     return opened.positions();
   }
 
+  /** Returns the watermark of the previous session's last checkpoint, or null if it had none. */
+  public @Nullable Instant getResumeWatermark() {
+    return opened.watermark();
+  }
+
   /** Returns whether a call has failed because a newer session exists. */
   public boolean isFenced() {
     return fenced;

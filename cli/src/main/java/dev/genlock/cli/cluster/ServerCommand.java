@@ -1,9 +1,14 @@
 package dev.genlock.cli.cluster;
 
 import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.client.ClientOptions;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.image.Address;
 import dev.genlock.gateway.GatewayServer;
 import dev.genlock.gateway.GatewaySettings;
 import dev.genlock.harness.cluster.NodeResources;
+import dev.genlock.ingest.kafka.IngestSettings;
+import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistrySettings;
@@ -14,6 +19,7 @@ import dev.genlock.store.server.StoreSettings;
 import dev.genlock.store.state.BatchLimits;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +65,7 @@ public final class ServerCommand implements Callable<Integer> {
           case REGISTRY -> startRegistry();
           case STORE -> startStore();
           case GATEWAY -> startGateway();
+          case INGEST -> startIngester();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "genlock-shutdown"));
     LoggerFactory.getLogger(ServerCommand.class)
@@ -124,6 +131,29 @@ public final class ServerCommand implements Callable<Integer> {
                 requireOption(options.storeAddresses, "--stores"),
                 credentials));
     return new RunningNode(server::close, new CompletableFuture<>());
+  }
+
+  private RunningNode startIngester() {
+    IngestSettings settings =
+        options.ingest.createSettings(
+            requireOption(options.ingest.source, "--source"),
+            requireOption(options.ingest.topic, "--topic"));
+    // The port is bound first, so that a node that cannot start does not fence the running one.
+    CompletableFuture<KafkaIngester> started = new CompletableFuture<>();
+    List<Address> storeAddresses = requireOption(options.storeAddresses, "--stores");
+    PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
+    MetricsEndpoint.start(
+        options.getMetricsAddress(),
+        credentials,
+        meters,
+        () -> started.isDone() && started.join().isReady());
+    GenlockClient client =
+        GenlockClient.connect(
+            storeAddresses,
+            ClientOptions.fromEnvironment().withWriteTimeout(KafkaIngester.WRITE_TIMEOUT));
+    KafkaIngester ingester = KafkaIngester.start(client, settings, meters);
+    started.complete(ingester);
+    return new RunningNode(ingester::close, ingester.getTermination());
   }
 
   /** Bounds the orderly close. Exiting without it loses nothing that was acknowledged. */

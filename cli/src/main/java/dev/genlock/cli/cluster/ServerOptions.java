@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -52,7 +53,7 @@ final class ServerOptions {
   @Option(
       names = "--port",
       paramLabel = "PORT",
-      description = "Default: gateway 7700, registry 7710, store 7750.")
+      description = "Default: gateway 7700, registry 7710, store 7750, ingest 7900.")
   @Nullable Integer port;
 
   @Option(
@@ -64,7 +65,8 @@ final class ServerOptions {
   @Option(
       names = "--metrics-port",
       paramLabel = "PORT",
-      description = "Registry, store: the port for /metrics and /health. Default: --port + 2.")
+      description =
+          "Registry, store, ingest: the port for /metrics and /health. Default: --port + 2.")
   @Nullable Integer metricsPort;
 
   @Option(
@@ -93,7 +95,7 @@ final class ServerOptions {
       paramLabel = "HOST:PORT",
       split = ",",
       converter = AddressConverter.class,
-      description = "Gateway: some store nodes, from which it learns the others.")
+      description = "Gateway, ingest: some store nodes, from which it learns the others.")
   @Nullable List<Address> storeAddresses;
 
   @Option(
@@ -147,6 +149,8 @@ final class ServerOptions {
       description =
           "Registry: the replicas of each shard, 1, 3 or 5; fixed at the cluster's creation. Default: ${DEFAULT-VALUE}.")
   int replicationFactor = RegistryNodeSettings.DEFAULT_REPLICATION_FACTOR;
+
+  @Mixin IngestOptions ingest = new IngestOptions();
 
   /** A process whose exit also ends this node. */
   @Option(names = "--parent-pid", hidden = true)

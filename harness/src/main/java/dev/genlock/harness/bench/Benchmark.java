@@ -45,7 +45,7 @@ public final class Benchmark {
             .withRegistryNodeCount(size.registryNodeCount())
             .withStoreNodeCount(size.storeNodeCount());
     if (!pinning.getServerCpus().isEmpty()) {
-      for (NodeRole role : NodeRole.values()) {
+      for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.STORE, NodeRole.GATEWAY)) {
         clusterOptions = clusterOptions.withCpus(role, pinning.getServerCpus());
       }
     }

@@ -420,6 +420,7 @@ public final class LocalCluster implements AutoCloseable {
             case REGISTRY -> options.registryNodeCount();
             case STORE -> options.storeNodeCount();
             case GATEWAY -> 1;
+            case INGEST -> 0;
           };
       for (int number = 1; number <= nodeCount; number++) {
         nodes.add(

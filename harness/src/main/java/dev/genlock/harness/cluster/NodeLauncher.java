@@ -100,7 +100,7 @@ final class NodeLauncher {
               "--replication-factor=" + (options.storeNodeCount() < 3 ? 1 : 3));
       case STORE ->
           List.of(dataDirectory, registry, "--id=" + node.getId(), "--zone=" + node.getZone());
-      case GATEWAY -> List.of("--stores=" + joinAddresses(NodeRole.STORE));
+      case GATEWAY, INGEST -> List.of("--stores=" + joinAddresses(NodeRole.STORE));
     };
   }
 

@@ -6,7 +6,9 @@ import java.util.Locale;
 public enum NodeRole {
   REGISTRY(10),
   STORE(50),
-  GATEWAY(0);
+  GATEWAY(0),
+  /** Started by its operator for one topic; no part of a local cluster. */
+  INGEST(200);
 
   private final int portOffset;
 

@@ -1,0 +1,95 @@
+package dev.genlock.cli.cluster;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.ingest.kafka.EpochUnit;
+import dev.genlock.ingest.kafka.IngestSettings;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code genlock server --role ingest}. */
+final class IngestOptions {
+  @Option(
+      names = "--source",
+      paramLabel = "SOURCE@N",
+      description = "Ingest: the source generation to write.")
+  @Nullable String source;
+
+  @Option(
+      names = "--topic",
+      paramLabel = "TOPIC",
+      description = "Ingest: the Kafka topic, with JSON values.")
+  @Nullable String topic;
+
+  @Option(
+      names = "--kafka-servers",
+      paramLabel = "HOST:PORT",
+      description = "Ingest: the bootstrap servers, separated by commas.")
+  private @Nullable String kafkaServers;
+
+  @Option(
+      names = "--kafka-properties",
+      paramLabel = "FILE",
+      description = "Ingest: Kafka client properties, such as those for TLS and SASL.")
+  private @Nullable Path propertiesFile;
+
+  @Option(
+      names = "--revision",
+      paramLabel = "REVISION",
+      description = "Ingest: the revision that the source generation declares.")
+  private @Nullable String revision;
+
+  @Option(
+      names = "--writer",
+      paramLabel = "NAME",
+      description =
+          "Ingest: the writer session. A second node with this name replaces the first. Default: ${DEFAULT-VALUE}.")
+  private String writerName = IngestSettings.DEFAULT_WRITER_NAME;
+
+  @Option(
+      names = "--epoch-unit",
+      paramLabel = "UNIT",
+      description = "Ingest: the unit of numeric timestamps, one of ${COMPLETION-CANDIDATES}.")
+  private @Nullable EpochUnit epochUnit;
+
+  @Option(
+      names = "--max-consecutive-rejections",
+      paramLabel = "N",
+      description =
+          "Ingest: exit after more than N undecodable records in a row. Default: ${DEFAULT-VALUE}.")
+  private long maxConsecutiveRejections = IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS;
+
+  IngestSettings createSettings(String sourceName, String topicName) {
+    Properties properties = new Properties();
+    if (propertiesFile != null) {
+      try (Reader reader = Files.newBufferedReader(propertiesFile)) {
+        properties.load(reader);
+      } catch (IOException | IllegalArgumentException error) {
+        throw GenlockException.invalidArgument(
+            "cannot read --kafka-properties " + propertiesFile + ": " + error);
+      }
+    }
+    Map<String, String> values = new TreeMap<>();
+    // Properties keeps a byte order mark as part of the first name.
+    properties.forEach(
+        (name, value) -> values.put(name.toString().replace("\uFEFF", ""), value.toString()));
+    if (kafkaServers != null) {
+      values.put("bootstrap.servers", kafkaServers);
+    }
+    return new IngestSettings(
+        GenerationName.parse(sourceName),
+        revision,
+        writerName,
+        topicName,
+        epochUnit,
+        maxConsecutiveRejections,
+        values);
+  }
+}

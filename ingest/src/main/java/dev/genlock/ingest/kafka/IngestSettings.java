@@ -1,0 +1,74 @@
+package dev.genlock.ingest.kafka;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.GenlockException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link KafkaIngester}.
+ *
+ * @param revision the revision that the source generation declares, or null
+ * @param writerName the writer session; a second ingester with this name replaces the first
+ * @param epochUnit the unit of numeric timestamps, or null to reject them
+ * @param maxConsecutiveRejections the undecodable records in a row above which the ingester fails
+ * @param kafkaProperties the Kafka client's properties, with at least {@code bootstrap.servers}
+ */
+public record IngestSettings(
+    GenerationName source,
+    @Nullable String revision,
+    String writerName,
+    String topic,
+    @Nullable EpochUnit epochUnit,
+    long maxConsecutiveRejections,
+    Map<String, String> kafkaProperties) {
+  public static final String DEFAULT_WRITER_NAME = "kafka";
+  public static final long DEFAULT_MAX_CONSECUTIVE_REJECTIONS = 100;
+
+  /** Any other value would move a position without a checkpoint, or create a mistyped topic. */
+  private static final Map<String, String> REQUIRED_PROPERTIES =
+      Map.of(
+          "enable.auto.commit", "false",
+          "auto.offset.reset", "none",
+          "allow.auto.create.topics", "false");
+
+  public IngestSettings {
+    Names.checkName("writer", writerName);
+    if (maxConsecutiveRejections < 0) {
+      throw GenlockException.invalidArgument(
+          "maxConsecutiveRejections is " + maxConsecutiveRejections + "; expected 0 or more");
+    }
+    if (!kafkaProperties.containsKey("bootstrap.servers")) {
+      throw GenlockException.invalidArgument(
+          "the Kafka property bootstrap.servers is absent; set it or --kafka-servers");
+    }
+    kafkaProperties.forEach(
+        (name, value) -> {
+          String required = REQUIRED_PROPERTIES.get(name);
+          if (required != null && !required.equalsIgnoreCase(value.strip())) {
+            throw GenlockException.invalidArgument(
+                "the Kafka property %s is %s, but ingestion requires %s; remove it"
+                    .formatted(name, GenlockException.formatValue(value), required));
+          }
+        });
+  }
+
+  Map<String, Object> createConsumerProperties() {
+    Map<String, Object> properties = new HashMap<>();
+    properties.put("isolation.level", "read_committed");
+    properties.put("max.poll.records", "5000");
+    properties.putAll(kafkaProperties);
+    properties.putAll(REQUIRED_PROPERTIES);
+    // Positions are kept in Genlock, so the consumer needs no group and no permission for one.
+    properties.remove("group.id");
+    return properties;
+  }
+
+  /** Omits the Kafka properties, which may hold passwords. */
+  @Override
+  public String toString() {
+    return "topic " + topic + " into " + source + " as writer " + writerName;
+  }
+}

@@ -1,0 +1,276 @@
+package dev.genlock.ingest.kafka;
+
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.client.WriterSession;
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowBlockWriter;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the thread that copies one topic into one source generation through a writer session.
+ *
+ * <p>It opens the session once and never again, because that would fence its own replacement. So it
+ * outlasts an outage of Genlock only for the client's write timeout, and ends when it is fenced. It
+ * leaves the session open, so that the source lags while no ingester runs.
+ */
+public final class KafkaIngester implements AutoCloseable {
+  /** The write timeout that the client of an ingester should have. */
+  public static final Duration WRITE_TIMEOUT = Duration.ofHours(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaIngester.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final long MIN_INTERVAL_MICROS = 100_000;
+  private static final long MAX_INTERVAL_MICROS = 5_000_000;
+  private static final int BLOCK_BYTES = 1 << 20;
+  private static final int MAX_PENDING_BLOCK_COUNT = 8;
+
+  private final GenlockClient client;
+  private final IngestSettings settings;
+  private final TopicReader reader;
+  private final WriterSession session;
+  private final RecordDecoder decoder;
+  private final WatermarkTracker watermarks;
+  private final long intervalNanos;
+  private final Counter savedRows;
+  private final Counter rejectedRecords;
+  private final Counter gaps;
+  private final TopicReader.Listener listener = new RecordListener();
+  private final RowBlockWriter block = new RowBlockWriter();
+  private final ArrayDeque<CompletableFuture<Void>> pendingWrites = new ArrayDeque<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private Map<String, Long> savedPositions = Map.of();
+  private @Nullable Instant savedWatermark;
+  private long consecutiveRejectionCount;
+  private volatile long lagOffsetCount;
+  private volatile boolean brokerReachable;
+  private volatile boolean registryReachable = true;
+  private volatile boolean stopping;
+
+  private KafkaIngester(
+      GenlockClient client,
+      IngestSettings settings,
+      SourceWriter writer,
+      TopicReader reader,
+      MeterRegistry meters) {
+    this.client = client;
+    this.settings = settings;
+    this.reader = reader;
+    session = client.openSession(writer, settings.writerName());
+    reader.setResumePositions(session.getResumePositions());
+    watermarks = new WatermarkTracker(session.getResumeWatermark());
+    decoder = new RecordDecoder(writer.getSource(), settings.epochUnit());
+    intervalNanos =
+        TimeUnit.MICROSECONDS.toNanos(
+            Math.clamp(
+                writer.getSource().getMaxLagMicros() / 10,
+                MIN_INTERVAL_MICROS,
+                MAX_INTERVAL_MICROS));
+    Tags tags = Tags.of("source", settings.source().toString(), "topic", settings.topic());
+    savedRows = meters.counter("genlock.ingest.rows", tags);
+    rejectedRecords = meters.counter("genlock.ingest.rejected.records", tags);
+    gaps = meters.counter("genlock.ingest.gaps", tags);
+    Gauge.builder("genlock.ingest.lag.offsets", () -> lagOffsetCount).tags(tags).register(meters);
+    Gauge.builder("genlock.ingest.broker.reachable", () -> brokerReachable ? 1 : 0)
+        .tags(tags)
+        .register(meters);
+  }
+
+  /** Checks the settings, fences the previous ingester of the same writer, and starts to read. */
+  public static KafkaIngester start(
+      GenlockClient client, IngestSettings settings, MeterRegistry meters) {
+    SourceWriter writer =
+        client.openWriter(
+            settings.source().name(), settings.source().number(), settings.revision());
+    TopicReader reader;
+    try {
+      reader = new TopicReader(settings);
+    } catch (KafkaException error) {
+      throw translateException(settings, error);
+    }
+    try {
+      KafkaIngester ingester = new KafkaIngester(client, settings, writer, reader, meters);
+      Thread.ofPlatform().name("genlock-ingest").start(ingester::runUntilStopped);
+      return ingester;
+    } catch (RuntimeException error) {
+      reader.close();
+      throw error;
+    }
+  }
+
+  /** Returns whether the broker and the registry answered the latest requests. */
+  public boolean isReady() {
+    return brokerReachable && registryReachable && !termination.isDone();
+  }
+
+  /** Completes after {@link #close}, or exceptionally if the ingester fails or is fenced. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /** Saves and checkpoints the records that were read. It does not close the client. */
+  @Override
+  public void close() {
+    stopping = true;
+    termination.exceptionally(_ -> null).join();
+  }
+
+  private void runUntilStopped() {
+    try {
+      try (reader) {
+        LOG.info("Reading {}", settings);
+        while (!stopping) {
+          sampleEndOffsets();
+          copyRecords();
+          saveCheckpoint();
+        }
+      }
+      termination.complete(null);
+    } catch (KafkaException error) {
+      termination.completeExceptionally(translateException(settings, error));
+    } catch (RuntimeException | Error error) {
+      termination.completeExceptionally(error);
+    }
+  }
+
+  private void sampleEndOffsets() {
+    long clusterMicros = client.getClusterTimeMicros();
+    try {
+      Map<String, Long> endOffsets = reader.refreshPartitions(listener);
+      watermarks.addSample(clusterMicros, endOffsets);
+      Map<String, Long> positions = reader.getPositions();
+      lagOffsetCount =
+          endOffsets.entrySet().stream()
+              .mapToLong(end -> end.getValue() - positions.getOrDefault(end.getKey(), 0L))
+              .sum();
+      brokerReachable = true;
+    } catch (RetriableException error) {
+      brokerReachable = false;
+      LOG.warn("Cannot get the offsets of topic {}: {}", settings.topic(), error.getMessage());
+    }
+  }
+
+  /** Copies records for one checkpoint interval. */
+  private void copyRecords() {
+    long deadlineNanos = System.nanoTime() + intervalNanos;
+    if (!reader.hasValidPositions()) {
+      LockSupport.parkNanos(intervalNanos);
+    }
+    while (!stopping && reader.hasValidPositions() && System.nanoTime() - deadlineNanos < 0) {
+      reader.pollRecords(POLL_TIMEOUT, listener);
+      submitBlock();
+    }
+  }
+
+  private void submitBlock() {
+    int rowCount = block.getRowCount();
+    if (rowCount == 0) {
+      return;
+    }
+    if (pendingWrites.size() == MAX_PENDING_BLOCK_COUNT) {
+      pendingWrites.removeFirst().join();
+    }
+    pendingWrites.add(
+        session.writeBlockAsync(block.toByteArray()).thenRun(() -> savedRows.increment(rowCount)));
+    block.clear();
+  }
+
+  /** A checkpoint that moves only the watermark is the heartbeat of an idle topic. */
+  private void saveCheckpoint() {
+    while (!pendingWrites.isEmpty()) {
+      pendingWrites.removeFirst().join();
+    }
+    Map<String, Long> positions = reader.getPositions();
+    Instant watermark = watermarks.computeWatermark(positions);
+    if (watermark == null
+        || positions.isEmpty()
+        || (positions.equals(savedPositions) && watermark.equals(savedWatermark))) {
+      return;
+    }
+    try {
+      session.checkpoint(positions, watermark);
+      savedPositions = positions;
+      savedWatermark = watermark;
+      registryReachable = true;
+    } catch (GenlockException error) {
+      if (!error.getCode().isRetryable()) {
+        throw error;
+      }
+      registryReachable = false;
+      LOG.warn("The checkpoint failed and will be repeated: {}", error.getMessage());
+    }
+  }
+
+  private void rejectRecord(ConsumerRecord<byte[], byte[]> record, GenlockException error) {
+    String reason =
+        "topic %s partition %d offset %d: %s"
+            .formatted(record.topic(), record.partition(), record.offset(), error.getMessage())
+            .replaceAll("\\p{Cntrl}", " ");
+    reason = reason.substring(0, Math.min(reason.length(), Names.MAX_TEXT_LENGTH));
+    if (++consecutiveRejectionCount > settings.maxConsecutiveRejections()) {
+      throw GenlockException.invalidArgument(
+          ("%d consecutive records are undecodable, the last at %s. Correct the options, or raise"
+                  + " --max-consecutive-rejections to continue without these records.")
+              .formatted(consecutiveRejectionCount, reason));
+    }
+    LOG.warn("Rejected the record at {}", reason);
+    rejectedRecords.increment();
+    session.recordRejected(reason);
+  }
+
+  private static GenlockException translateException(
+      IngestSettings settings, KafkaException error) {
+    StringBuilder message = new StringBuilder("cannot read topic " + settings.topic());
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      message.append(": ").append(cause.getMessage());
+    }
+    return new GenlockException(ErrorCode.INVALID_ARGUMENT, message.toString(), error);
+  }
+
+  private final class RecordListener implements TopicReader.Listener {
+    @Override
+    public void onRecord(ConsumerRecord<byte[], byte[]> record, long createdMicros) {
+      watermarks.observeRecord(record.timestamp());
+      try {
+        decoder.appendRecord(block, record, createdMicros, client.getClusterTimeMicros());
+        consecutiveRejectionCount = 0;
+      } catch (GenlockException error) {
+        rejectRecord(record, error);
+      }
+      if (block.size() >= BLOCK_BYTES) {
+        submitBlock();
+      }
+    }
+
+    @Override
+    public void onLoss(String partition, long fromOffset, long toOffset, String cause) {
+      LOG.error(
+          "{} has a gap at offsets {} to {} of partition {}: {}",
+          settings.source(),
+          fromOffset,
+          toOffset,
+          partition,
+          cause);
+      gaps.increment();
+      session.recordSkipped(partition, fromOffset, toOffset);
+    }
+  }
+}

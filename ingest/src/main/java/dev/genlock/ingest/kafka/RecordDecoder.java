@@ -1,0 +1,169 @@
+package dev.genlock.ingest.kafka;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.json.JsonCodec;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.core.row.Timestamps;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts Kafka records with JSON values to source rows. Not thread-safe. */
+final class RecordDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordDecoder.class);
+  private static final String REVISION_HEADER = "genlock-revision";
+  private static final int MAX_REPORTED_FIELD_COUNT = 100;
+
+  /**
+   * Covers the error of this client's cluster time, so that no store node refuses a whole block.
+   */
+  private static final long CLOCK_MARGIN_MICROS = 1_000_000;
+
+  private final SourceGeneration source;
+  private final @Nullable EpochUnit epochUnit;
+  private final SourceRowEncoder encoder;
+  private final List<String> keyFields;
+  private final Set<String> knownFields = new HashSet<>();
+  private final List<String> timestampFields = new ArrayList<>();
+  private final Set<String> reportedFields = new HashSet<>();
+
+  RecordDecoder(SourceGeneration source, @Nullable EpochUnit epochUnit) {
+    this.source = source;
+    this.epochUnit = epochUnit;
+    SourceDefinition definition = source.definition();
+    encoder = new SourceRowEncoder(definition);
+    keyFields = KeyCodec.of(definition.entities()).getFields();
+    timestampFields.add(definition.timestampField());
+    timestampFields.add(SourceRowEncoder.CREATED_TIME_FIELD);
+    for (ColumnDefinition column : definition.columns()) {
+      knownFields.add(column.name());
+      if (column.type() == ValueType.TIMESTAMP || column.type() == ValueType.LIST_TIMESTAMP) {
+        timestampFields.add(column.name());
+      }
+    }
+    knownFields.addAll(keyFields);
+    knownFields.addAll(timestampFields);
+    knownFields.add(SourceRowEncoder.DELETE_FIELD);
+  }
+
+  /** Appends the record's row, or throws {@link GenlockException} and leaves the block as it is. */
+  void appendRecord(
+      RowBlockWriter block,
+      ConsumerRecord<byte[], byte[]> record,
+      long createdMicros,
+      long clusterMicros) {
+    checkRevision(record);
+    Map<String, @Nullable Object> fields =
+        record.value() == null ? createTombstone(record) : parseObject(record.value());
+    for (String name : timestampFields) {
+      try {
+        Object value = fields.get(name);
+        if (value != null) {
+          fields.put(name, convertEpochTimes(value));
+        }
+      } catch (GenlockException error) {
+        throw error.withContext("field " + name);
+      }
+    }
+    byte[] key = encoder.encodeKey(fields);
+    int length = encoder.encodeRow(fields, createdMicros);
+    checkTime(
+        "field " + source.definition().timestampField(),
+        RowHeader.getEventTimeMicros(encoder.getOutput(), 0),
+        clusterMicros);
+    checkTime(
+        "created time", RowHeader.getCreatedTimeMicros(encoder.getOutput(), 0), clusterMicros);
+    block.append(source.id(), key, 0, key.length, encoder.getOutput(), 0, length);
+  }
+
+  private static void checkTime(String name, long timeMicros, long clusterMicros) {
+    if (timeMicros > clusterMicros + TimeLimits.MAX_FUTURE_MICROS - CLOCK_MARGIN_MICROS) {
+      throw invalidArgument(
+          "%s: %s is too far in the future; cluster time is %s"
+              .formatted(name, Timestamps.format(timeMicros), Timestamps.format(clusterMicros)));
+    }
+  }
+
+  private void checkRevision(ConsumerRecord<byte[], byte[]> record) {
+    Header header = record.headers().lastHeader(REVISION_HEADER);
+    if (header != null && header.value() != null) {
+      String stated = new String(header.value(), StandardCharsets.UTF_8);
+      if (!stated.equals(source.definition().revision())) {
+        throw invalidArgument(
+            "header %s is %s, but the source declares revision %s"
+                .formatted(
+                    REVISION_HEADER,
+                    formatValue(stated),
+                    formatValue(source.definition().revision())));
+      }
+    }
+  }
+
+  /** Returns the declared fields of a JSON object, and logs each other name once. */
+  private Map<String, @Nullable Object> parseObject(byte[] json) {
+    Map<?, ?> object = JsonCodec.read(json, Map.class);
+    Map<String, @Nullable Object> fields = new HashMap<>();
+    for (Map.Entry<?, ?> entry : object.entrySet()) {
+      String name = String.valueOf(entry.getKey());
+      if (knownFields.contains(name)) {
+        fields.put(name, entry.getValue());
+      } else if (reportedFields.size() < MAX_REPORTED_FIELD_COUNT && reportedFields.add(name)) {
+        LOG.warn("Ignoring field {}, which the source does not declare", formatValue(name));
+      }
+    }
+    return fields;
+  }
+
+  /** A record without a value deletes its key at the record's timestamp. */
+  private Map<String, @Nullable Object> createTombstone(ConsumerRecord<byte[], byte[]> record) {
+    if (record.key() == null || record.timestamp() < 0) {
+      throw invalidArgument("a record without a value needs a key and a timestamp");
+    }
+    String key = new String(record.key(), StandardCharsets.UTF_8);
+    Map<String, @Nullable Object> fields = new HashMap<>();
+    if (keyFields.size() != 1 || key.startsWith("{")) {
+      fields.putAll(parseObject(record.key()));
+    } else {
+      fields.put(
+          keyFields.getFirst(),
+          key.startsWith("\"") ? JsonCodec.read(record.key(), String.class) : key);
+    }
+    fields.put(source.definition().timestampField(), Instant.ofEpochMilli(record.timestamp()));
+    fields.put(SourceRowEncoder.DELETE_FIELD, true);
+    return fields;
+  }
+
+  private Object convertEpochTimes(Object value) {
+    if (value instanceof List<?> elements && !elements.contains(null)) {
+      return elements.stream().map(this::convertEpochTimes).toList();
+    } else if (value instanceof Number number) {
+      if (epochUnit == null) {
+        throw invalidArgument(
+            formatValue(number) + " is a timestamp of unknown unit; set --epoch-unit");
+      }
+      return epochUnit.toInstant(number);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,243 @@
+package dev.genlock.ingest.kafka;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the Kafka clients of one topic and the position in each of its partitions. Not thread-safe.
+ *
+ * <p>Offsets are not consecutive in compacted and transactional topics, so records count as lost
+ * only if a position is outside the broker's log. A partition's name includes the topic's id,
+ * because the offsets of a recreated topic are unrelated to the old ones.
+ */
+final class TopicReader implements AutoCloseable {
+  private static final int REQUEST_TIMEOUT_MILLIS = 5000;
+
+  /** Receives each record once, in the order of its partition, and each range of lost offsets. */
+  interface Listener {
+    void onRecord(ConsumerRecord<byte[], byte[]> record, long createdMicros);
+
+    void onLoss(String partition, long fromOffset, long toOffset, String cause);
+  }
+
+  /**
+   * {@code endOffset} is the high watermark, so records behind an open transaction count as lag.
+   */
+  private record LogRange(long startOffset, long endOffset) {}
+
+  private final IngestSettings settings;
+  private final Admin admin;
+  private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
+  private final Set<TopicPartition> truncatedPartitions = new HashSet<>();
+  private KafkaConsumer<byte[], byte[]> consumer;
+  private Map<String, Long> resumePositions = Map.of();
+  private @Nullable String namePrefix;
+  private boolean positionsValid;
+
+  /** Throws {@link KafkaException} for invalid properties. It does not wait for the broker. */
+  TopicReader(IngestSettings settings) {
+    this.settings = settings;
+    consumer = createConsumer();
+    try {
+      admin = Admin.create(new HashMap<String, Object>(settings.kafkaProperties()));
+    } catch (KafkaException error) {
+      closeConsumer();
+      throw error;
+    }
+  }
+
+  void setResumePositions(Map<String, Long> positions) {
+    resumePositions = positions;
+  }
+
+  /**
+   * Asks the broker for the partitions and their offsets, assigns new partitions, and moves
+   * positions that are outside the log.
+   *
+   * @return the end offset of each partition, by name
+   */
+  Map<String, Long> refreshPartitions(Listener listener) {
+    TopicDescription topic = describeTopic();
+    Map<TopicPartition, LogRange> ranges = fetchLogRanges(topic);
+    String prefix = topic.name() + "/" + topic.topicId() + "/";
+    if (namePrefix != null && !namePrefix.equals(prefix)) {
+      resumePositions = getPositions();
+      cursors.clear();
+      closeConsumer();
+      consumer = createConsumer();
+    }
+    boolean resumed =
+        !cursors.isEmpty()
+            || resumePositions.keySet().stream().anyMatch(name -> name.startsWith(prefix));
+    if (!resumed && !resumePositions.isEmpty()) {
+      Map.Entry<String, Long> old = new TreeMap<>(resumePositions).firstEntry();
+      listener.onLoss(old.getKey(), old.getValue(), old.getValue(), "the topic was replaced");
+    }
+    namePrefix = prefix;
+    // A broker with old metadata may omit a partition that another has already reported.
+    Set<TopicPartition> assignment = new HashSet<>(cursors.keySet());
+    if (assignment.addAll(ranges.keySet())) {
+      consumer.assign(assignment);
+    }
+    Map<String, Long> endOffsets = new HashMap<>();
+    ranges.forEach(
+        (partition, range) -> {
+          String name = prefix + partition.partition();
+          if (!cursors.containsKey(partition)) {
+            // A partition that was added later starts at 0, so that its expired records are
+            // noticed.
+            long offset = resumePositions.getOrDefault(name, resumed ? 0 : range.startOffset());
+            cursors.put(partition, new PartitionCursor(name, offset));
+            positionsValid = false;
+          }
+          endOffsets.put(name, range.endOffset());
+        });
+    if (!positionsValid) {
+      ranges.forEach((partition, range) -> seekPartition(partition, range, listener));
+      positionsValid = true;
+    }
+    return endOffsets;
+  }
+
+  /** Returns false if {@link #refreshPartitions} must succeed before the next poll. */
+  boolean hasValidPositions() {
+    return positionsValid;
+  }
+
+  void pollRecords(Duration timeout, Listener listener) {
+    ConsumerRecords<byte[], byte[]> records;
+    try {
+      records = consumer.poll(timeout);
+    } catch (OffsetOutOfRangeException error) {
+      if (error instanceof LogTruncationException) {
+        truncatedPartitions.addAll(error.partitions());
+      }
+      positionsValid = false;
+      return;
+    }
+    for (TopicPartition partition : records.partitions()) {
+      PartitionCursor cursor = getCursor(partition);
+      for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+        long createdMicros = cursor.assignCreatedMicros(record.offset(), record.timestamp());
+        if (record.offset() >= cursor.getNextOffset()) {
+          listener.onRecord(record, createdMicros);
+          cursor.advanceTo(record.offset() + 1);
+        }
+      }
+    }
+    // These also pass transaction markers, aborted records and compacted offsets.
+    records
+        .nextOffsets()
+        .forEach((partition, next) -> getCursor(partition).advanceTo(next.offset()));
+  }
+
+  /** Returns the next offset of each partition, by name. */
+  Map<String, Long> getPositions() {
+    Map<String, Long> positions = new HashMap<>();
+    cursors.values().forEach(cursor -> positions.put(cursor.getName(), cursor.getNextOffset()));
+    return positions;
+  }
+
+  @Override
+  public void close() {
+    closeConsumer();
+    admin.close(Duration.ZERO);
+  }
+
+  private void seekPartition(TopicPartition partition, LogRange range, Listener listener) {
+    String name = getCursor(partition).getName();
+    long offset = getCursor(partition).getNextOffset();
+    if (truncatedPartitions.remove(partition) || offset > range.endOffset()) {
+      listener.onLoss(
+          name, Math.min(offset, range.endOffset()), offset, "the broker truncated its log");
+      offset = range.startOffset();
+    } else if (offset < range.startOffset()) {
+      listener.onLoss(name, offset, range.startOffset(), "the broker deleted them");
+      offset = range.startOffset();
+    }
+    PartitionCursor cursor = new PartitionCursor(name, offset);
+    cursors.put(partition, cursor);
+    consumer.seek(partition, cursor.getFetchOffset(range.startOffset()));
+  }
+
+  private TopicDescription describeTopic() {
+    DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
+    return Objects.requireNonNull(
+        awaitResult(admin.describeTopics(List.of(settings.topic()), options).allTopicNames())
+            .get(settings.topic()));
+  }
+
+  private Map<TopicPartition, LogRange> fetchLogRanges(TopicDescription topic) {
+    Map<TopicPartition, Long> startOffsets = fetchOffsets(topic, OffsetSpec.earliest());
+    Map<TopicPartition, LogRange> ranges = new HashMap<>();
+    fetchOffsets(topic, OffsetSpec.latest())
+        .forEach(
+            (partition, endOffset) -> {
+              long startOffset = Objects.requireNonNull(startOffsets.get(partition));
+              ranges.put(partition, new LogRange(startOffset, endOffset));
+              PartitionCursor cursor = cursors.get(partition);
+              if (cursor != null && cursor.getNextOffset() > endOffset) {
+                positionsValid = false;
+              }
+            });
+    return ranges;
+  }
+
+  private Map<TopicPartition, Long> fetchOffsets(TopicDescription topic, OffsetSpec offset) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    topic
+        .partitions()
+        .forEach(info -> request.put(new TopicPartition(topic.name(), info.partition()), offset));
+    ListOffsetsOptions options = new ListOffsetsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    awaitResult(admin.listOffsets(request, options).all())
+        .forEach((partition, info) -> offsets.put(partition, info.offset()));
+    return offsets;
+  }
+
+  private PartitionCursor getCursor(TopicPartition partition) {
+    return Objects.requireNonNull(cursors.get(partition));
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer() {
+    return new KafkaConsumer<>(
+        settings.createConsumerProperties(),
+        new ByteArrayDeserializer(),
+        new ByteArrayDeserializer());
+  }
+
+  private void closeConsumer() {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  private static <T> T awaitResult(KafkaFuture<T> future) {
+    try {
+      return future.toCompletionStage().toCompletableFuture().join();
+    } catch (CompletionException error) {
+      throw error.getCause() instanceof KafkaException cause ? cause : error;
+    }
+  }
+}
