@@ -104,7 +104,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** Applies {@link #writeDefinitions}, and returns the manifest file of the view's generation. */
   public Path applyView(String name, String unit) throws IOException {
-    JsonNode reply = runForJson("apply", writeDefinitions(name, unit), "--wait");
+    return applyFile(name, writeDefinitions(name, unit));
+  }
+
+  /** Applies a file whose one view is {@code name}, and returns its generation's manifest file. */
+  public Path applyFile(String name, Path definitions) {
+    JsonNode reply = runForJson("apply", definitions, "--wait");
     String generation = name + "@" + reply.at("/views/0/generation").asInt();
     Path manifestFile = processes.getDirectory().resolve(generation + ".json");
     runCommand("manifest", "create", generation + ":*", "-o", manifestFile).assertSuccess();

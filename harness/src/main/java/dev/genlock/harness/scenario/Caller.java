@@ -123,7 +123,7 @@ public record Caller(
   }
 
   /** Calls the registry until the outcome is known, and records that. A refusal yields empty. */
-  <R> CompletableFuture<Optional<R>> callAdmin(AdminRequest<R> request) {
+  public <R> CompletableFuture<Optional<R>> callAdmin(AdminRequest<R> request) {
     long invokeNanos = clock.getAsLong();
     AdminOptions options =
         AdminOptions.DEFAULT

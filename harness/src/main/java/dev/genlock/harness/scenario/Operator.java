@@ -48,6 +48,7 @@ final class Operator implements Actor {
   private final Caller caller;
   private final ScenarioSchema schema;
   private final ScenarioSettings settings;
+  private final boolean makesRandomChanges;
   private final Writer writer;
   private final Consumer<RouteKey> announceRoute;
   private final Map<View, Integer> generationCounts = new HashMap<>();
@@ -59,7 +60,9 @@ final class Operator implements Actor {
       Caller caller,
       ScenarioSchema schema,
       ScenarioSettings settings,
-      Consumer<RouteKey> announceRoute) {
+      Consumer<RouteKey> announceRoute,
+      boolean makesRandomChanges) {
+    this.makesRandomChanges = makesRandomChanges;
     this.caller = caller;
     this.schema = schema;
     this.settings = settings;
@@ -78,11 +81,13 @@ final class Operator implements Actor {
         .thenRun(() -> setup.complete(null))
         .thenCompose(
             _ ->
-                caller.repeatUntil(
-                    () ->
-                        makeRandomChange()
-                            .thenCompose(_ -> caller.delayRandomly(settings.changeInterval()))
-                            .thenApply(_ -> stopped.getAsBoolean())));
+                !makesRandomChanges
+                    ? CompletableFuture.completedFuture(null)
+                    : caller.repeatUntil(
+                        () ->
+                            makeRandomChange()
+                                .thenCompose(_ -> caller.delayRandomly(settings.changeInterval()))
+                                .thenApply(_ -> stopped.getAsBoolean())));
   }
 
   /** Looks up every generation, then takes a new one through backfill, promotion and rollback. */

@@ -35,7 +35,20 @@ public final class Scenario {
 
   /** Starts the operator. The result completes once it has created the initial deployments. */
   public CompletableFuture<Void> startOperator(Caller caller) {
-    Operator operator = new Operator(caller, schema, settings, this::announceRoute);
+    return startOperator(caller, true);
+  }
+
+  /**
+   * Starts an operator that makes only the initial and final calls. Other changes are made with
+   * {@link Caller#callAdmin}, and must add no generation to the schema's first view.
+   */
+  public CompletableFuture<Void> startIdleOperator(Caller caller) {
+    return startOperator(caller, false);
+  }
+
+  private CompletableFuture<Void> startOperator(Caller caller, boolean makesRandomChanges) {
+    Operator operator =
+        new Operator(caller, schema, settings, this::announceRoute, makesRandomChanges);
     startActor(caller, operator);
     return operator.getSetup();
   }
@@ -95,7 +108,8 @@ public final class Scenario {
             .map(member -> runOnLoop(member.caller, member.actor::runFinalCalls)));
   }
 
-  private void announceRoute(RouteKey key) {
+  /** Makes every reader open the manifest soon. */
+  public void announceRoute(RouteKey key) {
     for (Member member : members) {
       if (member.actor instanceof Reader reader) {
         member.caller.loop().execute(() -> reader.announceRoute(key));

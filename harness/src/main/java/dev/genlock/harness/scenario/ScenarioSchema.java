@@ -143,6 +143,10 @@ public final class ScenarioSchema implements ValueOracle {
   }
 
   /** Returns the definition file of one generation. */
+  public String formatDefinition(String view, int generation) {
+    return formatDefinition(getView(view), generation);
+  }
+
   static String formatDefinition(View view, int generation) {
     return DEFINITION.formatted(
         view.entity,

@@ -1,0 +1,178 @@
+package dev.genlock.cli;
+
+import static dev.genlock.cli.TestCluster.formatRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.WriterSession;
+import dev.genlock.core.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Rollbacks onto generations that were not maintained, on a real cluster under checked load. */
+class RollbackRefusalEndToEndTest {
+  private static TestCluster cluster;
+  private static CheckedLoad load;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster();
+    load = new CheckedLoad(cluster, "background", 2);
+  }
+
+  @AfterAll
+  static void checkHistoryAndStopCluster() {
+    try (TestCluster _ = cluster) {
+      load.close();
+    }
+  }
+
+  @Test
+  void stoppedGenerationIsRefusedUntilANewBackfill() throws IOException {
+    Path old = promoteAndReplace("stopped", "never");
+    cluster.runForJson("generation", "stop", "stopped@1", "--force");
+    cluster.runForJson("push", "stopped_stats@1", formatRow(7, Instant.now(), 120));
+
+    assertRefusedUnderEveryCommand("stopped", old, "stopped@1");
+
+    cluster.runForJson("generation", "backfill", "stopped@1", "--wait");
+    cluster.runForJson("rollback", "stopped");
+    assertServed("stopped", old, 120);
+  }
+
+  @Test
+  void silentWriterIsRefusedAndSoIsTheGapThatItLeavesUntilALoad() throws IOException {
+    Path old = promoteAndReplace("silent", "2s");
+    cluster.runForJson("push", "silent_stats@1", formatRow(7, Instant.now(), 60));
+    waitUntilRefused("silent", "lagging");
+
+    assertRefusedUnderEveryCommand("silent", old, "silent_stats@1 is lagging");
+    cluster.runForJson("push", "silent_stats@1", formatRow(7, Instant.now(), 90));
+    assertRefusedUnderEveryCommand("silent", old, "silent_stats@1 has a gap");
+
+    // The source lags again 2 s after each load.
+    await()
+        .pollInSameThread()
+        .atMost(CheckedLoad.TIMEOUT)
+        .untilAsserted(
+            () -> {
+              loadSnapshot("silent", "replace", 120);
+              cluster.runForJson("rollback", "silent");
+            });
+    assertServed("silent", old, 120);
+  }
+
+  @Test
+  void sourceGenerationThatItsProducerLeftIsRefusedDespiteHeartbeatsUntilALoad()
+      throws IOException {
+    Path old = cluster.applyView("moved", "s");
+    cluster.runForJson("promote", "moved", old);
+    GenlockClient client = load.getClient();
+    try (WriterSession session =
+        client.openSession(client.openWriter("moved_stats", 1, null), "job")) {
+      cluster.runForJson("push", "moved_stats@1", formatRow(7, Instant.now().minusSeconds(60), 60));
+      Path file = cluster.writeDefinitions("moved", "s");
+      Files.writeString(
+          file,
+          Files.readString(file).replace("max_lag: never", "max_lag: never\n    revision: job-2"));
+      cluster.runForJson("apply", file, "--wait");
+      cluster.runForJson(
+          "push", "moved_stats@2", "--revision=job-2", formatRow(7, Instant.now(), 90));
+      Path replacement = file.resolveSibling("moved@2.json");
+      cluster.runForJson("manifest", "create", "moved@2:*", "-o", replacement);
+      cluster.runForJson("promote", "moved", replacement);
+      session.sendHeartbeat();
+
+      assertRefusedUnderEveryCommand("moved", old, "the newer generation 2 holds rows");
+    }
+
+    loadSnapshot("moved", "replace", 120);
+    cluster.runForJson("rollback", "moved");
+    assertServed("moved", old, 120);
+  }
+
+  @Test
+  void skippedPositionsAreRefusedUntilAFullLoad() throws IOException {
+    Path old = promoteAndReplace("skipped", "1h");
+    GenlockClient client = load.getClient();
+    try (WriterSession session =
+        client.openSession(client.openWriter("skipped_stats", 1, null), "job")) {
+      session.checkpoint(Map.of("0", 10L), null);
+      session.recordSkipped("0", 10, 20);
+      session.checkpoint(Map.of("0", 20L), null);
+    }
+
+    assertRefusedUnderEveryCommand("skipped", old, "skipped positions 10 to 20");
+    loadSnapshot("skipped", "merge", 90);
+    assertRefusedUnderEveryCommand("skipped", old, "skipped positions 10 to 20");
+
+    loadSnapshot("skipped", "replace", 120);
+    cluster.runForJson("rollback", "skipped");
+    assertServed("skipped", old, 120);
+  }
+
+  /** Promotes view {@code name} in deployment {@code name}, then a view of another source. */
+  private static Path promoteAndReplace(String name, String maxLag) throws IOException {
+    Path old = cluster.applyView(name, "s");
+    Path file = cluster.writeDefinitions(name, "s");
+    Files.writeString(file, Files.readString(file).replace("max_lag: never", "max_lag: " + maxLag));
+    cluster.runForJson("apply", file);
+    cluster.runForJson("promote", name, old);
+    cluster.runForJson("promote", name, cluster.applyView(name + "_next", "s"));
+    return old;
+  }
+
+  private static void waitUntilRefused(String deployment, String reason) {
+    await()
+        .pollInSameThread()
+        .atMost(CheckedLoad.TIMEOUT)
+        .untilAsserted(
+            () -> cluster.runCommand("rollback", deployment, "--dry-run").assertFailure(1, reason));
+  }
+
+  private static void assertRefusedUnderEveryCommand(String name, Path old, String reason)
+      throws IOException {
+    String manifestId = Manifest.read(old).id();
+    for (List<Object> command :
+        List.<List<Object>>of(
+            List.of("rollback", name),
+            List.of("rollback", name, "--revoke"),
+            List.of("rollback", name, "--to", manifestId),
+            List.of("promote", name, old),
+            List.of("promote", name, old, "--min-coverage=0"),
+            List.of("promote", name + "_copy", old),
+            List.of("admit", name + "_copy", old))) {
+      cluster.runCommand(command.toArray()).assertFailure(1, "GENERATION_NOT_MAINTAINED", reason);
+    }
+    JsonNode status = cluster.runForJson("status", "--deployment=" + name).at("/deployments/0");
+    assertThat(status.path("can_roll_back").asBoolean()).isFalse();
+    assertThat(status.path("rollback_refusals").toString()).contains(reason);
+    assertThat(status.path("active_manifest").asString()).isNotEqualTo(manifestId);
+    cluster.runForJson("manifest", "revoke", manifestId);
+    cluster.runCommand("admit", name, old).assertFailure(1, "GENERATION_NOT_MAINTAINED", reason);
+  }
+
+  private static void loadSnapshot(String name, String mode, double value) throws IOException {
+    Instant now = Instant.now();
+    Path file =
+        Files.writeString(
+            cluster.getProcesses().getDirectory().resolve("snapshot.jsonl"),
+            formatRow(7, now, value));
+    cluster.runForJson("load", name + "_stats@1", file, "--mode=" + mode, "--as-of=" + now);
+  }
+
+  private static void assertServed(String deployment, Path manifest, double expectedValue) {
+    JsonNode reply = cluster.runForJson("get", deployment, manifest, "restaurant_id=7");
+    assertThat(reply.at("/features/0/generation").asInt()).isEqualTo(1);
+    assertThat(reply.at("/vectors/0/values/0").asDouble()).isEqualTo(expectedValue);
+  }
+}
