@@ -13,13 +13,18 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.cluster.JavaCommand;
+import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.NodeRole;
 import dev.genlock.ingest.kafka.EpochUnit;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.security.ClientCredentials;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
@@ -136,20 +141,14 @@ class KafkaEndToEndTest {
             "\uFEFFbootstrap.servers=" + broker.getAddress());
     Path log = directory.resolve("ingest.log");
     int metricsPort = TestBroker.findFreePort();
-    List<String> command =
-        JavaCommand.createCommand(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
-    command.addAll(
-        List.of(
-            "server",
-            "--role=ingest",
-            "--source=" + topic + "_stats@1",
-            "--topic=" + topic,
-            "--stores=" + cluster.getProcesses().getStoreAddresses().getFirst(),
+    Process process =
+        startServer(
+            cluster.getProcesses(),
+            Map.of(),
+            log,
             "--kafka-properties=" + properties,
             "--epoch-unit=ms",
-            "--metrics-port=" + metricsPort));
-    Process process =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+            "--metrics-port=" + metricsPort);
     try {
       waitUntilCaughtUp(7);
       assertThat(readValue(1)).isEqualTo(10.0);
@@ -183,6 +182,67 @@ class KafkaEndToEndTest {
     waitUntilCaughtUp(8);
     assertThat(readValue(4)).isEqualTo(40.0);
     assertThat(getSourceStatus().at("/writers/0/rejected_record_count").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void serverRoleWritesToAClusterWithTlsUnderAWriterToken() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 10);
+    String definitions = Files.readString(cluster.writeDefinitions(topic, "s"));
+    ClusterOptions options =
+        ClusterOptions.DEFAULT
+            .withFreeBasePort()
+            .withStoreNodeCount(1)
+            .withSecure(true)
+            .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
+    try (LocalCluster secure = LocalCluster.startTemporary(options);
+        GenlockClient operator =
+            GenlockClient.connect(secure.getStoreAddresses(), secure.getClientOptions())) {
+      operator.callAdmin(
+          new AdminRequest.Apply(
+              List.of(new AdminRequest.DefinitionFile("view.yaml", definitions))));
+      Path token = directory.resolve("token");
+      CommandResult.runCommand(
+              "token",
+              "issue",
+              "--credentials=" + secure.getDirectory().resolve("credentials"),
+              "--name=ingest",
+              "--role=writer:" + topic + "_stats",
+              "-o",
+              token)
+          .assertSuccess();
+      Map<String, String> environment = new HashMap<>(secure.getClientEnvironment());
+      environment.put(ClientCredentials.TOKEN_FILE_VARIABLE, token.toString());
+
+      Process process =
+          startServer(
+              secure,
+              environment,
+              directory.resolve("secure.log"),
+              "--kafka-servers=" + broker.getAddress(),
+              "--metrics-port=" + TestBroker.findFreePort());
+      try {
+        waitUntil(
+            () ->
+                assertThat(
+                        operator
+                            .callAdmin(new AdminRequest.GetStatus(null, null, null))
+                            .sources()
+                            .getFirst()
+                            .writers())
+                    .anyMatch(writer -> writer.positions().containsValue(1L)));
+        waitUntil(
+            () -> assertThat(operator.getView(topic, 1).state()).isEqualTo(GenerationState.READY));
+        assertThat(
+                operator
+                    .openViewReader(topic, 1)
+                    .getVector(Map.of("restaurant_id", 1))
+                    .getDouble(0))
+            .isEqualTo(10);
+      } finally {
+        process.destroyForcibly();
+      }
+    }
   }
 
   @Test
@@ -474,6 +534,25 @@ class KafkaEndToEndTest {
     assertThatThrownBy(start::run).hasMessageContainingAll("auto.offset.reset", "latest");
 
     assertThat(getSourceStatus().path("writers")).isEmpty();
+  }
+
+  private Process startServer(
+      LocalCluster target, Map<String, String> environment, Path log, String... options)
+      throws IOException {
+    List<String> command =
+        JavaCommand.createCommand(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
+    command.addAll(
+        List.of(
+            "server",
+            "--role=ingest",
+            "--source=" + topic + "_stats@1",
+            "--topic=" + topic,
+            "--stores=" + target.getStoreAddresses().getFirst()));
+    command.addAll(List.of(options));
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+    builder.environment().putAll(environment);
+    return builder.start();
   }
 
   private void createTopic(int partitionCount, Map<String, String> configuration) throws Exception {

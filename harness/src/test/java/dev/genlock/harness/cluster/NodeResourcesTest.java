@@ -17,7 +17,7 @@ class NodeResourcesTest {
         Map.of(NodeRole.REGISTRY, 3, NodeRole.STORE, storeNodeCount, NodeRole.GATEWAY, 1);
 
     long totalBytes = 0;
-    for (NodeRole role : NodeRole.values()) {
+    for (NodeRole role : nodeCounts.keySet()) {
       NodeResources share =
           NodeResources.computeShare(role, options, usableGib * GIB, processorCount);
       assertThat(share.processorCount()).isBetween(1, processorCount);
