@@ -1,6 +1,7 @@
 package dev.genlock.client;
 
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.RowLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -74,6 +75,36 @@ public final class FeatureBatch {
   /** Like {@link #copyTo(double[], boolean[])}, rounding each value to a float. */
   public void copyTo(float[] values, boolean[] valid) {
     copyVectors(0, vectorCount, null, values, valid);
+  }
+
+  /**
+   * Copies one feature of all vectors, which is much cheaper than a {@link FeatureVector} for each.
+   *
+   * @param statuses receives each {@link FeatureStatus} ordinal, from {@code statusOffset}
+   * @param values receives the values of a fixed-width type from {@code valueOffset}, little-endian
+   *     and in that width; the entry of a value that is not PRESENT is left as it is
+   */
+  public void copyColumn(
+      int featureIndex, byte[] statuses, int statusOffset, byte[] values, int valueOffset) {
+    ViewDecoder decoder = plan.featureDecoders[featureIndex];
+    RowLayout layout = decoder.layout;
+    int column = plan.featureColumns[featureIndex];
+    int width = layout.getType(column).getFixedWidth();
+    int slotOffset = layout.getSlotOffset(column);
+    for (int i = 0; i < vectorCount; i++) {
+      KeyLookup lookup = getLookup(i, decoder);
+      int rowIndex = lookup.firstRowIndex + decoder.indexInGroup;
+      int status = rowStatuses[rowIndex];
+      if (status == PRESENT) {
+        byte[] reply = Objects.requireNonNull(lookup.reply);
+        status = layout.getStatus(reply, rowOffsets[rowIndex], column).ordinal();
+        if (status == PRESENT) {
+          System.arraycopy(
+              reply, rowOffsets[rowIndex] + slotOffset, values, valueOffset + i * width, width);
+        }
+      }
+      statuses[statusOffset + i] = (byte) status;
+    }
   }
 
   void copyVectors(

@@ -55,22 +55,26 @@ final class VectorPacker {
         GetVectorsResponse.newBuilder().setEpoch(batch.getEpoch());
     int vectorCount = batch.getVectorCount();
     byte[] statuses = new byte[batch.getFeatureCount() * vectorCount];
-    for (int feature = 0; feature < batch.getFeatureCount(); feature++) {
-      for (int vector = 0; vector < vectorCount; vector++) {
-        statuses[feature * vectorCount + vector] =
-            (byte) batch.getVector(vector).getStatus(feature).ordinal();
-      }
-    }
+    featureIndexesByType.forEach(
+        (type, features) -> {
+          int columnSize = vectorCount * type.getFixedWidth();
+          byte[] data = createPlaceholders(type, features.size() * columnSize);
+          for (int column = 0; column < features.size(); column++) {
+            int feature = features.get(column);
+            batch.copyColumn(feature, statuses, feature * vectorCount, data, column * columnSize);
+          }
+          response.addValues(
+              type.isFixedWidth()
+                  ? Values.newBuilder()
+                      .setType(type.getTypeName())
+                      .setData(UnsafeByteOperations.unsafeWrap(data))
+                      .build()
+                  : packVariableLength(batch, type, features));
+        });
     // The wire numbers start at 1, so that a zero byte is never PRESENT.
     for (int index = 0; index < statuses.length; index++) {
       statuses[index]++;
     }
-    featureIndexesByType.forEach(
-        (type, features) ->
-            response.addValues(
-                type.isFixedWidth()
-                    ? packFixedWidth(batch, type, features)
-                    : packVariableLength(batch, type, features)));
     byte[] eventTimes = new byte[firstFeatureOfEachView.size() * vectorCount * Long.BYTES];
     int offset = 0;
     for (int feature : firstFeatureOfEachView) {
@@ -85,31 +89,18 @@ final class VectorPacker {
         .setEventTimes(UnsafeByteOperations.unsafeWrap(eventTimes));
   }
 
-  private static Values packFixedWidth(FeatureBatch batch, ValueType type, List<Integer> features) {
-    int columnSize = batch.getVectorCount() * type.getFixedWidth();
-    byte[] data = new byte[features.size() * columnSize];
-    for (int column = 0; column < features.size(); column++) {
-      int f = features.get(column);
-      for (int v = 0; v < batch.getVectorCount(); v++) {
-        FeatureVector x = batch.getVector(v);
-        int o = column * columnSize + v * type.getFixedWidth();
-        boolean p = x.isPresent(f);
-        switch (type) {
-          case FLOAT32 ->
-              LittleEndian.putInt(data, o, Float.floatToIntBits(p ? x.getFloat(f) : Float.NaN));
-          case FLOAT64 ->
-              LittleEndian.putLong(
-                  data, o, Double.doubleToLongBits(p ? x.getDouble(f) : Double.NaN));
-          case INT32 -> LittleEndian.putInt(data, o, p ? (int) x.getLong(f) : 0);
-          case BOOL -> data[o] = (byte) (p && x.getBoolean(f) ? 1 : 0);
-          default -> LittleEndian.putLong(data, o, p ? x.getLong(f) : 0);
-        }
+  private static byte[] createPlaceholders(ValueType type, int size) {
+    byte[] data = new byte[size];
+    if (type == ValueType.FLOAT32) {
+      for (int offset = 0; offset < size; offset += Float.BYTES) {
+        LittleEndian.putInt(data, offset, Float.floatToIntBits(Float.NaN));
+      }
+    } else if (type == ValueType.FLOAT64) {
+      for (int offset = 0; offset < size; offset += Double.BYTES) {
+        LittleEndian.putLong(data, offset, Double.doubleToLongBits(Double.NaN));
       }
     }
-    return Values.newBuilder()
-        .setType(type.getTypeName())
-        .setData(UnsafeByteOperations.unsafeWrap(data))
-        .build();
+    return data;
   }
 
   private static Values packVariableLength(
