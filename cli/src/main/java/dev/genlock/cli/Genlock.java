@@ -27,6 +27,7 @@ import dev.genlock.cli.security.TokenCommand;
 import dev.genlock.cli.simulation.SimulateCommand;
 import dev.genlock.cli.status.HistoryCommand;
 import dev.genlock.cli.status.StatusCommand;
+import dev.genlock.cli.training.TrainingSetCommand;
 import dev.genlock.cli.verify.VerifyCommand;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -69,6 +70,7 @@ import tools.jackson.databind.node.ObjectNode;
       LoadCommand.class,
       PushCommand.class,
       ManifestCommand.class,
+      TrainingSetCommand.class,
       AdmitCommand.class,
       PromoteCommand.class,
       RollbackCommand.class,

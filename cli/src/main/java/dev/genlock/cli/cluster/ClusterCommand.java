@@ -48,7 +48,7 @@ public final class ClusterCommand {
         names = "--base-port",
         paramLabel = "P",
         description =
-            "The gateway's port. The cluster uses P to P+199. Default: "
+            "The gateway's port. The cluster uses P to P+199; 0 finds a free range. Default: "
                 + ClusterOptions.DEFAULT_BASE_PORT
                 + ".")
     @Nullable Integer basePort;
@@ -77,8 +77,13 @@ public final class ClusterCommand {
 
     ClusterOptions resolve(Optional<ClusterOptions> existing) {
       ClusterOptions defaults = existing.orElse(ClusterOptions.DEFAULT);
+      if (basePort != null && basePort != 0) {
+        defaults = defaults.withBasePort(basePort);
+      } else if (basePort != null && existing.isEmpty()) {
+        defaults = defaults.withFreeBasePort();
+      }
       return new ClusterOptions(
-          Objects.requireNonNullElse(basePort, defaults.basePort()),
+          defaults.basePort(),
           resolveCount(registryNodeCount, defaults.registryNodeCount(), existing.isPresent()),
           resolveCount(storeNodeCount, defaults.storeNodeCount(), existing.isPresent()),
           Objects.requireNonNullElse(jvmOptions, defaults.jvmOptions()),

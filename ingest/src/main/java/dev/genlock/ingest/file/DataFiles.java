@@ -10,10 +10,17 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /** The entry point of this package: finds local data files and opens them as typed rows. */
 public final class DataFiles {
@@ -58,14 +65,56 @@ public final class DataFiles {
     if (start.isEmpty()) {
       throw invalidArgument(file + " is empty");
     }
-    boolean csv = name.matches(".*\\.(csv|tsv)");
-    if (name.endsWith(".parquet") || (!csv && start.startsWith("PAR1"))) {
+    boolean csv = isCsvName(name);
+    if (isParquet(file)) {
       return new ParquetFile(database, file, matcher).listParts();
     }
     if (name.matches(".*\\.(jsonl?|ndjson)") || (!csv && start.stripLeading().startsWith("{"))) {
       return List.of(new JsonFile(database, text, matcher));
     }
     return List.of(new CsvFile(database, text, matcher, nullTexts));
+  }
+
+  /** Returns whether {@link #openFile} reads {@code file} as Parquet. */
+  public static boolean isParquet(Path file) {
+    String name = getLowerCaseName(file).replaceFirst("\\.gz$", "");
+    return name.endsWith(".parquet")
+        || (!isCsvName(name) && new TextFile(file).readStart().startsWith("PAR1"));
+  }
+
+  private static boolean isCsvName(String name) {
+    return name.matches(".*\\.(csv|tsv)");
+  }
+
+  /**
+   * Reads {@code parts} in parallel, and returns the names of the columns that match no field. Of
+   * several errors, it throws the first in file order.
+   *
+   * @param stopped set after an error, so that {@code readPart} can throw instead of finishing
+   */
+  public static Set<String> readParts(
+      List<FilePart> parts, AtomicBoolean stopped, Function<FilePart, Set<String>> readPart) {
+    Set<String> unmatchedColumns = new LinkedHashSet<>();
+    try (ExecutorService workers = Executors.newFixedThreadPool(DuckDatabase.getThreadCount())) {
+      List<Future<Set<String>>> results =
+          parts.stream().map(part -> workers.submit(() -> readPart.apply(part))).toList();
+      try {
+        for (Future<Set<String>> result : results) {
+          unmatchedColumns.addAll(result.get());
+        }
+      } finally {
+        stopped.set(true);
+        results.forEach(result -> result.cancel(false));
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof GenlockException known
+          ? known
+          : new GenlockException(ErrorCode.INTERNAL, "reading failed: " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new GenlockException(ErrorCode.UNAVAILABLE, "reading was interrupted", e);
+    }
+    return unmatchedColumns;
   }
 
   static String getLowerCaseName(Path file) {

@@ -37,6 +37,9 @@ final class FieldValues {
     if (value == null || hasType(value, field.type())) {
       return value;
     }
+    if (field.untyped()) {
+      return value instanceof String text ? text : JSON.writeValueAsString(value);
+    }
     try {
       ValueType type = field.type();
       if (type == ValueType.STRING && isInteger(value)) {

@@ -60,19 +60,7 @@ final class BlockEncoder implements RowConsumer {
     long createdTimeMicros = fields.getCreatedTimeMicros(values, loadTimeMicros);
     checkNotFuture(fields.getEventTimeName(), eventTimeMicros, loadTimeMicros);
     checkNotFuture(fields.getCreatedTimeName(), createdTimeMicros, loadTimeMicros);
-    if (fields.isTombstone(values)) {
-      addTombstone(key, eventTimeMicros, createdTimeMicros);
-      return;
-    }
-    writer.begin(eventTimeMicros, createdTimeMicros);
-    for (int column = 0; column < writer.getLayout().getColumnCount(); column++) {
-      try {
-        setColumn(column, fields.getColumnValue(values, column));
-      } catch (GenlockException e) {
-        throw e.withContext("column " + writer.getLayout().getName(column));
-      }
-    }
-    appendRow(key, writer.finish());
+    appendRow(key, fields.encodeRow(values, eventTimeMicros, createdTimeMicros, writer));
   }
 
   void addTombstone(byte[] key, long eventTimeMicros, long createdTimeMicros) {
@@ -83,18 +71,6 @@ final class BlockEncoder implements RowConsumer {
     if (block.getRowCount() > 0) {
       blockConsumer.accept(block);
       block.clear();
-    }
-  }
-
-  /** Spares the common types, which already match their columns, a second coercion. */
-  private void setColumn(int column, @Nullable Object value) {
-    switch (value) {
-      case Double number -> writer.setDouble(column, number);
-      case Float number -> writer.setFloat(column, number);
-      case Long number -> writer.setLong(column, number);
-      case Integer number -> writer.setInt(column, number);
-      case String text -> writer.setString(column, text);
-      case null, default -> writer.setValue(column, value);
     }
   }
 

@@ -2,7 +2,6 @@ package dev.genlock.ingest.load;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
-import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
@@ -21,10 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -203,25 +198,7 @@ public final class FileLoader {
           statistics.addBlock(block);
           blockConsumer.accept(block);
         };
-    try (ExecutorService workers = Executors.newFixedThreadPool(DuckDatabase.getThreadCount())) {
-      List<Future<Set<String>>> results =
-          parts.stream().map(part -> workers.submit(() -> readPart(part, onBlock))).toList();
-      try {
-        for (Future<Set<String>> result : results) {
-          ignoredColumns.addAll(result.get());
-        }
-      } finally {
-        stopped.set(true);
-        results.forEach(result -> result.cancel(false));
-      }
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof GenlockException known
-          ? known
-          : new GenlockException(ErrorCode.INTERNAL, "reading failed: " + e.getCause(), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new GenlockException(ErrorCode.UNAVAILABLE, "the load was interrupted", e);
-    }
+    ignoredColumns.addAll(DataFiles.readParts(parts, stopped, part -> readPart(part, onBlock)));
     return statistics;
   }
 

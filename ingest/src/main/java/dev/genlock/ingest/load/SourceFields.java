@@ -4,6 +4,8 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.Field;
@@ -71,11 +73,32 @@ public final class SourceFields {
         : defaultMicros;
   }
 
-  public @Nullable Object getColumnValue(@Nullable Object[] values, int column) {
-    return values[keyCount + 1 + column];
+  /** Writes {@code values} as a source row or a tombstone, and returns its size. */
+  public int encodeRow(
+      @Nullable Object[] values, long eventTimeMicros, long createdTimeMicros, RowWriter writer) {
+    if (values[values.length - 1] instanceof Boolean delete && delete) {
+      return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
+    }
+    writer.begin(eventTimeMicros, createdTimeMicros);
+    for (int column = 0; column < writer.getLayout().getColumnCount(); column++) {
+      try {
+        setColumn(writer, column, values[keyCount + 1 + column]);
+      } catch (GenlockException e) {
+        throw e.withContext("column " + writer.getLayout().getName(column));
+      }
+    }
+    return writer.finish();
   }
 
-  public boolean isTombstone(@Nullable Object[] values) {
-    return values[values.length - 1] instanceof Boolean delete && delete;
+  /** Spares the common types, which already match their columns, a second coercion. */
+  private static void setColumn(RowWriter writer, int column, @Nullable Object value) {
+    switch (value) {
+      case Double number -> writer.setDouble(column, number);
+      case Float number -> writer.setFloat(column, number);
+      case Long number -> writer.setLong(column, number);
+      case Integer number -> writer.setInt(column, number);
+      case String text -> writer.setString(column, text);
+      case null, default -> writer.setValue(column, value);
+    }
   }
 }

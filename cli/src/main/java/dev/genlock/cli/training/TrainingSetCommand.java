@@ -1,0 +1,157 @@
+package dev.genlock.cli.training;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.TextTable;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.training.join.TrainingSetBuilder;
+import dev.genlock.training.join.TrainingSetRequest;
+import dev.genlock.training.join.TrainingSetResult;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Builds a training set from history files. It does not contact a cluster. */
+@Command(
+    name = "training-set",
+    description =
+        "Join entity rows with the features that serving would have returned at each row's time.")
+public final class TrainingSetCommand implements Callable<Integer> {
+  @Mixin private Output output;
+
+  @Option(
+      names = "--manifest",
+      required = true,
+      paramLabel = "FILE",
+      description = "The features and their generations, from 'manifest create'.")
+  private Path manifestFile;
+
+  @Option(
+      names = "--entities",
+      required = true,
+      paramLabel = "FILE",
+      description = "Rows with the manifest's keys and a time. Other columns are copied.")
+  private String entityPattern;
+
+  @Option(
+      names = "--source",
+      required = true,
+      arity = "1..*",
+      paramLabel = "SOURCE@N=FILE",
+      description = "A source's history: a file, a directory or a glob. May be repeated.")
+  private List<String> sources;
+
+  @Option(
+      names = {"-o", "--output"},
+      required = true,
+      paramLabel = "FILE",
+      description =
+          "The Parquet file. For train.parquet, the manifest is written to train.manifest.json.")
+  private Path outputFile;
+
+  @Option(
+      names = "--time-column",
+      paramLabel = "COLUMN",
+      description = "The time column of the entity rows. Default: event_time.")
+  private String timeColumn = "event_time";
+
+  @Option(
+      names = "--created-time-column",
+      paramLabel = "SOURCE@N=COLUMN",
+      description = "When each history row was written. Default: _created_time, if present.")
+  private List<String> createdTimeColumns = new ArrayList<>();
+
+  @Option(
+      names = "--null-value",
+      paramLabel = "TEXT",
+      description = "A CSV cell that means null, such as NA. May be repeated.")
+  private List<String> nullTexts = new ArrayList<>();
+
+  @Override
+  public Integer call() {
+    String stem = String.valueOf(outputFile.getFileName()).replaceFirst("\\.parquet$", "");
+    Path manifestCopy = outputFile.resolveSibling(stem + ".manifest.json");
+    TrainingSetResult result =
+        TrainingSetBuilder.build(
+            new TrainingSetRequest(
+                Manifest.read(manifestFile),
+                entityPattern,
+                timeColumn,
+                parseHistories(),
+                Set.copyOf(nullTexts),
+                outputFile,
+                manifestCopy));
+    for (TrainingSetResult.Feature feature : result.features()) {
+      if (feature.statusCounts().getOrDefault(FeatureStatus.PRESENT, 0L) == 0) {
+        output.printMessage(
+            "warning: %s has no value in any row: %s"
+                .formatted(feature.name(), feature.statusCounts()));
+      }
+    }
+    output.printResult(result, () -> formatResult(result, manifestCopy));
+    return ExitCodes.SUCCESS;
+  }
+
+  private Map<GenerationName, TrainingSetRequest.History> parseHistories() {
+    Map<GenerationName, List<String>> patterns = parseAssignments("--source", sources);
+    Map<GenerationName, List<String>> columns =
+        parseAssignments("--created-time-column", createdTimeColumns);
+    columns.forEach(
+        (source, names) -> {
+          if (!patterns.containsKey(source) || names.size() > 1) {
+            throw invalidArgument(
+                "--created-time-column %s=%s: expected one column of one of %s"
+                    .formatted(source, String.join(",", names), patterns.keySet()));
+          }
+        });
+    Map<GenerationName, TrainingSetRequest.History> histories = new LinkedHashMap<>();
+    patterns.forEach(
+        (source, files) -> {
+          List<String> names = columns.get(source);
+          histories.put(
+              source,
+              new TrainingSetRequest.History(files, names == null ? null : names.getFirst()));
+        });
+    return histories;
+  }
+
+  private static Map<GenerationName, List<String>> parseAssignments(
+      String option, List<String> arguments) {
+    Map<GenerationName, List<String>> values = new LinkedHashMap<>();
+    for (String argument : arguments) {
+      String[] parts = argument.split("=", 2);
+      if (parts.length < 2 || parts[1].isEmpty()) {
+        throw invalidArgument(
+            "%s %s: expected SOURCE@N=VALUE".formatted(option, formatValue(argument)));
+      }
+      values.computeIfAbsent(GenerationName.parse(parts[0]), _ -> new ArrayList<>()).add(parts[1]);
+    }
+    return values;
+  }
+
+  private String formatResult(TrainingSetResult result, Path manifestCopy) {
+    List<String> headers = new ArrayList<>(List.of("FEATURE", "GENERATION"));
+    Arrays.stream(FeatureStatus.values()).forEach(status -> headers.add(status.name()));
+    TextTable table = new TextTable(headers.toArray(new String[0]));
+    for (TrainingSetResult.Feature feature : result.features()) {
+      List<Object> cells = new ArrayList<>(List.of(feature.name(), feature.generation()));
+      cells.addAll(feature.statusCounts().values());
+      table.addRow(cells.toArray());
+    }
+    return "Wrote %d rows to %s, from %d history rows. Ship %s with the model.%n%s"
+        .formatted(result.rowCount(), outputFile, result.historyRowCount(), manifestCopy, table);
+  }
+}

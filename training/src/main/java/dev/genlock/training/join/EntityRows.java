@@ -1,0 +1,142 @@
+package dev.genlock.training.join;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.ValueCoercion;
+import dev.genlock.ingest.file.DataFiles;
+import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.ingest.file.Field;
+import dev.genlock.ingest.file.FilePart;
+import dev.genlock.ingest.file.RowConsumer;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The keys and times of the entity rows, in memory and in file order. */
+final class EntityRows {
+  private static final String TABLE = "entity_keys";
+
+  /** Covers a row's boxed keys, its entries in an {@link AsOfIndex} and a short source row. */
+  private static final int HEAP_BYTES_PER_LOOKUP = 300;
+
+  private final List<Path> files;
+  private final List<Field> fields = new ArrayList<>();
+  private final List<@Nullable Object[]> rows = new ArrayList<>();
+  private final Set<String> otherColumns = new LinkedHashSet<>();
+
+  EntityRows(DuckDatabase database, TrainingSetRequest request, int lookupsPerRow) {
+    Map<String, ValueType> keyTypes = new LinkedHashMap<>();
+    Map<List<?>, ViewBinding> bindingsByKey = new LinkedHashMap<>();
+    for (ViewBinding binding : request.manifest().views()) {
+      bindingsByKey.put(List.of(binding.getEntities(), binding.keyFields()), binding);
+      for (int part = 0; part < binding.keyFields().size(); part++) {
+        // A field that is both an int64 and a string key is read as text, which suits both.
+        keyTypes.merge(
+            binding.keyFields().get(part),
+            binding.getEntities().get(part).type(),
+            (first, second) -> first == second ? first : ValueType.STRING);
+      }
+    }
+    if (keyTypes.containsKey(request.timeColumn())) {
+      throw invalidArgument("time column " + request.timeColumn() + " is a key of the manifest");
+    }
+    keyTypes.forEach((name, type) -> fields.add(new Field(name, type, true)));
+    fields.add(new Field(request.timeColumn(), ValueType.TIMESTAMP, true));
+    files = DataFiles.findFiles(database, List.of(request.entityPattern()));
+    readFiles(
+        database,
+        request.nullTexts(),
+        bindingsByKey.values().stream()
+            .map(binding -> createKeyEncoder(binding.getEntities(), binding.keyFields()))
+            .toList(),
+        Math.min(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LOOKUP, 1 << 30)
+            / lookupsPerRow);
+  }
+
+  private void readFiles(
+      DuckDatabase database,
+      Set<String> nullTexts,
+      List<IntFunction<byte[]>> keyEncoders,
+      long maxRowCount) {
+    RowConsumer addRow =
+        values -> {
+          if (values[values.length - 1] == null) {
+            throw invalidArgument("column " + fields.getLast().name() + ": the time is null");
+          }
+          if (rows.size() == maxRowCount) {
+            throw GenlockException.limitExceeded(
+                "the heap has room for %d entity rows; split them, or set GENLOCK_JAVA_OPTS=-Xmx<size>"
+                    .formatted(maxRowCount));
+          }
+          rows.add(values.clone());
+          // Encoding rejects an invalid key now, while the error can name its line.
+          for (IntFunction<byte[]> encoder : keyEncoders) {
+            byte[] _ = encoder.apply(rows.size() - 1);
+          }
+        };
+    for (Path file : files) {
+      for (FilePart part : DataFiles.openFile(database, file, fields, nullTexts)) {
+        otherColumns.addAll(part.readRows(addRow));
+      }
+    }
+  }
+
+  List<Path> getFiles() {
+    return files;
+  }
+
+  List<Field> getFields() {
+    return fields;
+  }
+
+  /** Returns the names of the columns that are neither keys nor the time, such as labels. */
+  List<String> getOtherColumns() {
+    return List.copyOf(otherColumns);
+  }
+
+  int getRowCount() {
+    return rows.size();
+  }
+
+  long getTimeMicros(int rowIndex) {
+    return ValueCoercion.toTimestampMicros(rows.get(rowIndex)[fields.size() - 1]);
+  }
+
+  /** Returns the function from a row index to the key in {@code keyFields}. */
+  IntFunction<byte[]> createKeyEncoder(List<EntityDefinition> entities, List<String> keyFields) {
+    KeyCodec codec = KeyCodec.of(entities, keyFields);
+    List<String> names = fields.stream().map(Field::name).toList();
+    int[] fieldIndexes = keyFields.stream().mapToInt(names::indexOf).toArray();
+    return rowIndex -> {
+      @Nullable Object[] parts = new Object[fieldIndexes.length];
+      for (int part = 0; part < parts.length; part++) {
+        parts[part] = rows.get(rowIndex)[fieldIndexes[part]];
+      }
+      return codec.encodeParts(parts);
+    };
+  }
+
+  Selection writeTable(DuckDatabase database) throws SQLException {
+    try (TableWriter writer =
+        new TableWriter(database, TABLE, fields.stream().map(Field::type).toList())) {
+      rows.forEach(writer::appendRow);
+    }
+    List<Selection.Column> columns = new ArrayList<>();
+    for (Field field : fields) {
+      columns.add(new Selection.Column(field.name(), TABLE + ".c" + columns.size()));
+    }
+    return new Selection(TABLE, columns);
+  }
+}

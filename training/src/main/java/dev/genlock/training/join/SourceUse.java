@@ -1,0 +1,50 @@
+package dev.genlock.training.join;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One source generation that a manifest's trained generations read, with its history files.
+ *
+ * @param bindingIndexes the views of the manifest that read it
+ */
+record SourceUse(
+    SourceDefinition definition, TrainingSetRequest.History history, List<Integer> bindingIndexes) {
+  /**
+   * Finds the history of each source. The files of another generation are refused: they may have
+   * the same columns in other units.
+   */
+  static List<SourceUse> resolveAll(
+      Manifest manifest, Map<GenerationName, TrainingSetRequest.History> histories) {
+    Map<GenerationName, SourceUse> uses = new LinkedHashMap<>();
+    for (int index = 0; index < manifest.views().size(); index++) {
+      AcceptedGeneration view = manifest.views().get(index).getTrainedGeneration();
+      SourceDefinition source = view.definition().source();
+      String viewName = view.definition().name() + "@" + view.number();
+      if (view.sourceNumber() == null) {
+        throw invalidArgument(
+            "the manifest has no source_number for %s; create it with genlock manifest create"
+                .formatted(viewName));
+      }
+      GenerationName name = new GenerationName(source.name(), view.sourceNumber());
+      TrainingSetRequest.History history = histories.get(name);
+      if (history == null) {
+        throw invalidArgument(
+            "%s needs the history of source %s, but the given sources are %s"
+                .formatted(viewName, name, histories.keySet()));
+      }
+      uses.computeIfAbsent(name, _ -> new SourceUse(source, history, new ArrayList<>()))
+          .bindingIndexes()
+          .add(index);
+    }
+    return List.copyOf(uses.values());
+  }
+}

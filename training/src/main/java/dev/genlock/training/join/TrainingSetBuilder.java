@@ -1,0 +1,217 @@
+package dev.genlock.training.join;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ManifestFeature;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowWriter;
+import dev.genlock.ingest.file.DataFiles;
+import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.ingest.file.FilePart;
+import dev.genlock.ingest.load.SourceFields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import org.duckdb.DuckDBConnection;
+
+/**
+ * Builds one training set, without a cluster. It joins one source at a time, stores each view's
+ * columns in a DuckDB table, which can spill to disk, and writes all tables side by side.
+ */
+public final class TrainingSetBuilder {
+  private final DuckDatabase database;
+  private final TrainingSetRequest request;
+  private final Manifest manifest;
+  private final List<ViewColumns> views = new ArrayList<>();
+  private final LongAdder historyRowCount = new LongAdder();
+
+  private TrainingSetBuilder(DuckDatabase database, TrainingSetRequest request) {
+    this.database = database;
+    this.request = request;
+    manifest = request.manifest();
+    for (int index = 0; index < manifest.views().size(); index++) {
+      views.add(new ViewColumns(manifest, index));
+    }
+  }
+
+  /**
+   * Writes the Parquet file and the manifest.
+   *
+   * @throws GenlockException if an input is invalid, which leaves both files as they were
+   */
+  public static TrainingSetResult build(TrainingSetRequest request) {
+    try (DuckDatabase database = new DuckDatabase()) {
+      return new TrainingSetBuilder(database, request).runJoin();
+    } catch (SQLException e) {
+      throw DuckDatabase.createInternalError(e);
+    } catch (IOException | UncheckedIOException e) {
+      throw new GenlockException(ErrorCode.INVALID_ARGUMENT, "cannot write the output: " + e, e);
+    }
+  }
+
+  private TrainingSetResult runJoin() throws SQLException, IOException {
+    List<SourceUse> sources = SourceUse.resolveAll(manifest, request.histories());
+    checkOutputs(sources);
+    int lookupsPerRow = sources.stream().mapToInt(s -> listKeyFields(s).size()).max().orElse(1);
+    EntityRows entities = new EntityRows(database, request, lookupsPerRow);
+    List<Selection> selections = new ArrayList<>(List.of(entities.writeTable(database)));
+    if (!entities.getOtherColumns().isEmpty()) {
+      selections.add(LabelColumns.createSelection(database, entities, request.nullTexts()));
+    }
+    String query = createQuery(selections);
+    for (SourceUse source : sources) {
+      joinSource(source, entities);
+    }
+    writeOutputs(query, entities.getRowCount());
+    return new TrainingSetResult(
+        entities.getRowCount(),
+        historyRowCount.sum(),
+        manifest.id(),
+        manifest.features().stream().map(feature -> getView(feature).summarize(feature)).toList());
+  }
+
+  private void checkOutputs(List<SourceUse> sources) throws IOException {
+    List<String> patterns = new ArrayList<>(List.of(request.entityPattern()));
+    sources.forEach(source -> patterns.addAll(source.history().patterns()));
+    List<Path> usedFiles = new ArrayList<>(DataFiles.findFiles(database, patterns));
+    for (Path output : List.of(request.outputFile(), request.manifestFile())) {
+      if (Files.isDirectory(output) || !Files.isDirectory(output.resolveSibling("."))) {
+        throw invalidArgument("output " + output + " is not a file in an existing directory");
+      }
+      for (Path used : usedFiles) {
+        boolean bothExist = Files.exists(output) && Files.exists(used);
+        if (output.equals(used) || (bothExist && Files.isSameFile(output, used))) {
+          throw invalidArgument("output " + output + " would overwrite an input or another output");
+        }
+      }
+      usedFiles.add(output);
+    }
+  }
+
+  private ViewColumns getView(ManifestFeature feature) {
+    return views.get(manifest.getBindingIndex(feature));
+  }
+
+  /** Returns the distinct keys, one for each alias, with which an entity row reads the source. */
+  private List<List<String>> listKeyFields(SourceUse source) {
+    return source.bindingIndexes().stream()
+        .map(index -> manifest.views().get(index).keyFields())
+        .distinct()
+        .toList();
+  }
+
+  private void joinSource(SourceUse source, EntityRows entities) throws SQLException {
+    int rowCount = entities.getRowCount();
+    List<List<String>> keyFields = listKeyFields(source);
+    List<IntFunction<byte[]>> keyEncoders =
+        keyFields.stream()
+            .map(fields -> entities.createKeyEncoder(source.definition().entities(), fields))
+            .toList();
+    AsOfIndex index =
+        new AsOfIndex(
+            keyFields.size() * rowCount,
+            lookup -> keyEncoders.get(lookup / rowCount).apply(lookup % rowCount),
+            lookup -> entities.getTimeMicros(lookup % rowCount));
+    readHistory(source, index);
+    for (int bindingIndex : source.bindingIndexes()) {
+      int firstLookup =
+          keyFields.indexOf(manifest.views().get(bindingIndex).keyFields()) * rowCount;
+      views
+          .get(bindingIndex)
+          .writeTable(database, entities, rowIndex -> index.findRow(firstLookup + rowIndex));
+    }
+  }
+
+  private void readHistory(SourceUse source, AsOfIndex index) {
+    SourceFields fields =
+        new SourceFields(source.definition(), source.history().createdTimeColumn());
+    List<FilePart> parts = new ArrayList<>();
+    for (Path file : DataFiles.findFiles(database, source.history().patterns())) {
+      parts.addAll(DataFiles.openFile(database, file, fields.getFields(), request.nullTexts()));
+    }
+    KeyCodec keyCodec = KeyCodec.of(source.definition().entities());
+    RowLayout layout = RowLayout.of(source.definition());
+    DataFiles.readParts(
+        parts,
+        new AtomicBoolean(),
+        part -> {
+          RowWriter writer = new RowWriter(layout);
+          return part.readRows(
+              values -> {
+                byte[] key = keyCodec.encodeParts(Arrays.copyOf(values, fields.getKeyCount()));
+                long eventMicros = fields.getEventTimeMicros(values);
+                long createdMicros = fields.getCreatedTimeMicros(values, eventMicros);
+                int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
+                index.offerRow(
+                    key, Math.max(eventMicros, createdMicros), writer.getBuffer(), length);
+                historyRowCount.increment();
+              });
+        });
+    index.finish();
+  }
+
+  private String createQuery(List<Selection> entitySelections) {
+    List<Selection.Column> columns = new ArrayList<>();
+    StringJoiner tables = new StringJoiner(" POSITIONAL JOIN ");
+    for (Selection selection : entitySelections) {
+      tables.add(selection.table());
+      columns.addAll(selection.columns());
+    }
+    views.forEach(view -> tables.add(view.getTable()));
+    manifest.features().forEach(feature -> columns.add(getView(feature).selectValue(feature)));
+    manifest.features().forEach(feature -> columns.add(getView(feature).selectStatus(feature)));
+    // DuckDB ignores the case of column names, and would silently rename the second.
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    StringJoiner selectList = new StringJoiner(", ");
+    for (Selection.Column column : columns) {
+      if (!names.add(column.name())) {
+        throw invalidArgument(
+            "the output would have two columns named "
+                + GenlockException.formatValue(column.name()));
+      }
+      selectList.add(column.expression() + " AS " + DuckDatabase.quoteIdentifier(column.name()));
+    }
+    return "SELECT " + selectList + " FROM " + tables;
+  }
+
+  private void writeOutputs(String query, int expectedRowCount) throws SQLException, IOException {
+    Path temporaryFile =
+        request.outputFile().toAbsolutePath().resolveSibling(".genlock-" + UUID.randomUUID());
+    try (DuckDBConnection connection = database.openConnection();
+        Statement statement = connection.createStatement()) {
+      // DuckDB's dictionary encoding would store 0.0 and -0.0 as one value.
+      int rowCount =
+          statement.executeUpdate(
+              "COPY (%s) TO %s (FORMAT parquet, DICTIONARY_SIZE_LIMIT 0, KV_METADATA {'genlock.manifest': %s})"
+                  .formatted(
+                      query,
+                      DuckDatabase.quoteText(temporaryFile.toString()),
+                      DuckDatabase.quoteText(manifest.id())));
+      if (rowCount != expectedRowCount) {
+        throw invalidArgument(request.entityPattern() + " changed while it was read");
+      }
+      manifest.write(request.manifestFile());
+      Files.move(temporaryFile, request.outputFile(), ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+}

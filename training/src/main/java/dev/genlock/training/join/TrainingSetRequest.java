@@ -1,0 +1,32 @@
+package dev.genlock.training.join;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.manifest.Manifest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs and outputs of one training set.
+ *
+ * @param entityPattern a file, directory or glob of entity rows
+ * @param timeColumn the column of the entity rows that holds the time to read at
+ * @param nullTexts the CSV cells that mean null, besides an empty one
+ */
+public record TrainingSetRequest(
+    Manifest manifest,
+    String entityPattern,
+    String timeColumn,
+    Map<GenerationName, History> histories,
+    Set<String> nullTexts,
+    Path outputFile,
+    Path manifestFile) {
+  /**
+   * The files with all past rows of one source generation.
+   *
+   * @param createdTimeColumn null for {@code _created_time}, if the files have it
+   */
+  public record History(List<String> patterns, @Nullable String createdTimeColumn) {}
+}

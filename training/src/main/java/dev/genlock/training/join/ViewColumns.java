@@ -1,0 +1,111 @@
+package dev.genlock.training.join;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ManifestFeature;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.Staleness;
+import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.transform.TransformEvaluator;
+import dev.genlock.transform.ViewTransform;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the values and statuses of one view of a manifest, as a store and a client would. */
+final class ViewColumns {
+  private static final FeatureStatus[] STATUSES = FeatureStatus.values();
+  private static final String STATUS_NAMES =
+      Arrays.stream(STATUSES).map(status -> "'" + status + "'").collect(joining(", ", "[", "]"));
+
+  private final String table;
+  private final AcceptedGeneration generation;
+  private final ViewTransform transform;
+  private final RowLayout layout;
+  private final List<String> featureNames;
+  private final int[] columns;
+  private final long[][] statusCounts;
+
+  ViewColumns(Manifest manifest, int bindingIndex) {
+    table = "view" + bindingIndex;
+    generation = manifest.views().get(bindingIndex).getTrainedGeneration();
+    transform = ViewTransform.compile(generation.definition());
+    layout = RowLayout.of(generation.definition());
+    featureNames =
+        manifest.features().stream()
+            .filter(feature -> manifest.getBindingIndex(feature) == bindingIndex)
+            .map(ManifestFeature::name)
+            .toList();
+    columns = featureNames.stream().mapToInt(generation.definition()::findFeatureIndex).toArray();
+    statusCounts = new long[columns.length][STATUSES.length];
+  }
+
+  /** Writes a table that has a value column and a status column for each feature. */
+  void writeTable(
+      DuckDatabase database, EntityRows entities, IntFunction<byte @Nullable []> findSourceRow)
+      throws SQLException {
+    List<ValueType> types = new ArrayList<>();
+    for (int column : columns) {
+      types.addAll(List.of(layout.getType(column), ValueType.INT32));
+    }
+    TransformEvaluator evaluator = transform.createEvaluator();
+    long maxStalenessMicros = Staleness.getMaxStalenessMicros(generation.definition());
+    @Nullable Object[] values = new Object[types.size()];
+    try (TableWriter writer = new TableWriter(database, table, types)) {
+      for (int rowIndex = 0; rowIndex < entities.getRowCount(); rowIndex++) {
+        byte[] sourceRow = findSourceRow.apply(rowIndex);
+        FeatureStatus rowStatus = FeatureStatus.NOT_FOUND;
+        if (sourceRow != null) {
+          evaluator.apply(sourceRow, 0, sourceRow.length);
+          rowStatus =
+              Staleness.getRowStatus(
+                  evaluator.getOutput(), 0, maxStalenessMicros, entities.getTimeMicros(rowIndex));
+        }
+        decodeRow(evaluator.getOutput(), rowStatus, values);
+        writer.appendRow(values);
+      }
+    }
+  }
+
+  private void decodeRow(byte[] row, FeatureStatus rowStatus, @Nullable Object[] values) {
+    boolean fresh = rowStatus == FeatureStatus.PRESENT;
+    for (int index = 0; index < columns.length; index++) {
+      FeatureStatus status = fresh ? layout.getStatus(row, 0, columns[index]) : rowStatus;
+      values[2 * index] = fresh ? layout.getValue(row, 0, columns[index]) : null;
+      values[2 * index + 1] = status.ordinal();
+      statusCounts[index][status.ordinal()]++;
+    }
+  }
+
+  String getTable() {
+    return table;
+  }
+
+  Selection.Column selectValue(ManifestFeature feature) {
+    return new Selection.Column(
+        feature.toString(), table + ".c" + 2 * featureNames.indexOf(feature.name()));
+  }
+
+  Selection.Column selectStatus(ManifestFeature feature) {
+    int column = 2 * featureNames.indexOf(feature.name()) + 1;
+    return new Selection.Column(
+        feature + ":status", "%s[%s.c%d + 1]".formatted(STATUS_NAMES, table, column));
+  }
+
+  TrainingSetResult.Feature summarize(ManifestFeature feature) {
+    Map<FeatureStatus, Long> counts = new EnumMap<>(FeatureStatus.class);
+    for (FeatureStatus status : STATUSES) {
+      counts.put(status, statusCounts[featureNames.indexOf(feature.name())][status.ordinal()]);
+    }
+    return new TrainingSetResult.Feature(feature.toString(), generation.number(), counts);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.genlock.training.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class AsOfIndexTest {
+  private record Row(int key, long visibleFromMicros, byte[] bytes) {}
+
+  @Property(seed = "7", tries = 200)
+  void findsTheGreatestVisibleRowOfEveryLookup(@ForAll long seed) {
+    Random random = new Random(seed);
+    int[] keys = random.ints(random.nextInt(60), 0, 5).toArray();
+    long[] times = random.longs(keys.length, 0, 20).toArray();
+    List<Row> history = new ArrayList<>();
+    for (int count = random.nextInt(100); count > 0; count--) {
+      byte[] bytes = new byte[RowHeader.SOURCE_HEADER_SIZE];
+      LittleEndian.putLong(bytes, RowHeader.EVENT_TIME_OFFSET, random.nextInt(20));
+      LittleEndian.putInt(bytes, RowHeader.TAG_OFFSET, random.nextInt());
+      history.add(new Row(random.nextInt(6), random.nextInt(22), bytes));
+    }
+
+    AsOfIndex index =
+        new AsOfIndex(
+            keys.length, lookup -> KeyCodec.encodeInt64(keys[lookup]), lookup -> times[lookup]);
+    history.parallelStream()
+        .forEach(
+            row ->
+                index.offerRow(
+                    KeyCodec.encodeInt64(row.key),
+                    row.visibleFromMicros,
+                    row.bytes,
+                    row.bytes.length));
+    index.finish();
+
+    for (int lookup = 0; lookup < keys.length; lookup++) {
+      int key = keys[lookup];
+      long time = times[lookup];
+      byte[] expected =
+          history.stream()
+              .filter(row -> row.key == key && row.visibleFromMicros <= time)
+              .map(Row::bytes)
+              .max((a, b) -> RowOrder.compare(a, 0, a.length, b, 0, b.length))
+              .orElse(null);
+      assertThat(index.findRow(lookup)).isEqualTo(expected);
+    }
+  }
+}

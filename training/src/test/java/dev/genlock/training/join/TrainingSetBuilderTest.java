@@ -1,0 +1,167 @@
+package dev.genlock.training.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.definition.DefinitionLookup;
+import dev.genlock.core.definition.DefinitionParser;
+import dev.genlock.core.definition.Fingerprints;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ManifestBuilder;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.ingest.file.DuckDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TrainingSetBuilderTest {
+  private static final String DEFINITIONS =
+      """
+      entities: [{name: shop, key: id, type: int64}]
+      sources:
+        - {name: stats, entities: [shop], timestamp_field: event_time, max_lag: never,
+           columns: [{name: seconds, type: int64}]}
+      views:
+        - {name: prep, source: stats, max_staleness: 1h,
+           features: [{name: rate, type: int64, expression: "3600 / seconds"}]}
+      """;
+  private static final String HISTORY =
+      """
+      id,event_time,seconds,_created_time,_delete
+      1,2020-01-01 10:00,60,,
+      1,2020-01-01 10:00,30,2020-01-01 10:30,
+      1,2020-01-01 09:00,1,2020-01-01 10:40,
+      2,2020-01-01 10:00,,,
+      2,2020-01-01 10:10,0,,
+      2,2020-01-01 10:20,,,true
+      """;
+  private static final String VALUE_AND_STATUS = "\"prep:rate\", \"prep:rate:status\"";
+
+  @TempDir private Path directory;
+
+  @Test
+  void eachEntityRowGetsWhatWasVisibleAtItsTime() throws Exception {
+    TrainingSetResult result =
+        build(
+            "entities.csv",
+            """
+            id,event_time
+            1,2020-01-01 11:00:00.000001
+            1,2020-01-01 11:00
+            1,2020-01-01 10:29
+            1,2020-01-01 10:00
+            1,2020-01-01 09:59
+            2,2020-01-01 10:05
+            2,2020-01-01 10:15
+            2,2020-01-01 10:25
+            3,2020-01-01 10:25
+            """);
+
+    assertThat(queryOutput(VALUE_AND_STATUS))
+        .containsExactly(
+            "(NULL, STALE)",
+            "(120, PRESENT)",
+            "(60, PRESENT)",
+            "(60, PRESENT)",
+            "(NULL, NOT_FOUND)",
+            "(NULL, 'NULL')",
+            "(NULL, TRANSFORM_ERROR)",
+            "(NULL, NOT_FOUND)",
+            "(NULL, NOT_FOUND)");
+    assertThat(result.features().getFirst().statusCounts())
+        .containsEntry(FeatureStatus.PRESENT, 3L);
+    assertThat(Manifest.read(directory.resolve("output.json"))).isEqualTo(createManifest());
+  }
+
+  @Test
+  void labelsOfAnUntidyCsvFileStayOnTheirRowsWithTheirTypes() throws Exception {
+    build(
+        "entities.csv",
+        """
+        \uFEFFOrders of January
+        Tip;ID;Event Time;zip;"it's late";items
+
+        1.5;1;2020-01-01 10:00;007;TRUE;2
+        ;;;;;
+        2;3;2020-01-01 10:00;10;false;
+        """);
+
+    assertThat(queryOutput("id, Tip + 1, zip, NOT \"it's late\", items + 1, \"prep:rate\""))
+        .containsExactly("(1, 2.5, 007, false, 3, 60)", "(3, 3.0, 10, true, NULL, NULL)");
+  }
+
+  @Test
+  void jsonLabelsAreCopied() throws Exception {
+    build(
+        "entities.jsonl", "{\"id\": \"1\", \"event_time\": \"2020-01-01 10:00\", \"tip\": 1.5}\n");
+
+    assertThat(queryOutput("tip + 1, \"prep:rate\"")).containsExactly("(2.5, 60)");
+  }
+
+  @Test
+  void invalidEntityRowNamesItsLineAndWritesNothing() {
+    for (String row : List.of("1.9,2020-01-01", ",2020-01-01", "1,")) {
+      assertThatThrownBy(() -> build("entities.csv", "id,event_time\n1,2020-01-01\n" + row + "\n"))
+          .hasMessageContaining("entities.csv, line 3");
+    }
+    assertThat(directory).isDirectoryNotContaining("glob:**/output.*");
+  }
+
+  @Test
+  void outputThatIsAnInputIsRefused() {
+    assertThatThrownBy(() -> build("output.parquet", "unchanged"))
+        .hasMessageContaining("would overwrite an input");
+    assertThat(directory.resolve("output.parquet")).hasContent("unchanged");
+  }
+
+  private static Manifest createManifest() {
+    ViewDefinition view =
+        DefinitionParser.parse("features.yaml", DEFINITIONS)
+            .resolve(DefinitionLookup.EMPTY)
+            .views()
+            .getFirst();
+    Manifest manifest = ManifestBuilder.build(List.of("prep@1:*"), _ -> view, false);
+    AcceptedGeneration generation = new AcceptedGeneration(1, Fingerprints.compute(view), view, 1);
+    return new Manifest(
+        manifest.id(),
+        manifest.features(),
+        List.of(new ViewBinding(null, "prep", List.of("id"), List.of(generation))));
+  }
+
+  private TrainingSetResult build(String entityFileName, String entities) throws IOException {
+    Path history = Files.writeString(directory.resolve("history.csv"), HISTORY);
+    return TrainingSetBuilder.build(
+        new TrainingSetRequest(
+            createManifest(),
+            Files.writeString(directory.resolve(entityFileName), entities).toString(),
+            "event_time",
+            Map.of(
+                new GenerationName("stats", 1),
+                new TrainingSetRequest.History(List.of(history.toString()), null)),
+            Set.of(),
+            directory.resolve("output.parquet"),
+            directory.resolve("output.json")));
+  }
+
+  private List<String> queryOutput(String selectList) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (DuckDatabase database = new DuckDatabase()) {
+      database.runQuery(
+          "SELECT row(%s)::VARCHAR FROM read_parquet(%s)"
+              .formatted(selectList, DuckDatabase.quotePath(directory.resolve("output.parquet"))),
+          row -> rows.add(row.getString(1)));
+    }
+    return rows;
+  }
+}
