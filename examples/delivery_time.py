@@ -1,0 +1,175 @@
+"""Trains a delivery-time model, serves it, changes a unit, retrains, canaries, and rolls back.
+
+It needs scikit-learn, the genlock package, the genlock command (on PATH, or GENLOCK_COMMAND) and a
+running cluster (the local default, or GENLOCK_URL). The data is synthetic.
+"""
+
+import json
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+from sklearn.ensemble import RandomForestRegressor
+from sklearn.metrics import mean_absolute_error
+
+import genlock
+
+DEPLOYMENT = "delivery_time"
+RESTAURANT_COUNT = 200
+DEFINITIONS = """
+entities:
+  - {name: restaurant, key: restaurant_id, type: int64}
+sources:
+  - name: kitchen_stats
+    entities: [restaurant]
+    timestamp_field: event_time
+    initial_load: none
+    max_lag: never
+    columns:
+      - {name: prep_seconds, type: float64, unit: s}
+      - {name: open_orders, type: int32}
+views:
+  - name: kitchen
+    source: kitchen_stats
+    max_staleness: 2h
+    features:
+      - {name: prep_time, type: float64, unit: s, expression: "prep_seconds"}
+      - {name: open_orders, type: int32}
+"""
+
+
+def run_genlock(*arguments):
+    """Runs the genlock command, and returns its JSON output."""
+    print("  $ genlock", *arguments)
+    command = [os.environ.get("GENLOCK_COMMAND", "genlock"), *arguments, "--json"]
+    process = subprocess.run(command, stdout=subprocess.PIPE)
+    if process.returncode != 0:
+        sys.exit(process.returncode)
+    return json.loads(process.stdout)
+
+
+def generate_data():
+    """Returns two days of hourly kitchen rows, and the orders that were placed meanwhile."""
+    generator = np.random.default_rng(7)
+    times = pd.date_range(end=pd.Timestamp.now("UTC"), periods=48, freq="h")
+    history = pd.MultiIndex.from_product(
+        [range(RESTAURANT_COUNT), times], names=["restaurant_id", "event_time"]
+    ).to_frame(index=False)
+    history["prep_seconds"] = generator.uniform(240, 1800, len(history))
+    history["open_orders"] = generator.poisson(4, len(history))
+
+    orders = history[history["event_time"] < times[-1]].sample(5000, random_state=7)
+    orders["event_time"] += pd.to_timedelta(generator.integers(0, 3600, len(orders)), unit="s")
+    orders["distance_km"] = generator.uniform(0.5, 8, len(orders))
+    orders["delivery_minutes"] = (
+        orders.pop("prep_seconds") / 60
+        + 1.5 * orders.pop("open_orders")
+        + 3 * orders["distance_km"]
+        + generator.normal(0, 2, len(orders))
+    )
+    return history, orders.sort_values("event_time")
+
+
+def train_model(definitions, orders, history_file, model_directory):
+    """Registers the definitions, and saves a model together with its manifest."""
+    model_directory.mkdir()
+    (model_directory / "features.yaml").write_text(definitions)
+    applied = run_genlock("apply", model_directory / "features.yaml", "--wait")
+    view = f"kitchen@{applied['views'][0]['generation']}"
+    source = f"kitchen_stats@{applied['sources'][0]['generation']}"
+    run_genlock("manifest", "create", f"{view}:*", "-o", model_directory / "manifest.json")
+
+    manifest = genlock.Manifest.read(model_directory / "manifest.json")
+    frame = genlock.build_training_set(manifest, orders, sources={source: history_file})
+    inputs, labels = frame[["distance_km", *manifest.feature_names]], frame["delivery_minutes"]
+    model = RandomForestRegressor(20, min_samples_leaf=5, random_state=7).fit(
+        inputs[:4000], labels[:4000]
+    )
+    error = mean_absolute_error(labels[4000:], model.predict(inputs[4000:]))
+    print(f"  Trained on {view}. Mean error on the newest 1,000 orders: {error:.1f} min")
+    (model_directory / "model.pickle").write_bytes(pickle.dumps(model))
+    return source
+
+
+class ModelServer:
+    """A loaded model. It reads under the manifest that it shipped with, whichever is active."""
+
+    def __init__(self, client, model_directory):
+        self.name = model_directory.name
+        self.model = pickle.loads((model_directory / "model.pickle").read_bytes())
+        manifest = genlock.Manifest.read(model_directory / "manifest.json")
+        self.reader = client.open_reader(DEPLOYMENT, manifest)
+
+    def predict_minutes(self, requests):
+        batch = self.reader.get_vectors(requests)
+        features = batch.to_pandas()
+        minutes = self.model.predict(requests[["distance_km"]].join(features))
+        print(
+            f"  {self.name} reads kitchen@{batch.generations[0]}: prep_time = "
+            f"{features.iloc[0, 0]:.1f}, and predicts {minutes[0]:.1f} min"
+        )
+        return minutes
+
+
+def run_example(client, directory):
+    history, orders = generate_data()
+    history_file = directory / "history.parquet"
+    history.to_parquet(history_file)
+    requests = pd.DataFrame({"restaurant_id": range(RESTAURANT_COUNT), "distance_km": 3.0})
+    old_directory, new_directory = directory / "model-1", directory / "model-2"
+
+    print("1. Train a model on prep_time in seconds, and serve it.")
+    source = train_model(DEFINITIONS, orders, history_file, old_directory)
+    client.write_rows(source, history)
+    run_genlock("promote", f"{DEPLOYMENT}={old_directory / 'manifest.json'}")
+    old_server = ModelServer(client, old_directory)
+    expected_minutes = old_server.predict_minutes(requests)
+
+    print("2. Change prep_time to minutes, which backfills a new generation, and retrain.")
+    new_definitions = DEFINITIONS.replace(
+        'unit: s, expression: "prep_seconds"', 'unit: min, expression: "prep_seconds / 60.0"'
+    )
+    train_model(new_definitions, orders, history_file, new_directory)
+
+    print("3. Admit the new model as a canary, and compare the two.")
+    run_genlock("admit", f"{DEPLOYMENT}={new_directory / 'manifest.json'}")
+    new_server = ModelServer(client, new_directory)
+    canary_minutes = new_server.predict_minutes(requests)
+    assert mean_absolute_error(old_server.predict_minutes(requests), canary_minutes) < 1
+
+    print("4. Promote it. Servers that still run the old model keep receiving seconds.")
+    run_genlock("promote", f"{DEPLOYMENT}={new_directory / 'manifest.json'}")
+    assert np.array_equal(new_server.predict_minutes(requests), canary_minutes)
+    assert np.array_equal(old_server.predict_minutes(requests), expected_minutes)
+
+    print("5. Roll back, and revoke the new model's manifest.")
+    run_genlock("rollback", DEPLOYMENT, "--revoke")
+    wait_until_revoked(new_server, requests)
+    assert np.array_equal(old_server.predict_minutes(requests), expected_minutes)
+    print("The old model's predictions never changed.")
+
+
+def wait_until_revoked(server, requests):
+    """A revocation takes effect within 5 s."""
+    deadline = time.monotonic() + 5
+    while True:
+        is_last_attempt = time.monotonic() > deadline
+        try:
+            server.reader.get_vectors(requests)
+        except genlock.GenlockError as error:
+            if error.code != "MANIFEST_NOT_ADMITTED":
+                raise
+            print(f"  {server.name} is refused: {error.code}")
+            return
+        assert not is_last_attempt, f"{server.name} still reads 5 s after its revocation"
+
+
+if __name__ == "__main__":
+    with genlock.connect() as client, tempfile.TemporaryDirectory() as directory:
+        run_example(client, Path(directory))

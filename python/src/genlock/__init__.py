@@ -1,0 +1,22 @@
+"""The Python client of Genlock: reads under a pinned manifest, writes, and training sets."""
+
+from genlock._async_client import AsyncClient, AsyncFeatureReader, connect_async
+from genlock._batch import FeatureBatch, FeatureStatus
+from genlock._client import Client, FeatureReader, connect
+from genlock._errors import GenlockError
+from genlock._manifest import Manifest
+from genlock._training import build_training_set
+
+__all__ = [
+    "AsyncClient",
+    "AsyncFeatureReader",
+    "Client",
+    "FeatureBatch",
+    "FeatureReader",
+    "FeatureStatus",
+    "GenlockError",
+    "Manifest",
+    "build_training_set",
+    "connect",
+    "connect_async",
+]

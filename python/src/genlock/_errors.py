@@ -1,0 +1,47 @@
+"""The exception of this package, and its conversion from gRPC failures."""
+
+from typing import Any
+
+_RETRYABLE_CODES = {"UNAVAILABLE", "OVERLOADED", "TIMEOUT", "OUTCOME_UNKNOWN", "LEASE_EXPIRED"}
+
+# For failures that the gateway's handlers did not report, such as a lost connection.
+_CODES_BY_GRPC_STATUS = {
+    "CANCELLED": "UNAVAILABLE",
+    "DEADLINE_EXCEEDED": "TIMEOUT",
+    "PERMISSION_DENIED": "PERMISSION_DENIED",
+    "RESOURCE_EXHAUSTED": "LIMIT_EXCEEDED",
+    "UNAUTHENTICATED": "UNAUTHENTICATED",
+    "UNAVAILABLE": "UNAVAILABLE",
+}
+
+
+class GenlockError(Exception):
+    """A failure with an error code, such as ``MANIFEST_NOT_ADMITTED``, and a message."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    @property
+    def is_retryable(self) -> bool:
+        """Whether the same call can succeed later."""
+        return self.code in _RETRYABLE_CODES
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+def create_argument_error(message: str) -> GenlockError:
+    return GenlockError("INVALID_ARGUMENT", message)
+
+
+def convert_rpc_error(error: Any, url: str, *, is_change: bool) -> GenlockError:
+    """Converts a ``grpc.RpcError``. A change that got no answer may have been applied."""
+    for key, value in error.trailing_metadata() or ():
+        if key == "genlock-error-code":
+            return GenlockError(value, error.details())
+    code = _CODES_BY_GRPC_STATUS.get(error.code().name, "INTERNAL")
+    if is_change and code in _RETRYABLE_CODES:
+        code = "OUTCOME_UNKNOWN"
+    return GenlockError(code, f"gateway {url}: {error.details()}")

@@ -1,0 +1,136 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class FeatureStatus(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    FEATURE_STATUS_UNSPECIFIED: _ClassVar[FeatureStatus]
+    FEATURE_STATUS_PRESENT: _ClassVar[FeatureStatus]
+    FEATURE_STATUS_NULL: _ClassVar[FeatureStatus]
+    FEATURE_STATUS_NOT_FOUND: _ClassVar[FeatureStatus]
+    FEATURE_STATUS_STALE: _ClassVar[FeatureStatus]
+    FEATURE_STATUS_TRANSFORM_ERROR: _ClassVar[FeatureStatus]
+FEATURE_STATUS_UNSPECIFIED: FeatureStatus
+FEATURE_STATUS_PRESENT: FeatureStatus
+FEATURE_STATUS_NULL: FeatureStatus
+FEATURE_STATUS_NOT_FOUND: FeatureStatus
+FEATURE_STATUS_STALE: FeatureStatus
+FEATURE_STATUS_TRANSFORM_ERROR: FeatureStatus
+
+class Values(_message.Message):
+    __slots__ = ("type", "data", "data_offsets", "list_offsets")
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    DATA_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    LIST_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    type: str
+    data: bytes
+    data_offsets: bytes
+    list_offsets: bytes
+    def __init__(self, type: _Optional[str] = ..., data: _Optional[bytes] = ..., data_offsets: _Optional[bytes] = ..., list_offsets: _Optional[bytes] = ...) -> None: ...
+
+class Column(_message.Message):
+    __slots__ = ("name", "values", "nulls")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    NULLS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    values: Values
+    nulls: bytes
+    def __init__(self, name: _Optional[str] = ..., values: _Optional[_Union[Values, _Mapping]] = ..., nulls: _Optional[bytes] = ...) -> None: ...
+
+class ReaderId(_message.Message):
+    __slots__ = ("deployment", "manifest_id", "features")
+    DEPLOYMENT_FIELD_NUMBER: _ClassVar[int]
+    MANIFEST_ID_FIELD_NUMBER: _ClassVar[int]
+    FEATURES_FIELD_NUMBER: _ClassVar[int]
+    deployment: str
+    manifest_id: str
+    features: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, deployment: _Optional[str] = ..., manifest_id: _Optional[str] = ..., features: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class DescribeReaderRequest(_message.Message):
+    __slots__ = ("reader", "manifest_json")
+    READER_FIELD_NUMBER: _ClassVar[int]
+    MANIFEST_JSON_FIELD_NUMBER: _ClassVar[int]
+    reader: ReaderId
+    manifest_json: str
+    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., manifest_json: _Optional[str] = ...) -> None: ...
+
+class DescribeReaderResponse(_message.Message):
+    __slots__ = ("keys", "features", "active_manifest_id")
+    class Key(_message.Message):
+        __slots__ = ("name", "type")
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        TYPE_FIELD_NUMBER: _ClassVar[int]
+        name: str
+        type: str
+        def __init__(self, name: _Optional[str] = ..., type: _Optional[str] = ...) -> None: ...
+    class Feature(_message.Message):
+        __slots__ = ("name", "type", "view_index")
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        TYPE_FIELD_NUMBER: _ClassVar[int]
+        VIEW_INDEX_FIELD_NUMBER: _ClassVar[int]
+        name: str
+        type: str
+        view_index: int
+        def __init__(self, name: _Optional[str] = ..., type: _Optional[str] = ..., view_index: _Optional[int] = ...) -> None: ...
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    FEATURES_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_MANIFEST_ID_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedCompositeFieldContainer[DescribeReaderResponse.Key]
+    features: _containers.RepeatedCompositeFieldContainer[DescribeReaderResponse.Feature]
+    active_manifest_id: str
+    def __init__(self, keys: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., features: _Optional[_Iterable[_Union[DescribeReaderResponse.Feature, _Mapping]]] = ..., active_manifest_id: _Optional[str] = ...) -> None: ...
+
+class GetVectorsRequest(_message.Message):
+    __slots__ = ("reader", "vector_count", "keys")
+    READER_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_COUNT_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    reader: ReaderId
+    vector_count: int
+    keys: _containers.RepeatedCompositeFieldContainer[Column]
+    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., vector_count: _Optional[int] = ..., keys: _Optional[_Iterable[_Union[Column, _Mapping]]] = ...) -> None: ...
+
+class GetVectorsResponse(_message.Message):
+    __slots__ = ("epoch", "lease_micros", "generations", "statuses", "values", "event_times")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    LEASE_MICROS_FIELD_NUMBER: _ClassVar[int]
+    GENERATIONS_FIELD_NUMBER: _ClassVar[int]
+    STATUSES_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    EVENT_TIMES_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    lease_micros: int
+    generations: _containers.RepeatedScalarFieldContainer[int]
+    statuses: bytes
+    values: _containers.RepeatedCompositeFieldContainer[Values]
+    event_times: bytes
+    def __init__(self, epoch: _Optional[int] = ..., lease_micros: _Optional[int] = ..., generations: _Optional[_Iterable[int]] = ..., statuses: _Optional[bytes] = ..., values: _Optional[_Iterable[_Union[Values, _Mapping]]] = ..., event_times: _Optional[bytes] = ...) -> None: ...
+
+class WriteRowsRequest(_message.Message):
+    __slots__ = ("source", "generation", "revision", "row_count", "columns", "dry_run")
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    source: str
+    generation: int
+    revision: str
+    row_count: int
+    columns: _containers.RepeatedCompositeFieldContainer[Column]
+    dry_run: bool
+    def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., revision: _Optional[str] = ..., row_count: _Optional[int] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., dry_run: bool = ...) -> None: ...
+
+class WriteRowsResponse(_message.Message):
+    __slots__ = ("row_count",)
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    row_count: int
+    def __init__(self, row_count: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,106 @@
+"""Training sets. The join runs in the ``genlock`` command, which has serving's transform code."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import warnings
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import TypeAlias
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from genlock._batch import FeatureStatus
+from genlock._columns import convert_columns, convert_table
+from genlock._errors import GenlockError, create_argument_error
+from genlock._manifest import Manifest
+
+_Path: TypeAlias = str | os.PathLike[str]
+_USAGE_EXIT_CODE = 2
+
+
+def build_training_set(
+    manifest: Manifest,
+    entity_frame: pd.DataFrame,
+    sources: Mapping[str, _Path | Sequence[_Path] | pd.DataFrame],
+    *,
+    time_column: str = "event_time",
+    created_time_columns: Mapping[str, str] | None = None,
+    null_values: Sequence[str] = (),
+) -> pd.DataFrame:
+    """Adds to each entity row the features that serving would have returned at its time.
+
+    It needs no cluster, but runs ``GENLOCK_COMMAND``, or else ``genlock`` from ``PATH``.
+
+    Args:
+        manifest: The features and their generations. Ship it with the model.
+        entity_frame: Has each of ``manifest.key_names`` and ``time_column``.
+        sources: The history of each source generation, such as ``restaurant_stats@1``: a file,
+            a directory, a glob, a list of these, or a DataFrame.
+        created_time_columns: By source, the column that says when each row was written. Default:
+            ``_created_time``, if the history has it.
+        null_values: The CSV cells that mean null, besides an empty one.
+
+    Returns:
+        ``entity_frame`` with its index and order, then a column for each of
+        ``manifest.feature_names``, then a categorical ``<feature name>:status`` for each.
+    """
+    status_names = [f"{name}:status" for name in manifest.feature_names]
+    added_names = [*manifest.feature_names, *status_names]
+    if conflicts := [name for name in added_names if name in entity_frame]:
+        raise create_argument_error(f"entity_frame already has the columns {conflicts}")
+    with tempfile.TemporaryDirectory(prefix="genlock-") as temporary_name:
+        directory = Path(temporary_name)
+        manifest.write(directory / "manifest.json")
+        entity_columns = convert_columns(entity_frame, [*manifest.key_names, time_column])
+        pq.write_table(pa.table(entity_columns), directory / "entity_frame")
+        arguments = [
+            f"--manifest={directory / 'manifest.json'}",
+            f"--entities={directory / 'entity_frame'}",
+            f"--output={directory / 'output.parquet'}",
+            f"--time-column={time_column}",
+        ]
+        for index, (source, history) in enumerate(sources.items()):
+            if isinstance(history, pd.DataFrame):
+                path = directory / f"sources.{index}"
+                pq.write_table(pa.table(convert_columns(history)), path)
+                history = path
+            patterns = [history] if isinstance(history, str | os.PathLike) else history
+            arguments += [f"--source={source}={os.fspath(pattern)}" for pattern in patterns]
+        for source, column in (created_time_columns or {}).items():
+            arguments.append(f"--created-time-column={source}={column}")
+        arguments += [f"--null-value={text}" for text in null_values]
+        _run_command(arguments, directory)
+        table = pq.read_table(directory / "output.parquet", read_dictionary=status_names)
+    added = convert_table(table.select(added_names))
+    for name in status_names:
+        added[name] = added[name].cat.set_categories([status.value for status in FeatureStatus])
+    added.index = entity_frame.index
+    return pd.concat([entity_frame, added], axis=1)
+
+
+def _run_command(arguments: list[str], directory: Path) -> None:
+    name = os.environ.get("GENLOCK_COMMAND") or "genlock"
+    command = shutil.which(name)
+    if command is None:
+        raise GenlockError(
+            "NOT_FOUND",
+            f"command {name} was not found; put genlock on PATH, or set GENLOCK_COMMAND",
+        )
+    process = subprocess.run(
+        [command, "training-set", "--json", *arguments], capture_output=True, text=True
+    )
+    if process.returncode != 0:
+        try:
+            error = json.loads(process.stdout)["error"]
+        except ValueError:
+            code = "INVALID_ARGUMENT" if process.returncode == _USAGE_EXIT_CODE else "INTERNAL"
+            error = {"code": code, "message": process.stderr.strip()}
+        raise GenlockError(error["code"], error["message"].replace(f"{directory}{os.sep}", ""))
+    for line in process.stderr.splitlines():
+        if line.startswith("warning: "):
+            warnings.warn(line.removeprefix("warning: "), stacklevel=3)

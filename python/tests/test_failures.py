@@ -1,0 +1,101 @@
+"""Delays and failures, from a scripted gateway on a simulated clock."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import grpc
+import pytest
+
+import genlock
+from genlock._proto import feature_service_pb2 as messages
+
+MANIFEST = genlock.Manifest("id", (), (), "")
+
+
+class ScriptedGateway(grpc.GenericRpcHandler):
+    """Answers read N with epoch N and a lease of 1 s, after the Nth delay."""
+
+    def __init__(self):
+        self.delays = []
+        self.read_count = 0
+        self.now = 0.0
+        self.server = grpc.server(ThreadPoolExecutor(1), [self])
+        self.url = f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
+
+    def service(self, details):
+        is_read = details.method.endswith("/GetVectors")
+        return grpc.unary_unary_rpc_method_handler(self._read if is_read else lambda *_: b"")
+
+    def _read(self, request, context):
+        self.now += self.delays[self.read_count]
+        self.read_count += 1
+        response = messages.GetVectorsResponse(epoch=self.read_count, lease_micros=1_000_000)
+        return response.SerializeToString()
+
+
+@pytest.fixture
+def gateway(monkeypatch):
+    gateway = ScriptedGateway()
+    monkeypatch.setattr("genlock._calls.time", SimpleNamespace(monotonic=lambda: gateway.now))
+    gateway.server.start()
+    yield gateway
+    gateway.server.stop(None)
+
+
+def read_blocking(url):
+    with genlock.connect(url) as client:
+        return client.open_reader("model", MANIFEST).get_vectors({}, timeout=50)
+
+
+def read_async(url):
+    async def read():
+        async with genlock.connect_async(url) as client:
+            reader = await client.open_reader("model", MANIFEST)
+            return await reader.get_vectors({}, timeout=50)
+
+    return asyncio.run(read())
+
+
+@pytest.mark.parametrize("read", [read_blocking, read_async])
+def test_response_that_outlives_its_lease_is_read_again(gateway, read):
+    gateway.delays = [1.001, 0.999]
+
+    assert read(gateway.url).epoch == 2
+
+
+@pytest.mark.parametrize("read", [read_blocking, read_async])
+def test_read_times_out_if_every_response_outlives_its_lease(gateway, read):
+    gateway.delays = [30, 30]
+
+    with pytest.raises(genlock.GenlockError, match=r"TIMEOUT.*lease"):
+        read(gateway.url)
+
+
+def test_lost_gateway_makes_a_read_unavailable_and_a_write_unknown(gateway):
+    with genlock.connect(gateway.url) as client:
+        reader = client.open_reader("model", MANIFEST)
+        gateway.server.stop(None).wait()
+
+        with pytest.raises(genlock.GenlockError, match=f"UNAVAILABLE: gateway {gateway.url}"):
+            reader.get_vectors({}, timeout=50)
+        with pytest.raises(genlock.GenlockError, match="OUTCOME_UNKNOWN") as failure:
+            client.write_rows("source@1", {"key": [1]})
+        assert failure.value.is_retryable
+
+
+@pytest.mark.parametrize("url", ["127.0.0.1:1", "http://127.0.0.1:port", "http://127.0.0.1:1/v1"])
+def test_invalid_url_is_named(url):
+    with pytest.raises(genlock.GenlockError, match=f"INVALID_ARGUMENT.*{url}"):
+        genlock.connect(url)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [("{", "not a manifest"), ("{}", "no field"), ('{"format_version": 2}', "format_version is 2")],
+)
+def test_invalid_manifest_file_is_named(tmp_path, text, expected_message):
+    (tmp_path / "model.json").write_text(text)
+
+    with pytest.raises(genlock.GenlockError, match=rf"model\.json: .*{expected_message}"):
+        genlock.Manifest.read(tmp_path / "model.json")

@@ -1,0 +1,65 @@
+from datetime import UTC, datetime
+
+import pytest
+
+import genlock
+from local_cluster import LocalCluster, define_source, define_view
+
+ROWS = {"event_time": [datetime.now(UTC)], "level": [5]}
+
+
+@pytest.fixture(scope="module")
+def secure_cluster(tmp_path_factory):
+    options = ["--secure", "--registry-nodes=1", "--store-nodes=1"]
+    cluster = LocalCluster(tmp_path_factory.mktemp("secure"), *options)
+    cluster.start()
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture(scope="module")
+def manifest(secure_cluster):
+    secure_cluster.apply(
+        sources=[define_source("levels", [], {"level": "int32"})],
+        views=[define_view("totals", "levels", {"level": "int32"})],
+    )
+    return secure_cluster.promote("model", "totals@1:*")
+
+
+def connect(cluster, token):
+    return genlock.connect(cluster.url, token=token, ca_file=cluster.environment["GENLOCK_CA_FILE"])
+
+
+def test_each_token_permits_only_its_role(secure_cluster, manifest):
+    with connect(secure_cluster, secure_cluster.issue_token("writer:levels")) as client:
+        assert client.write_rows("levels@1", ROWS) == 1
+        with pytest.raises(genlock.GenlockError, match="PERMISSION_DENIED"):
+            client.open_reader("model", manifest)
+    with connect(secure_cluster, secure_cluster.issue_token("reader:model")) as client:
+        assert client.open_reader("model", manifest).get_vectors({}).to_numpy().tolist() == [[5]]
+        with pytest.raises(genlock.GenlockError, match="PERMISSION_DENIED"):
+            client.write_rows("levels@1", ROWS)
+
+
+def test_call_without_a_token_is_unauthenticated(secure_cluster, manifest):
+    with (
+        connect(secure_cluster, None) as client,
+        pytest.raises(genlock.GenlockError, match="UNAUTHENTICATED"),
+    ):
+        client.open_reader("model", manifest)
+
+
+def test_gateway_is_not_trusted_without_its_ca(secure_cluster, manifest):
+    with (
+        genlock.connect(secure_cluster.url) as client,
+        pytest.raises(genlock.GenlockError, match=r"UNAVAILABLE.*(?i:certificate.verify.failed)"),
+    ):
+        client.open_reader("model", manifest)
+
+
+def test_credentials_come_from_the_environment(secure_cluster, manifest, monkeypatch):
+    for name, value in secure_cluster.environment.items():
+        monkeypatch.setenv(name, value)
+
+    with genlock.connect() as client:
+        assert client.open_reader("model", manifest).get_active_manifest_id() == manifest.id
