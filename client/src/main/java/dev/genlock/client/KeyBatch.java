@@ -87,9 +87,12 @@ public final class KeyBatch {
     return longs[getAssignedIndex(vectorIndex, columnIndex)];
   }
 
-  @Nullable Object getValue(int vectorIndex, int columnIndex) {
+  /** Returns a key in its column's type: a Long or a String. */
+  public Object getValue(int vectorIndex, int columnIndex) {
     int index = getAssignedIndex(vectorIndex, columnIndex);
-    return plan.int64Columns[columnIndex] ? (Object) longs[index] : strings[index];
+    return plan.int64Columns[columnIndex]
+        ? (Object) longs[index]
+        : Objects.requireNonNull(strings[index]);
   }
 
   private int getIndex(int vectorIndex, int columnIndex) {

@@ -12,6 +12,10 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.api.AdminRoutes;
 import dev.genlock.gateway.api.SourceRoutes;
 import dev.genlock.gateway.api.VectorRoutes;
+import dev.genlock.gateway.feast.FeastReadRoutes;
+import dev.genlock.gateway.feast.FeastReaders;
+import dev.genlock.gateway.feast.FeastServingService;
+import dev.genlock.gateway.feast.FeastWriteRoutes;
 import dev.genlock.gateway.grpc.FeatureService;
 import dev.genlock.gateway.grpc.GrpcCalls;
 import dev.genlock.gateway.http.Authentication;
@@ -114,11 +118,15 @@ public final class GatewayServer implements AutoCloseable {
     new AdminRoutes(client).register(router);
     new SourceRoutes(client).register(router);
     new VectorRoutes(client, readers).register(router);
+    FeastReaders feastReaders = new FeastReaders(readers);
+    new FeastReadRoutes(feastReaders).register(router);
+    new FeastWriteRoutes(client).register(router);
     GrpcCalls calls = new GrpcCalls(router);
     builder.service(
         GrpcService.builder()
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .addService(new FeatureService(client, readers, calls))
+            .addService(new FeastServingService(feastReaders, calls))
             .build());
     new MonitoringRoutes(client, meters).register(builder);
     return builder.build();

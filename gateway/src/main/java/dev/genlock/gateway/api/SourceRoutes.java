@@ -127,8 +127,7 @@ public final class SourceRoutes {
    */
   private long recordAttempt(WriteKey key, ApiRequest request, long createdTimeMicros) {
     String bodyHash = new CanonicalForm("genlock.rows.v1").add(request.getBodyText()).computeHash();
-    FirstAttempt first =
-        firstAttempts.get(key, unused -> new FirstAttempt(bodyHash, createdTimeMicros));
+    FirstAttempt first = firstAttempts.get(key, _ -> new FirstAttempt(bodyHash, createdTimeMicros));
     if (!first.bodyHash().equals(bodyHash)) {
       throw new GenlockException(
           ErrorCode.CONFLICT,

@@ -3,10 +3,10 @@ package dev.genlock.gateway.api;
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureVector;
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.gateway.read.ReadLimits;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Arrays;
@@ -18,7 +18,6 @@ import tools.jackson.core.io.SerializedString;
 
 /** Writes a {@link FeatureBatch} as JSON token by token, without building a tree. */
 final class VectorJson {
-  private static final int MAX_REPLY_SIZE = 128 << 20;
   private static final int ESTIMATED_VALUE_SIZE = 56;
   private static final List<SerializedString> STATUS_NAMES =
       Arrays.stream(FeatureStatus.values())
@@ -37,11 +36,7 @@ final class VectorJson {
       json.writeArrayPropertyStart("vectors");
       for (int i = 0; i < batch.getVectorCount(); i++) {
         writeVector(json, batch.getVector(i));
-        if (output.size() > MAX_REPLY_SIZE) {
-          throw GenlockException.limitExceeded(
-              "the reply exceeds %d bytes at entities[%d]; request fewer"
-                  .formatted(MAX_REPLY_SIZE, i));
-        }
+        ReadLimits.checkReplySize(output.size());
       }
       json.writeEndArray().writeEndObject();
     }

@@ -10,6 +10,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.util.List;
@@ -18,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that read feature vectors. */
 public final class VectorRoutes {
-  private static final int MAX_VALUE_COUNT = 1_000_000;
-
-  /** Covers a scalar in the store's reply, and three copies of its JSON with status and time. */
-  private static final long HEAP_BYTES_PER_VALUE = 200;
-
   private record VectorsBody(
       String deployment,
       String manifest,
@@ -82,13 +78,8 @@ public final class VectorRoutes {
 
   private static byte[] read(
       ApiRequest request, FeatureReader reader, List<Map<String, Object>> entities) {
-    int featureCount = reader.getFeatures().size();
-    if ((long) entities.size() * featureCount > MAX_VALUE_COUNT) {
-      throw GenlockException.limitExceeded(
-          "%d entities with %d features each exceed the limit of %d values"
-              .formatted(entities.size(), featureCount, MAX_VALUE_COUNT));
-    }
-    request.reserveMemory((entities.size() + 1) * featureCount * HEAP_BYTES_PER_VALUE);
+    request.reserveMemory(
+        ReadLimits.estimateReplyBytes(entities.size(), reader.getFeatures().size()));
     return VectorJson.encode(reader.getVectors(entities));
   }
 }

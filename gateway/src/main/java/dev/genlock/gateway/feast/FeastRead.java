@@ -1,0 +1,111 @@
+package dev.genlock.gateway.feast;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.KeyBatch;
+import dev.genlock.client.KeyColumn;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.gateway.feast.proto.FieldStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The keys of one Feast read, and the parts of its response that HTTP and gRPC share. */
+final class FeastRead {
+  /** The key that Feast's clients send for a view without entities. */
+  private static final String DUMMY_KEY = "__dummy_id";
+
+  private final FeastSelection selection;
+  private final KeyBatch keys;
+  private final Map<String, List<?>> echoedKeys = new LinkedHashMap<>();
+
+  /** As in Feast, columns of {@code entities} that are not keys are ignored. */
+  FeastRead(FeastSelection selection, Map<String, ? extends List<?>> entities) {
+    this.selection = selection;
+    FeatureReader reader = selection.reader();
+    keys = reader.createKeyBatch(entities.isEmpty() ? 1 : countRows("entities", entities));
+    for (int column = 0; column < reader.getKeyColumns().size(); column++) {
+      KeyColumn key = reader.getKeyColumns().get(column);
+      List<?> values = entities.get(key.name());
+      if (values == null) {
+        throw invalidArgument(
+            "key %s is missing; entities has %s"
+                .formatted(key.name(), formatValue(entities.keySet())));
+      }
+      echoedKeys.put(key.name(), convertKeys(column, values));
+    }
+    if (echoedKeys.isEmpty() && entities.containsKey(DUMMY_KEY)) {
+      echoedKeys.put(DUMMY_KEY, Collections.nCopies(keys.getVectorCount(), ""));
+    }
+  }
+
+  /** Returns the length that all {@code columns} of the request's {@code field} must have. */
+  static int countRows(String field, Map<String, ? extends List<?>> columns) {
+    int rowCount = columns.isEmpty() ? 0 : columns.values().iterator().next().size();
+    columns.forEach(
+        (name, values) -> {
+          if (values.size() != rowCount) {
+            throw invalidArgument(
+                "column %s of %s has %d values, but the first column has %d"
+                    .formatted(formatValue(name), field, values.size(), rowCount));
+          }
+        });
+    return rowCount;
+  }
+
+  static FieldStatus convertStatus(FeatureStatus status) {
+    return switch (status) {
+      case PRESENT -> FieldStatus.PRESENT;
+      case NULL -> FieldStatus.NULL_VALUE;
+      case NOT_FOUND -> FieldStatus.NOT_FOUND;
+      case STALE -> FieldStatus.OUTSIDE_MAX_AGE;
+      case TRANSFORM_ERROR -> FieldStatus.INVALID;
+    };
+  }
+
+  private List<Object> convertKeys(int column, List<?> values) {
+    List<Object> converted = new ArrayList<>(values.size());
+    for (Object value : values) {
+      int index = converted.size();
+      try {
+        converted.add(keys.set(index, column, value).getValue(index, column));
+      } catch (GenlockException e) {
+        throw e.withContext("entities[" + index + "]");
+      }
+    }
+    return converted;
+  }
+
+  FeatureReader getReader() {
+    return selection.reader();
+  }
+
+  KeyBatch getKeys() {
+    return keys;
+  }
+
+  /** Returns the key columns in their declared types. They precede the features in a response. */
+  Map<String, List<?>> getEchoedKeys() {
+    return echoedKeys;
+  }
+
+  List<String> getFeatureNames() {
+    return selection.names();
+  }
+
+  /** Returns the generation that {@code batch} has for each view. */
+  static Map<String, Integer> getGenerations(FeatureBatch batch) {
+    Map<String, Integer> generations = new LinkedHashMap<>();
+    for (int i = 0; i < batch.getFeatureCount(); i++) {
+      generations.put(
+          FeastSelection.getViewName(batch.getFeatures().get(i)), batch.getGeneration(i));
+    }
+    return generations;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.genlock.gateway.feast;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.genlock.gateway.http.ApiRequest;
+import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.ReadLimits;
+import dev.genlock.protocol.serving.RouteKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Feast's /get-online-features, bound to a manifest by the URL or by the token. */
+public final class FeastReadRoutes {
+  private static final String BOUND_PREFIX = "/feast/{deployment}/{manifest}";
+  private static final String ENDPOINT = "/get-online-features";
+
+  /** Feast's Go server takes {@code request_context} for on-demand views. */
+  @JsonIgnoreProperties("request_context")
+  private record ReadBody(
+      Map<String, List<Object>> entities,
+      @Nullable List<String> features,
+      @Nullable String featureService,
+      boolean fullFeatureNames,
+      boolean includeFeatureViewVersionMetadata) {}
+
+  private final FeastReaders readers;
+
+  public FeastReadRoutes(FeastReaders readers) {
+    this.readers = readers;
+  }
+
+  public void register(Router adminRouter) {
+    Router router = adminRouter.allowAnyRole();
+    // Clients of Feast's Go server send status=true to get statuses, which are always sent here.
+    List<String> parameters = List.of("status");
+    router.addPost("/feast" + ENDPOINT, parameters, request -> read(request, null));
+    router.addPost(
+        BOUND_PREFIX + ENDPOINT,
+        parameters,
+        request ->
+            read(
+                request,
+                new RouteKey(
+                    request.getPathParameter("deployment"), request.getPathParameter("manifest"))));
+  }
+
+  private byte[] read(ApiRequest request, @Nullable RouteKey statedRoute) {
+    RouteKey route =
+        FeastReaders.authorizeRoute(
+            request.getPrincipal(), statedRoute, "the URL " + BOUND_PREFIX + ENDPOINT);
+    ReadBody body = request.parseBody(ReadBody.class);
+    ApiRequest.requireField("entities", body.entities());
+    ApiRequest.checkElements("features", body.features());
+    FeastSelection selection =
+        readers.getSelection(
+            route,
+            body.featureService(),
+            Objects.requireNonNullElse(body.features(), List.of()),
+            body.fullFeatureNames());
+    FeastRead read = new FeastRead(selection, body.entities());
+    request.reserveMemory(
+        ReadLimits.estimateReplyBytes(read.getKeys().getVectorCount(), selection.names().size()));
+    return FeastJson.encode(
+        read,
+        read.getReader().getVectors(read.getKeys()),
+        body.includeFeatureViewVersionMetadata());
+  }
+}

@@ -1,0 +1,94 @@
+package dev.genlock.gateway.feast;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.client.FeatureInfo;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The features that a Feast request selects from a manifest, and their names in the response.
+ * Immutable.
+ *
+ * @param names one for each feature of {@code reader}
+ */
+record FeastSelection(FeatureReader reader, List<String> names) {
+  private static final Pattern REFERENCE =
+      Pattern.compile("(?<view>[\\w-]+)(?:@(?:[vV](?<version>\\d{1,9})|latest)?)?:(?<name>\\w+)");
+
+  /**
+   * Selects features from the reader of a whole manifest.
+   *
+   * @param references {@code view:feature} or {@code view@vN:feature}; empty for all features
+   */
+  static FeastSelection create(FeatureReader reader, List<String> references, boolean fullNames) {
+    List<String> translated = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+    for (String reference : references) {
+      Matcher matcher = REFERENCE.matcher(reference);
+      if (!matcher.matches()) {
+        throw invalidArgument(
+            formatValue(reference)
+                + " is not a feature reference; expected view:feature or view@vN:feature");
+      }
+      String view = matcher.group("view");
+      String version = matcher.group("version");
+      String name = matcher.group("name");
+      translated.add(
+          resolveAlias(reader.getManifest(), view)
+              + (version == null ? "" : "@" + version)
+              + ":"
+              + name);
+      names.add(fullNames ? view + (version == null ? "" : "@v" + version) + "__" + name : name);
+    }
+    if (references.isEmpty()) {
+      for (FeatureInfo feature : reader.getFeatures()) {
+        names.add((fullNames ? getViewName(feature) + "__" : "") + feature.name());
+      }
+    }
+    FeatureReader selected = references.isEmpty() ? reader : reader.select(translated);
+    checkDistinct(selected, names, fullNames);
+    return new FeastSelection(selected, List.copyOf(names));
+  }
+
+  /** Returns the name by which a Feast client refers to the feature's view. */
+  static String getViewName(FeatureInfo feature) {
+    return Objects.requireNonNullElse(feature.alias(), feature.view());
+  }
+
+  /** Returns {@code name=view} if {@code name} is only an alias, and otherwise {@code name}. */
+  private static String resolveAlias(Manifest manifest, String name) {
+    String resolved = name;
+    for (ViewBinding binding : manifest.views()) {
+      if (binding.alias() == null && binding.view().equals(name)) {
+        return name;
+      } else if (name.equals(binding.alias())) {
+        resolved = name + "=" + binding.view();
+      }
+    }
+    return resolved;
+  }
+
+  /** Clients index the response by name, so one column would silently replace the other. */
+  private static void checkDistinct(FeatureReader reader, List<String> names, boolean fullNames) {
+    Set<String> seen = new HashSet<>();
+    reader.getKeyColumns().forEach(key -> seen.add(key.name()));
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw invalidArgument(
+            "the response would have two columns named "
+                + formatValue(name)
+                + (fullNames ? "" : "; set full_feature_names"));
+      }
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.genlock.gateway.feast;
+
+import com.google.protobuf.Timestamp;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureVector;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.gateway.feast.proto.FieldStatus;
+import dev.genlock.gateway.feast.proto.GetFeastServingInfoRequest;
+import dev.genlock.gateway.feast.proto.GetFeastServingInfoResponse;
+import dev.genlock.gateway.feast.proto.GetOnlineFeaturesRequest;
+import dev.genlock.gateway.feast.proto.GetOnlineFeaturesResponse;
+import dev.genlock.gateway.feast.proto.GetOnlineFeaturesResponseMetadata;
+import dev.genlock.gateway.feast.proto.ServingServiceGrpc;
+import dev.genlock.gateway.feast.proto.Value;
+import dev.genlock.gateway.grpc.GrpcCalls;
+import dev.genlock.gateway.read.ReadLimits;
+import dev.genlock.protocol.serving.RouteKey;
+import io.grpc.stub.StreamObserver;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@code feast.serving.ServingService}, bound to a manifest by metadata or token. */
+public final class FeastServingService extends ServingServiceGrpc.ServingServiceImplBase {
+  private static final String ROUTE_HEADER = "genlock-route";
+
+  /** The newest Feast release whose protocol this service follows. */
+  private static final String FEAST_VERSION = "0.66.0";
+
+  private final FeastReaders readers;
+  private final GrpcCalls calls;
+
+  public FeastServingService(FeastReaders readers, GrpcCalls calls) {
+    this.readers = readers;
+    this.calls = calls;
+  }
+
+  @Override
+  public void getFeastServingInfo(
+      GetFeastServingInfoRequest request, StreamObserver<GetFeastServingInfoResponse> observer) {
+    observer.onNext(GetFeastServingInfoResponse.newBuilder().setVersion(FEAST_VERSION).build());
+    observer.onCompleted();
+  }
+
+  @Override
+  public void getOnlineFeatures(
+      GetOnlineFeaturesRequest request, StreamObserver<GetOnlineFeaturesResponse> observer) {
+    String header = ServiceRequestContext.current().request().headers().get(ROUTE_HEADER);
+    calls.run(request, observer, call -> readFeatures(call, parseRoute(header), request));
+  }
+
+  private static @Nullable RouteKey parseRoute(@Nullable String header) {
+    if (header == null) {
+      return null;
+    }
+    String[] parts = header.split("/", -1);
+    if (parts.length != 2) {
+      throw GenlockException.invalidArgument(
+          "%s is %s; expected DEPLOYMENT/MANIFEST_ID"
+              .formatted(ROUTE_HEADER, GenlockException.formatValue(header)));
+    }
+    return new RouteKey(parts[0], parts[1]);
+  }
+
+  private GetOnlineFeaturesResponse readFeatures(
+      GrpcCalls.Call call, @Nullable RouteKey statedRoute, GetOnlineFeaturesRequest request) {
+    FeastSelection selection =
+        readers.getSelection(
+            FeastReaders.authorizeRoute(
+                call.principal(),
+                statedRoute,
+                "the metadata " + ROUTE_HEADER + ": DEPLOYMENT/MANIFEST_ID"),
+            request.hasFeatureService() ? request.getFeatureService() : null,
+            List.copyOf(request.getFeatures().getValList()),
+            request.getFullFeatureNames());
+    Map<String, List<?>> entities = new LinkedHashMap<>();
+    request
+        .getEntitiesMap()
+        .forEach(
+            (name, column) ->
+                entities.put(
+                    name, column.getValList().stream().map(FeastValues::decodeKey).toList()));
+    FeastRead read = new FeastRead(selection, entities);
+    call.memory()
+        .growTo(
+            ReadLimits.estimateReplyBytes(
+                read.getKeys().getVectorCount(), selection.names().size()));
+    FeatureBatch batch = read.getReader().getVectors(read.getKeys());
+    return addColumns(read, batch)
+        .setMetadata(createMetadata(read, batch, request.getIncludeFeatureViewVersionMetadata()))
+        .build();
+  }
+
+  private static GetOnlineFeaturesResponseMetadata createMetadata(
+      FeastRead read, FeatureBatch batch, boolean includeVersions) {
+    var metadata = GetOnlineFeaturesResponseMetadata.newBuilder();
+    metadata
+        .getFeatureNamesBuilder()
+        .addAllVal(read.getEchoedKeys().keySet())
+        .addAllVal(read.getFeatureNames());
+    if (includeVersions) {
+      FeastRead.getGenerations(batch)
+          .forEach(
+              (view, generation) ->
+                  metadata.addFeatureViewMetadataBuilder().setName(view).setVersion(generation));
+    }
+    return metadata.build();
+  }
+
+  private static GetOnlineFeaturesResponse.Builder addColumns(FeastRead read, FeatureBatch batch) {
+    var response = GetOnlineFeaturesResponse.newBuilder();
+    for (List<?> keys : read.getEchoedKeys().values()) {
+      var column = response.addResultsBuilder();
+      for (Object key : keys) {
+        column
+            .addValues(
+                FeastValues.encode(key instanceof Long ? ValueType.INT64 : ValueType.STRING, key))
+            .addStatuses(FieldStatus.PRESENT)
+            .addEventTimestamps(Timestamp.getDefaultInstance());
+      }
+    }
+    long valueBytes = 0;
+    for (int feature = 0; feature < batch.getFeatureCount(); feature++) {
+      ValueType type = batch.getFeatures().get(feature).type();
+      var column = response.addResultsBuilder();
+      for (int index = 0; index < batch.getVectorCount(); index++) {
+        FeatureVector vector = batch.getVector(index);
+        Value value = FeastValues.encode(type, vector.getValue(feature));
+        valueBytes += value.getSerializedSize();
+        ReadLimits.checkReplySize(valueBytes);
+        column
+            .addValues(value)
+            .addStatuses(FeastRead.convertStatus(vector.getStatus(feature)))
+            .addEventTimestamps(convertTime(vector.getEventTimeMicros(feature)));
+      }
+    }
+    return response;
+  }
+
+  private static Timestamp convertTime(long micros) {
+    if (micros == FeatureVector.NO_EVENT_TIME) {
+      return Timestamp.getDefaultInstance();
+    }
+    Instant time = Timestamps.toInstant(micros);
+    return Timestamp.newBuilder()
+        .setSeconds(time.getEpochSecond())
+        .setNanos(time.getNano())
+        .build();
+  }
+}

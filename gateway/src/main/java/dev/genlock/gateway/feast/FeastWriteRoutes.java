@@ -1,0 +1,171 @@
+package dev.genlock.gateway.feast;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+import static dev.genlock.gateway.http.ApiRequest.requireField;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.gateway.http.ApiRequest;
+import dev.genlock.gateway.http.Router;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feast's /push and /write-to-online-store. Neither request has a version, so the URL or the token
+ * binds it to one source generation.
+ */
+public final class FeastWriteRoutes {
+  private static final String BOUND_PREFIX = "/feast/{name}/{generation}";
+  private static final String EVENT_TIME_COLUMN = "event_timestamp";
+  private static final String CREATED_TIME_COLUMN = "created";
+  private static final int MAX_CACHED_VIEW_COUNT = 10_000;
+
+  /** Covers the map entry of a value and its encoded form. */
+  private static final long HEAP_BYTES_PER_VALUE = 96;
+
+  @JsonIgnoreProperties({"allow_registry_cache", "transform_on_write"})
+  private record PushBody(
+      String pushSourceName, Map<String, List<Object>> df, @Nullable String to) {}
+
+  @JsonIgnoreProperties({"allow_registry_cache", "transform_on_write"})
+  private record WriteBody(String featureViewName, Map<String, List<Object>> df) {}
+
+  private record Target(GenerationName source, @Nullable String revision) {}
+
+  private record ViewOfSource(String view, String source) {}
+
+  private record WriteReply(int rowCount) {}
+
+  private final GenlockClient client;
+  private final Cache<ViewOfSource, Boolean> knownViews =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_CACHED_VIEW_COUNT)
+          .expireAfterWrite(Duration.ofMinutes(1))
+          .build();
+
+  public FeastWriteRoutes(GenlockClient client) {
+    this.client = client;
+  }
+
+  public void register(Router adminRouter) {
+    Router router = adminRouter.allowAnyRole();
+    addRoutes(router, "/feast", request -> new Target(getBoundSource(request), null));
+    addRoutes(router, BOUND_PREFIX, request -> new Target(request.getGeneration(), null));
+    addRoutes(
+        router,
+        BOUND_PREFIX + "/{revision}",
+        request -> new Target(request.getGeneration(), request.getPathParameter("revision")));
+  }
+
+  private void addRoutes(Router router, String prefix, Function<ApiRequest, Target> getTarget) {
+    Function<ApiRequest, Target> authorizeTarget =
+        request -> {
+          Target target = getTarget.apply(request);
+          request.getPrincipal().checkWrite(target.source().name(), target.source().number());
+          return target;
+        };
+    router.addPost(
+        prefix + "/push", List.of(), request -> pushRows(request, authorizeTarget.apply(request)));
+    router.addPost(
+        prefix + "/write-to-online-store",
+        List.of(),
+        request -> writeView(request, authorizeTarget.apply(request)));
+  }
+
+  private static GenerationName getBoundSource(ApiRequest request) {
+    GenerationName source = request.getPrincipal().findBoundSource();
+    if (source == null) {
+      throw invalidArgument(
+          "the request is not bound to a source generation; use a token with exactly one role"
+              + " writer:SOURCE@N, or a URL that starts with /feast/{source}/{generation}");
+    }
+    return source;
+  }
+
+  private WriteReply pushRows(ApiRequest request, Target target) {
+    PushBody body = request.parseBody(PushBody.class);
+    if (body.to() != null && !body.to().equals("online")) {
+      throw invalidArgument(
+          "to is " + formatValue(body.to()) + "; expected online, as there is no offline store");
+    }
+    String name = requireField("push_source_name", body.pushSourceName());
+    if (!name.equals(target.source().name())) {
+      throw invalidArgument(
+          "push_source_name is %s, but the request is bound to source %s"
+              .formatted(formatValue(name), target.source()));
+    }
+    return writeRows(request, target, requireField("df", body.df()));
+  }
+
+  private WriteReply writeView(ApiRequest request, Target target) {
+    WriteBody body = request.parseBody(WriteBody.class);
+    String name = requireField("feature_view_name", body.featureViewName());
+    if (!name.equals(target.source().name()) && !isViewOfSource(name, target.source().name())) {
+      throw invalidArgument(
+          "feature_view_name is %s, which is neither the bound source %s nor a view of it"
+              .formatted(formatValue(name), target.source()));
+    }
+    return writeRows(request, target, requireField("df", body.df()));
+  }
+
+  /** A Feast client sends all its views to one URL, and two of them may have equal columns. */
+  private boolean isViewOfSource(String view, String source) {
+    ViewOfSource key = new ViewOfSource(view, source);
+    if (knownViews.getIfPresent(key) != null) {
+      return true;
+    }
+    boolean found =
+        client
+            .callAdmin(new AdminRequest.GetStatus(List.of(), List.of(view), List.of()))
+            .views()
+            .stream()
+            .anyMatch(generation -> generation.source().startsWith(source + "@"));
+    if (found) {
+      knownViews.put(key, true);
+    }
+    return found;
+  }
+
+  private WriteReply writeRows(ApiRequest request, Target target, Map<String, List<Object>> frame) {
+    int rowCount = FeastRead.countRows("df", frame);
+    request.reserveMemory(rowCount * (frame.size() + 1L) * HEAP_BYTES_PER_VALUE);
+    SourceWriter writer =
+        client.openWriter(target.source().name(), target.source().number(), target.revision());
+    SourceDefinition source = writer.getSource().definition();
+    renameColumn(frame, source, EVENT_TIME_COLUMN, source.timestampField());
+    renameColumn(frame, source, CREATED_TIME_COLUMN, SourceRowEncoder.CREATED_TIME_FIELD);
+    List<Map<String, Object>> rows = new ArrayList<>(rowCount);
+    for (int index = 0; index < rowCount; index++) {
+      Map<String, Object> row = HashMap.newHashMap(frame.size());
+      for (Map.Entry<String, List<Object>> column : frame.entrySet()) {
+        row.put(column.getKey(), column.getValue().get(index));
+      }
+      rows.add(row);
+    }
+    writer.write(rows);
+    return new WriteReply(rowCount);
+  }
+
+  /** Feast's clients use fixed names for the time columns. A field of the source keeps its name. */
+  private static void renameColumn(
+      Map<String, List<Object>> frame, SourceDefinition source, String oldName, String newName) {
+    boolean declared =
+        source.timestampField().equals(oldName) || source.findColumnIndex(oldName) >= 0;
+    if (!declared && frame.containsKey(oldName) && !frame.containsKey(newName)) {
+      frame.put(newName, frame.remove(oldName));
+    }
+  }
+}
