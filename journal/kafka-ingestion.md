@@ -15,3 +15,6 @@ registry's rules and the source of kafka-clients 4.4.0. Only the chosen ones wer
 
 The first version checked only event times against the future limit. The store also checks created times, so one record from a producer with a fast clock would have
 failed its block on every restart. I found that by reading `WriteValidator`; the test now has such a record.
+
+One test failed on its first run: it expected the word "fenced" in the replaced consumer's error, but a shard had refused the write first, in other words. It now
+expects the code `WRITER_FENCED`.
