@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,6 +36,9 @@ final class FaultSchedule {
   private static final long MAX_OVERLAP_DELAY_MILLIS = 2500;
   private static final Duration ROUND_GAP = Duration.ofSeconds(1);
 
+  /** A registry node notices a full disk only at the end of its preallocated log segment. */
+  private static final Duration FULL_DISK_TIMEOUT = Duration.ofMinutes(10);
+
   private final TestBed testBed;
   private final FaultInjector injector;
   private final RandomGenerator random;
@@ -46,7 +50,7 @@ final class FaultSchedule {
   /**
    * One round, from its first fault until the cluster had recovered.
    *
-   * @param loggedErrors the first error that each target logged
+   * @param loggedErrors why targets said that they stopped serving
    */
   record Round(List<String> faults, long startNanos, long endNanos, List<String> loggedErrors) {}
 
@@ -73,7 +77,7 @@ final class FaultSchedule {
     long endNanos = clock.getAsLong() + duration.toNanos();
     List<Fault> shuffled = new ArrayList<>(faults);
     Collections.shuffle(shuffled, random);
-    shuffled.forEach(fault -> runRound(List.of(fault), MIN_SINGLE_FAULT_MILLIS));
+    shuffled.forEach(fault -> runRound(List.of(fault), true));
     while (!faults.isEmpty() && clock.getAsLong() < endNanos) {
       List<Fault> overlapping = new ArrayList<>();
       for (int i = 0; i < MAX_OVERLAP_COUNT; i++) {
@@ -82,11 +86,12 @@ final class FaultSchedule {
           overlapping.add(fault);
         }
       }
-      runRound(overlapping, MIN_FAULT_MILLIS);
+      runRound(overlapping, false);
     }
   }
 
-  private void runRound(List<Fault> faults, long minFaultMillis) {
+  private void runRound(List<Fault> faults, boolean firstPass) {
+    long minFaultMillis = firstPass ? MIN_SINGLE_FAULT_MILLIS : MIN_FAULT_MILLIS;
     String leaderId = waitForLeader();
     long startNanos = clock.getAsLong();
     Map<String, Long> logSizesByTarget = new LinkedHashMap<>();
@@ -105,6 +110,9 @@ final class FaultSchedule {
         descriptions.add(fault + ": " + injection.description());
         progress.accept(
             Instant.EPOCH.plusMillis(clock.getAsLong() / 1_000_000) + " " + descriptions.getLast());
+        if (firstPass && (fault == Fault.FULL_STORE_DISK || fault == Fault.FULL_REGISTRY_DISK)) {
+          waitForLoggedError(target, Objects.requireNonNull(logSizesByTarget.get(target)));
+        }
       }
       Polling.waitFor(
           Duration.ofMillis(
@@ -122,6 +130,16 @@ final class FaultSchedule {
       logSizesByTarget.forEach(
           (target, size) -> findLoggedError(target, size).ifPresent(loggedErrors::add));
       rounds.add(new Round(descriptions, startNanos, clock.getAsLong(), loggedErrors));
+    }
+  }
+
+  private void waitForLoggedError(String nodeId, long startOffset) {
+    if (!Polling.waitUntil(
+        FULL_DISK_TIMEOUT, () -> findLoggedError(nodeId, startOffset).isPresent())) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "%s did not report its full disk within %d s"
+              .formatted(nodeId, FULL_DISK_TIMEOUT.toSeconds()));
     }
   }
 
@@ -158,9 +176,9 @@ final class FaultSchedule {
       log.skipNBytes(startOffset);
       return new String(log.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
-          .filter(line -> line.contains("ERROR") && !line.contains("org.apache.ratis"))
+          .filter(line -> line.contains("stopped serving"))
           .findFirst()
-          .map(line -> processId + ": " + line.substring(line.indexOf("ERROR")));
+          .map(line -> processId + ": " + line.substring(line.indexOf("stopped serving")));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
