@@ -185,11 +185,6 @@
         <version>${ratis.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.rocksdb</groupId>
-        <artifactId>rocksdbjni</artifactId>
-        <version>11.8.1</version>
-      </dependency>
-      <dependency>
         <groupId>com.linecorp.armeria</groupId>
         <artifactId>armeria</artifactId>
         <version>${armeria.version}</version>

@@ -1,14 +1,13 @@
 package dev.genlock.registry.server;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.process.Supervisor;
 import dev.genlock.registry.ratis.DiskFailures;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,24 +20,23 @@ import org.slf4j.LoggerFactory;
 public final class RegistrySupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RegistrySupervisor.class);
   private static final long MIN_FREE_DISK_BYTES = 16 << 20;
-  private static final long RESTART_DELAY_SECONDS = 2;
 
-  private final RegistrySettings settings;
+  private RegistrySettings settings;
   private final MeterRegistry meters;
-  private final CompletableFuture<Boolean> closeRequested = new CompletableFuture<>();
-  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final Supervisor supervisor;
   private volatile @Nullable RegistryServer server;
 
   private RegistrySupervisor(RegistrySettings settings, MeterRegistry meters) {
     this.settings = settings;
+    supervisor = new Supervisor(settings.dataDirectory(), MIN_FREE_DISK_BYTES);
     this.meters = meters;
   }
 
   /** Returns at once. {@link #getTermination} reports a failure to start. */
   public static RegistrySupervisor start(RegistrySettings settings, MeterRegistry meters) {
-    RegistrySupervisor supervisor = new RegistrySupervisor(settings, meters);
-    Thread.ofPlatform().name("genlock-supervisor").start(supervisor::supervise);
-    return supervisor;
+    RegistrySupervisor node = new RegistrySupervisor(settings, meters);
+    node.supervisor.start(node::runOnce);
+    return node;
   }
 
   /** Returns true if the node is a voter, and leads or follows a leader. */
@@ -49,30 +47,21 @@ public final class RegistrySupervisor implements AutoCloseable {
 
   /** Completes when the node has stopped, exceptionally if it failed. */
   public CompletableFuture<@Nullable Void> getTermination() {
-    return termination;
+    return supervisor.getTermination();
   }
 
   @Override
   public void close() {
-    closeRequested.complete(true);
-    termination.exceptionally(_ -> null).join();
+    supervisor.close();
   }
 
-  private void supervise() {
+  private void runOnce() throws IOException {
     try {
-      for (RegistrySettings next = settings;
-          !closeRequested.isDone();
-          next = settings.withoutVouching()) {
-        try {
-          runServer(next);
-        } catch (CompletionException | GenlockException failure) {
-          recoverFromDiskFailure(failure);
-        }
-      }
-      termination.complete(null);
-    } catch (Throwable failure) {
-      termination.completeExceptionally(failure);
+      runServer(settings);
+    } catch (CompletionException | GenlockException failure) {
+      recoverFromDiskFailure(failure);
     }
+    settings = settings.withoutVouching();
   }
 
   private void runServer(RegistrySettings serverSettings) {
@@ -82,7 +71,7 @@ public final class RegistrySupervisor implements AutoCloseable {
         .forEach(meters::remove);
     try (RegistryServer current = RegistryServer.start(serverSettings, meters)) {
       server = current;
-      CompletableFuture.anyOf(closeRequested, current.getTermination()).join();
+      supervisor.awaitUnlessClosed(current.getTermination());
     }
   }
 
@@ -96,7 +85,7 @@ public final class RegistrySupervisor implements AutoCloseable {
       LOG.error(
           "moved the damaged data to {}; the node will rejoin under a new id",
           DiskFailures.quarantine(directory));
-    } else if (DiskFailures.isDiskFull(failure) || !hasFreeSpace()) {
+    } else if (DiskFailures.isDiskFull(failure) || !supervisor.hasFreeSpace()) {
       LOG.error(
           "stopped serving: {} is full; waiting until it has {} MiB free",
           directory,
@@ -104,18 +93,5 @@ public final class RegistrySupervisor implements AutoCloseable {
     } else {
       throw failure;
     }
-    boolean closing;
-    do {
-      closing =
-          closeRequested
-              .copy()
-              .completeOnTimeout(false, RESTART_DELAY_SECONDS, TimeUnit.SECONDS)
-              .join();
-    } while (!closing && !hasFreeSpace());
-  }
-
-  private boolean hasFreeSpace() {
-    File directory = settings.dataDirectory().toFile();
-    return !directory.exists() || directory.getUsableSpace() >= MIN_FREE_DISK_BYTES;
   }
 }

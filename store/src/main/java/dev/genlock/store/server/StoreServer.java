@@ -1,13 +1,12 @@
 package dev.genlock.store.server;
 
+import dev.genlock.protocol.process.Supervisor;
 import dev.genlock.store.disk.DiskException;
 import dev.genlock.store.disk.DiskStorage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.File;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,18 +20,17 @@ import org.slf4j.LoggerFactory;
 public final class StoreServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
   private static final long MIN_FREE_DISK_BYTES = 64 << 20;
-  private static final long RESTART_DELAY_SECONDS = 2;
 
   private final StoreSettings settings;
   private final MeterRegistry meterRegistry;
   private final Counter diskFailures;
-  private final CompletableFuture<Boolean> closeRequested = new CompletableFuture<>();
-  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final Supervisor supervisor;
   private volatile @Nullable StoreIncarnation incarnation;
   private boolean hasStarted;
 
   private StoreServer(StoreSettings settings, MeterRegistry meterRegistry) {
     this.settings = settings;
+    supervisor = new Supervisor(settings.dataDirectory(), MIN_FREE_DISK_BYTES);
     this.meterRegistry = meterRegistry;
     diskFailures = meterRegistry.counter("genlock.store.disk.failures");
   }
@@ -45,7 +43,7 @@ public final class StoreServer implements AutoCloseable {
     server.registerGauge("table.bytes", StoreIncarnation::getTableBytes);
     server.registerGauge("disk.bytes", StoreIncarnation::getDiskBytes);
     server.registerGauge("memory.limit.bytes", _ -> settings.node().memoryLimitBytes());
-    Thread.ofPlatform().name("genlock-supervisor").start(server::supervise);
+    server.supervisor.start(server::runOnce);
     return server;
   }
 
@@ -57,13 +55,12 @@ public final class StoreServer implements AutoCloseable {
 
   /** Completes when the server has stopped, exceptionally if it failed. */
   public CompletableFuture<@Nullable Void> getTermination() {
-    return termination;
+    return supervisor.getTermination();
   }
 
   @Override
   public void close() {
-    closeRequested.complete(true);
-    termination.exceptionally(_ -> null).join();
+    supervisor.close();
   }
 
   private void registerGauge(String name, ToDoubleFunction<StoreIncarnation> getValue) {
@@ -76,18 +73,11 @@ public final class StoreServer implements AutoCloseable {
         .register(meterRegistry);
   }
 
-  private void supervise() {
+  private void runOnce() throws Throwable {
     try {
-      while (!closeRequested.isDone()) {
-        try {
-          runIncarnation();
-        } catch (DiskException e) {
-          recoverFromDiskFailure(e);
-        }
-      }
-      termination.complete(null);
-    } catch (Throwable e) {
-      termination.completeExceptionally(e);
+      runIncarnation();
+    } catch (DiskException e) {
+      recoverFromDiskFailure(e);
     }
   }
 
@@ -96,7 +86,7 @@ public final class StoreServer implements AutoCloseable {
       current.start(settings, meterRegistry);
       incarnation = current;
       hasStarted = true;
-      CompletableFuture.anyOf(closeRequested, current.getFailure()).join();
+      supervisor.awaitUnlessClosed(current.getFailure());
       Throwable failure = current.getFailure().getNow(null);
       current.announceStop(
           failure == null ? "the process was stopped" : String.valueOf(failure.getMessage()));
@@ -110,7 +100,7 @@ public final class StoreServer implements AutoCloseable {
 
   private void recoverFromDiskFailure(DiskException failure) {
     // A held lock or an unknown format version does not go away by waiting.
-    if (!failure.isCorruption() && !hasStarted && hasFreeSpace()) {
+    if (!failure.isCorruption() && !hasStarted && supervisor.hasFreeSpace()) {
       throw failure;
     }
     diskFailures.increment();
@@ -119,22 +109,9 @@ public final class StoreServer implements AutoCloseable {
       LOG.error(
           "moved the damaged data to {}; the node will copy its shards from its peers",
           DiskStorage.quarantine(settings.dataDirectory()));
-    } else if (!hasFreeSpace()) {
+    } else if (!supervisor.hasFreeSpace()) {
       LOG.error(
           "waiting until {} has {} MiB free", settings.dataDirectory(), MIN_FREE_DISK_BYTES >> 20);
     }
-    boolean closing;
-    do {
-      closing =
-          closeRequested
-              .copy()
-              .completeOnTimeout(false, RESTART_DELAY_SECONDS, TimeUnit.SECONDS)
-              .join();
-    } while (!closing && !hasFreeSpace());
-  }
-
-  private boolean hasFreeSpace() {
-    File directory = settings.dataDirectory().toFile();
-    return !directory.exists() || directory.getUsableSpace() >= MIN_FREE_DISK_BYTES;
   }
 }
