@@ -23,6 +23,7 @@ import dev.genlock.gateway.http.ErrorReplies;
 import dev.genlock.gateway.http.OriginCheck;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.monitoring.MonitoringRoutes;
+import dev.genlock.gateway.http.TransferLimit;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;
@@ -101,6 +102,7 @@ public final class GatewayServer implements AutoCloseable {
             .idleTimeout(IDLE_TIMEOUT)
             .unloggedExceptionsReportInterval(Duration.ZERO)
             .errorHandler(new ErrorReplies())
+            .decorator(new TransferLimit(Runtime.getRuntime().maxMemory() / 4))
             .decorator(
                 new Authentication(
                     NodeCredentials.getAuthenticator(credentials), credentials != null))

@@ -1,21 +1,5 @@
 package dev.genlock.cli.security;
 
-import dev.genlock.protocol.admin.AdminOptions;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import dev.genlock.protocol.serving.ClientReply;
-import dev.genlock.protocol.serving.ClientRequest;
-import dev.genlock.protocol.transport.Connection;
-import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.admin.HistoryReply;
-import dev.genlock.core.row.KeyCodec;
-import dev.genlock.protocol.transport.MessageCodec;
-import java.nio.file.Path;
-import java.util.Random;
-import dev.genlock.protocol.serving.ReadFrames;
-import dev.genlock.core.image.Route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -29,27 +13,45 @@ import dev.genlock.client.WriterSession;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.KeyCodec;
 import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.cluster.HttpCaller;
 import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.LocalNode;
 import dev.genlock.harness.cluster.NodeRole;
 import dev.genlock.harness.credentials.Authority;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.security.ClientCredentials;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.protocol.transport.MessageCodec;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -72,7 +74,9 @@ class SecureClusterTest {
       sources:
         - {name: own, entities: [item], timestamp_field: time, initial_load: none, max_lag: never, columns: [{name: text, type: string}]}
         - {name: other, entities: [item], timestamp_field: time, initial_load: none, max_lag: never, columns: [{name: text, type: string}]}
+        - {name: spare, entities: [item], timestamp_field: time, initial_load: none, max_lag: 1h, columns: [{name: text, type: string}]}
       views:
+        - {name: spare, source: spare, max_staleness: never, features: [{name: text, type: string}]}
         - {name: labels, source: own, max_staleness: never, features: [{name: text, type: string}]}
       """;
 
@@ -177,6 +181,15 @@ class SecureClusterTest {
       frame.putShort((short) 8).put(KeyCodec.encodeInt64(key));
     }
     return frame.array();
+  }
+
+  private static boolean trySend(RawConnection connection, byte[] frame) {
+    try {
+      connection.sendBytes(frame.length, frame);
+      return true;
+    } catch (IOException closedByNode) {
+      return false;
+    }
   }
 
   private static long getRouteId(String deployment) {
@@ -373,6 +386,34 @@ class SecureClusterTest {
   }
 
   @Test
+  void administrativeRequestsWithBoundaryValuesCauseNoInternalError() {
+    BoundaryRequests requests = new BoundaryRequests(new Random(1), "spare");
+    Map<String, String> failures = new TreeMap<>();
+    // Any other order would retire the generations before the other requests use them.
+    for (Class<?> kind :
+        BoundaryRequests.listKinds(AdminRequest.class)
+            .sorted(
+                Comparator.comparing(
+                    type -> type.getSimpleName().matches("Retire.*|Stop.*|Collect.*")))
+            .toList()) {
+      for (int i = 0; i < 40; i++) {
+        if (requests.createRecord(kind) instanceof AdminRequest<?> request) {
+          try {
+            admin.callAdmin(request);
+          } catch (GenlockException e) {
+            if (e.getCode() == ErrorCode.INTERNAL || e.getCode().isRetryable()) {
+              failures.put(
+                  kind.getSimpleName() + ": " + GenlockException.formatValue(e.getMessage()),
+                  request.toString().replaceAll("9{100,}", "9..."));
+            }
+          }
+        }
+      }
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void everyMutatedReadIsAnswered() throws IOException {
     Random random = new Random(1);
     try (RawConnection raw = connectToStore(issueCredentials("reader:eta"))) {
@@ -418,18 +459,14 @@ class SecureClusterTest {
     List<RawConnection> connections = new ArrayList<>();
     byte[] read = createRead(getRouteId("eta"), 9, 1);
     try {
-      for (int i = 0; i < 120; i++) {
+      for (int i = 0; i < 150; i++) {
         connections.add(connectToStore(issueCredentials("reader:eta")));
-        for (int j = 0; j < 10; j++) {
-          connections.getLast().sendBytes(read.length, read);
-        }
       }
+      // The kernel buffers the first replies, so reads are sent until the node closes a connection.
       await()
           .atMost(TIMEOUT)
-          .until(
-              () ->
-                  Files.readString(cluster.getNode("store-1").getLogFile())
-                      .contains("the port's limit"));
+          .pollInSameThread()
+          .until(() -> !connections.stream().allMatch(connection -> trySend(connection, read)));
     } finally {
       connections.forEach(RawConnection::close);
     }

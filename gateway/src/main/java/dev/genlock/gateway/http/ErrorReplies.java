@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -41,10 +42,15 @@ public final class ErrorReplies implements ServerErrorHandler {
     };
   }
 
-  /** Returns null, so that Armeria chooses a status and calls {@link #renderStatus}. */
+  /**
+   * Returns null for other exceptions, so that Armeria chooses a status and calls {@link
+   * #renderStatus}.
+   */
   @Override
   public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
-    return null;
+    return Exceptions.peel(cause) instanceof GenlockException e
+        ? create(e.getCode(), e.getMessage()).toHttpResponse()
+        : null;
   }
 
   @Override

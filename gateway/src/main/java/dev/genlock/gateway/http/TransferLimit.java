@@ -1,0 +1,70 @@
+package dev.genlock.gateway.http;
+
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+
+/**
+ * Bounds the bytes of all POST bodies that are being received and of their replies that are being
+ * sent. A handler's own reservation covers neither a body of unknown length that is still arriving,
+ * nor a reply that the caller does not read.
+ */
+public final class TransferLimit implements DecoratingHttpServiceFunction {
+  /** Reserved first, so that a small reply to an applied change is never refused. */
+  private static final int INITIAL_BYTES = 16 << 10;
+
+  private final MemoryBudget budget;
+
+  public TransferLimit(long capacityBytes) {
+    budget = new MemoryBudget(capacityBytes);
+  }
+
+  @Override
+  public HttpResponse serve(
+      HttpService delegate, ServiceRequestContext context, HttpRequest request) throws Exception {
+    if (request.method() != HttpMethod.POST) {
+      return delegate.serve(context, request);
+    }
+    Transfer transfer = new Transfer();
+    context.log().whenComplete().thenRun(transfer::release);
+    HttpRequest counted = request.peekData(transfer::addRequestData);
+    context.updateRequest(counted);
+    return delegate.serve(context, counted).peekData(transfer::addReplyData);
+  }
+
+  private final class Transfer {
+    private final MemoryBudget.Reservation reservation = budget.createReservation();
+    private long requestBytes;
+    private long replyBytes;
+    private boolean released;
+
+    Transfer() {
+      reservation.growTo(INITIAL_BYTES);
+    }
+
+    synchronized void addRequestData(HttpData data) {
+      requestBytes += data.length();
+      reserveBytes(requestBytes);
+    }
+
+    synchronized void addReplyData(HttpData data) {
+      replyBytes += data.length();
+      reserveBytes(replyBytes);
+    }
+
+    private void reserveBytes(long byteCount) {
+      if (!released) {
+        reservation.growTo(byteCount);
+      }
+    }
+
+    synchronized void release() {
+      released = true;
+      reservation.release();
+    }
+  }
+}
