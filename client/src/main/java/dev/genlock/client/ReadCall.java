@@ -39,6 +39,7 @@ final class ReadCall {
   long deadlineNanos;
   long minimumEpoch;
   int round;
+  long replyBytes;
   boolean finished;
   @Nullable RoutePlan plan;
   int missingLookupCount;

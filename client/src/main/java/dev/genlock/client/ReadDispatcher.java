@@ -33,6 +33,8 @@ final class ReadDispatcher {
   /** Bounds a reply's size and the time for which one frame occupies a node's loop. */
   private static final int MAX_ROWS_PER_FRAME = 2048;
 
+  private static final long MAX_REPLY_BYTES_PER_CALL = Runtime.getRuntime().maxMemory() / 8;
+
   private static final long MIN_FORCED_HEDGE_NANOS = 50_000_000L;
   private static final long SCAN_INTERVAL_NANOS_PER_ATTEMPT = 2_000L;
   private static final long MIN_BACKOFF_NANOS = 2_000_000L;
@@ -216,6 +218,16 @@ final class ReadDispatcher {
       resendPendingKeys(attempt, loop.getNanoTime());
     }
     if (acceptedCount == 0) {
+      return;
+    }
+    call.replyBytes += length;
+    if (call.replyBytes > MAX_REPLY_BYTES_PER_CALL) {
+      fail(
+          call,
+          GenlockException.limitExceeded(
+              "the rows of one read exceed "
+                  + MAX_REPLY_BYTES_PER_CALL
+                  + " bytes, an eighth of the heap; read fewer keys"));
       return;
     }
     long roundTripNanos = arrivalNanos - attempt.sentNanos;

@@ -17,17 +17,26 @@ import dev.genlock.gateway.http.ErrorReplies;
 import dev.genlock.gateway.http.TransferLimit;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class TransferLimitTest {
   @Test
   void unfinishedBodyOfUnknownLengthCountsUntilItEnds() {
+    AtomicLong receivedBytes = new AtomicLong();
     try (Server server =
         Server.builder()
             .http(new InetSocketAddress("127.0.0.1", 0))
             .requestTimeoutMillis(0)
             .errorHandler(new ErrorReplies())
             .decorator(new TransferLimit(1 << 20))
+            .decorator(
+                (delegate, context, request) -> {
+                  HttpRequest observed =
+                      request.peekData(data -> receivedBytes.addAndGet(data.length()));
+                  context.updateRequest(observed);
+                  return delegate.serve(context, observed);
+                })
             .service(
                 "/",
                 (_, request) ->
@@ -42,7 +51,7 @@ class TransferLimitTest {
       HttpRequestWriter upload = HttpRequest.streaming(HttpMethod.POST, "/");
       CompletableFuture<AggregatedHttpResponse> uploaded = client.execute(upload).aggregate();
       upload.write(HttpData.wrap(new byte[700 << 10]));
-      upload.whenConsumed().join();
+      await().until(() -> receivedBytes.get() == 700 << 10);
       byte[] body = new byte[500 << 10];
 
       AggregatedHttpResponse refusal =

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.grpc.GrpcClients;
 import dev.genlock.cli.CommandResult;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.FeatureReader;
@@ -17,11 +19,13 @@ import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.KeyCodec;
+import dev.genlock.gateway.v1.DescribeReaderRequest;
+import dev.genlock.gateway.v1.FeatureServiceGrpc;
+import dev.genlock.gateway.v1.ReaderId;
 import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.cluster.HttpCaller;
 import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.LocalNode;
-import dev.genlock.harness.cluster.NodeRole;
 import dev.genlock.harness.credentials.Authority;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -33,6 +37,7 @@ import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.protocol.transport.MessageCodec;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -53,6 +58,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -174,8 +180,14 @@ class SecureClusterTest {
 
   /** Returns a request for {@code keyCount} copies of one key. */
   private static byte[] createRead(long routeId, long key, int keyCount) {
-    ByteBuffer frame = ByteBuffer.allocate(27 + 10 * keyCount).order(ByteOrder.LITTLE_ENDIAN);
-    frame.put(FrameType.READ_REQUEST).putInt(1).putLong(routeId).putLong(0);
+    ByteBuffer frame =
+        ByteBuffer.allocate(ReadFrames.REQUEST_HEADER_BYTES + 6 + 10 * keyCount)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    frame
+        .put(FrameType.READ_REQUEST)
+        .putInt(1)
+        .putLong(routeId)
+        .position(ReadFrames.REQUEST_HEADER_BYTES);
     frame.putShort((short) 1).putShort((short) keyCount).putShort((short) 0);
     while (frame.hasRemaining()) {
       frame.putShort((short) 8).put(KeyCodec.encodeInt64(key));
@@ -301,9 +313,51 @@ class SecureClusterTest {
   }
 
   @Test
+  void grpcAppliesTheCallersRoles() {
+    DescribeReaderRequest request =
+        DescribeReaderRequest.newBuilder()
+            .setReader(ReaderId.newBuilder().setDeployment("eta").setManifestId(manifest.id()))
+            .build();
+    try (ClientFactory factory =
+        ClientFactory.builder()
+            .tlsCustomizer(tls -> tls.trustManager(cluster.getAuthority().getCaFile().toFile()))
+            .build()) {
+      Function<ClientCredentials, FeatureServiceGrpc.FeatureServiceBlockingStub> createStub =
+          credentials ->
+              GrpcClients.builder(cluster.getUrl())
+                  .factory(factory)
+                  .responseTimeout(TIMEOUT)
+                  .setHeader("authorization", credentials.getAuthorizationHeader())
+                  .build(FeatureServiceGrpc.FeatureServiceBlockingStub.class);
+      assertThatThrownBy(() -> createStub.apply(withToken("a.b.c")).describeReader(request))
+          .hasMessageStartingWith("UNAUTHENTICATED: the token");
+      assertThatThrownBy(
+              () -> createStub.apply(issueCredentials("reader:fraud")).describeReader(request))
+          .hasMessageStartingWith("PERMISSION_DENIED");
+      assertThat(
+              createStub.apply(issueCredentials("reader:eta")).describeReader(request).toString())
+          .contains("labels");
+    }
+  }
+
+  @Test
+  void bodyThatWouldExceedTheGatewaysHeapIsRefused() {
+    byte[] body =
+        ("{\"entities\": [" + "{},".repeat(5_000_000) + "{}]}").getBytes(StandardCharsets.UTF_8);
+    // Without a Content-Length, the size is known only after the body has arrived.
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(cluster.getUrl().resolve("/v1/vectors"))
+            .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)));
+    try (HttpCaller http = new HttpCaller(issueCredentials("reader:eta"))) {
+      assertThat(http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body())
+          .contains("LIMIT_EXCEEDED");
+    }
+  }
+
+  @Test
   void metricsNeedTheMonitorRoleAndHealthNeedsNone() {
-    for (NodeRole role : NodeRole.values()) {
-      URI root = cluster.getNodes(role).getFirst().getMetricsUrl();
+    for (String nodeId : List.of("registry-1", "store-1", "gateway-1")) {
+      URI root = cluster.getNode(nodeId).getMetricsUrl();
       assertThat(getStatus(withToken(""), root.resolve("/health"), null)).isEqualTo(200);
       assertThat(getStatus(withToken(""), root.resolve("/metrics"), null)).isEqualTo(401);
       assertThat(getStatus(issueCredentials("reader:*"), root.resolve("/metrics"), null))

@@ -9,9 +9,16 @@ public final class MemoryBudget {
   private static final int UNIT_BYTES = 1024;
 
   private final int capacityUnits;
+  private final long maxRequestBytes;
   private final Semaphore availableUnits;
 
   MemoryBudget(long capacityBytes) {
+    this(capacityBytes, Long.MAX_VALUE);
+  }
+
+  /** {@code maxRequestBytes} is the estimate above which a request cannot run even alone. */
+  MemoryBudget(long capacityBytes, long maxRequestBytes) {
+    this.maxRequestBytes = maxRequestBytes;
     capacityUnits = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
     availableUnits = new Semaphore(capacityUnits);
   }
@@ -22,9 +29,14 @@ public final class MemoryBudget {
 
     /**
      * Raises the share to {@code byteCount}, or throws OVERLOADED. A share is capped at the whole
-     * budget, so that any request within the size limits succeeds on an idle gateway.
+     * budget, so that any request within maxRequestBytes succeeds on an idle gateway.
      */
     public void growTo(long byteCount) {
+      if (byteCount > maxRequestBytes) {
+        throw GenlockException.limitExceeded(
+            "the request needs about %d MiB of memory, but this gateway allows %d MiB; split it, or raise --memory"
+                .formatted(byteCount >> 20, maxRequestBytes >> 20));
+      }
       int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, capacityUnits);
       if (!availableUnits.tryAcquire(requiredUnits - units)) {
         throw new GenlockException(

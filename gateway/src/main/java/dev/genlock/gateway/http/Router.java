@@ -59,7 +59,12 @@ public final class Router {
 
   /** Creates a router whose routes need the admin role. */
   public Router(ServerBuilder builder, MeterRegistry meters) {
-    this(builder, meters, new MemoryBudget(Runtime.getRuntime().maxMemory() / 2), true);
+    this(
+        builder,
+        meters,
+        new MemoryBudget(
+            Runtime.getRuntime().maxMemory() / 2, Runtime.getRuntime().maxMemory() / 4 * 3),
+        true);
   }
 
   private Router(

@@ -2,11 +2,13 @@ package dev.genlock.gateway.http;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import org.reactivestreams.Publisher;
 
 /**
  * Bounds the bytes of all POST bodies that are being received and of their replies that are being
@@ -31,8 +33,16 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
     }
     Transfer transfer = new Transfer();
     context.log().whenComplete().thenRun(transfer::release);
-    HttpRequest counted = request.peekData(transfer::addRequestData);
-    context.updateRequest(counted);
+    HttpRequest counted = request;
+    if (request.headers().contentLength() >= 0) {
+      transfer.reserveBytes(Math.min(request.headers().contentLength(), Router.MAX_BODY_SIZE));
+    } else {
+      // As a plain Publisher, because aggregate() would otherwise collect first and count
+      // afterwards.
+      Publisher<HttpObject> body = request.peekData(transfer::addRequestData)::subscribe;
+      counted = HttpRequest.of(request.headers(), body);
+      context.updateRequest(counted);
+    }
     return delegate.serve(context, counted).peekData(transfer::addReplyData);
   }
 
@@ -56,7 +66,7 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
       reserveBytes(replyBytes);
     }
 
-    private void reserveBytes(long byteCount) {
+    synchronized void reserveBytes(long byteCount) {
       if (!released) {
         reservation.growTo(byteCount);
       }
