@@ -1,112 +1,101 @@
 package dev.genlock.gateway.api;
 
+import java.util.Arrays;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.gateway.read.JsonOutput;
+import java.util.List;
+import static dev.genlock.gateway.read.JsonOutput.encodeFragment;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureVector;
-import dev.genlock.core.json.JsonCodec;
-import dev.genlock.core.row.FeatureStatus;
-import dev.genlock.core.row.Timestamps;
-import dev.genlock.gateway.read.ReadLimits;
-import java.io.ByteArrayOutputStream;
-import java.time.Instant;
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.SerializableString;
-import tools.jackson.core.io.SerializedString;
 
-/** Writes a {@link FeatureBatch} as JSON token by token, without building a tree. */
+/** Writes a {@link FeatureBatch} as the reply of /v1/vectors. Thread-safe. */
 final class VectorJson {
   private static final int ESTIMATED_VALUE_SIZE = 56;
-  private static final List<SerializedString> STATUS_NAMES =
+  private static final byte[] EPOCH = encodeFragment("{'epoch':");
+  private static final byte[] FEATURES = encodeFragment(",'features':[");
+  private static final byte[] ALIAS = encodeFragment("'alias':");
+  private static final byte[] VIEW = encodeFragment("'view':");
+  private static final byte[] NAME = encodeFragment(",'name':");
+  private static final byte[] GENERATION = encodeFragment(",'generation':");
+  private static final byte[] VECTORS = encodeFragment("],'vectors':[");
+  private static final byte[] VALUES = encodeFragment("{'values':[");
+  private static final byte[] STATUSES = encodeFragment("],'statuses':[");
+  private static final byte[] EVENT_TIMES = encodeFragment("],'event_times':[");
+  private static final byte[] END = encodeFragment("]}");
+  private static final byte[][] STATUS_NAMES =
       Arrays.stream(FeatureStatus.values())
-          .map(status -> new SerializedString(status.name()))
-          .toList();
+          .map(status -> encodeFragment("'" + status + "'"))
+          .toArray(byte[][]::new);
 
-  private VectorJson() {}
+  /** For each reader's list of features, the description of each up to its generation number. */
+  private final LoadingCache<List<FeatureInfo>, byte[][]> descriptions =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .build(list -> list.stream().map(VectorJson::describeFeature).toArray(byte[][]::new));
 
-  static byte[] encode(FeatureBatch batch) {
-    int estimatedSize =
-        (batch.getVectorCount() + 1) * batch.getFeatureCount() * ESTIMATED_VALUE_SIZE;
-    ByteArrayOutputStream output = new ByteArrayOutputStream(estimatedSize);
-    try (JsonGenerator json = JsonCodec.getMapper().createGenerator(output)) {
-      json.writeStartObject().writeNumberProperty("epoch", batch.getEpoch());
-      writeFeatures(json, batch);
-      json.writeArrayPropertyStart("vectors");
-      for (int i = 0; i < batch.getVectorCount(); i++) {
-        writeVector(json, batch.getVector(i));
-        ReadLimits.checkReplySize(output.size());
-      }
-      json.writeEndArray().writeEndObject();
+  private static byte[] describeFeature(FeatureInfo feature) {
+    JsonOutput json = new JsonOutput(JsonOutput.Dialect.GENLOCK, 0).writeSymbol('{');
+    if (feature.alias() != null) {
+      json.writeFragment(ALIAS).writeString(feature.alias()).writeSymbol(',');
     }
-    return output.toByteArray();
+    json.writeFragment(VIEW).writeString(feature.view());
+    json.writeFragment(NAME).writeString(feature.name());
+    return json.writeFragment(GENERATION).toByteArray();
   }
 
-  private static void writeFeatures(JsonGenerator json, FeatureBatch batch) {
-    json.writeArrayPropertyStart("features");
-    for (int i = 0; i < batch.getFeatureCount(); i++) {
-      FeatureInfo feature = batch.getFeatures().get(i);
-      json.writeStartObject();
-      if (feature.alias() != null) {
-        json.writeStringProperty("alias", feature.alias());
-      }
-      json.writeStringProperty("view", feature.view())
-          .writeStringProperty("name", feature.name())
-          .writeNumberProperty("generation", batch.getGeneration(i))
-          .writeEndObject();
+  byte[] encode(FeatureBatch batch) {
+    JsonOutput json =
+        new JsonOutput(
+            JsonOutput.Dialect.GENLOCK,
+            (batch.getVectorCount() + 1) * batch.getFeatureCount() * ESTIMATED_VALUE_SIZE);
+    json.writeFragment(EPOCH).writeLong(batch.getEpoch()).writeFragment(FEATURES);
+    byte[][] features = descriptions.get(batch.getFeatures());
+    for (int i = 0; i < features.length; i++) {
+      json.writeSeparator(i).writeFragment(features[i]);
+      json.writeLong(batch.getGeneration(i)).writeSymbol('}');
     }
-    json.writeEndArray();
+    json.writeFragment(VECTORS);
+    for (int i = 0; i < batch.getVectorCount(); i++) {
+      writeVector(json.writeSeparator(i), batch.getVector(i));
+    }
+    return json.writeFragment(END).toByteArray();
   }
 
-  private static void writeVector(JsonGenerator json, FeatureVector vector) {
-    int featureCount = vector.getFeatureCount();
-    json.writeStartObject().writeArrayPropertyStart("values");
-    for (int i = 0; i < featureCount; i++) {
-      writeValue(json, vector.getValue(i));
+  private static void writeVector(JsonOutput json, FeatureVector vector) {
+    json.writeFragment(VALUES);
+    for (int i = 0; i < vector.getFeatureCount(); i++) {
+      json.writeSeparator(i).writeValue(vector.getValue(i));
     }
-    json.writeEndArray().writeArrayPropertyStart("statuses");
-    for (int i = 0; i < featureCount; i++) {
-      json.writeString(STATUS_NAMES.get(vector.getStatus(i).ordinal()));
+    json.writeFragment(STATUSES);
+    for (int i = 0; i < vector.getFeatureCount(); i++) {
+      json.writeSeparator(i).writeFragment(STATUS_NAMES[vector.getStatus(i).ordinal()]);
     }
-    json.writeEndArray().writeArrayPropertyStart("event_times");
-    // Adjacent features usually come from one row, so its time is formatted once.
-    long previousMicros = FeatureVector.NO_EVENT_TIME;
-    SerializableString text = null;
-    for (int i = 0; i < featureCount; i++) {
+    writeEventTimes(json.writeFragment(EVENT_TIMES), vector);
+    json.writeFragment(END);
+  }
+
+  /** Adjacent features usually come from one row, so its time is formatted once. */
+  private static void writeEventTimes(JsonOutput json, FeatureVector vector) {
+    long formattedMicros = FeatureVector.NO_EVENT_TIME;
+    int start = 0;
+    int end = 0;
+    for (int i = 0; i < vector.getFeatureCount(); i++) {
       long micros = vector.getEventTimeMicros(i);
-      if (micros != previousMicros) {
-        previousMicros = micros;
-        text =
-            micros == FeatureVector.NO_EVENT_TIME
-                ? null
-                : new SerializedString(Timestamps.format(micros));
-      }
-      if (text == null) {
-        json.writeNull();
+      json.writeSeparator(i);
+      if (micros == FeatureVector.NO_EVENT_TIME) {
+        json.writeValue(null);
+      } else if (micros == formattedMicros) {
+        json.repeatRange(start, end);
       } else {
-        json.writeString(text);
+        formattedMicros = micros;
+        start = json.getSize();
+        json.writeTime(micros);
+        end = json.getSize();
       }
-    }
-    json.writeEndArray().writeEndObject();
-  }
-
-  private static void writeValue(JsonGenerator json, @Nullable Object value) {
-    switch (value) {
-      case null -> json.writeNull();
-      case Float number -> json.writeNumber(number);
-      case Double number -> json.writeNumber(number);
-      case Number integer -> json.writeNumber(integer.longValue());
-      case Boolean flag -> json.writeBoolean(flag);
-      case String text -> json.writeString(text);
-      case byte[] bytes -> json.writeBinary(bytes);
-      case Instant time -> json.writeString(time.toString());
-      case List<?> elements -> {
-        json.writeStartArray();
-        elements.forEach(element -> writeValue(json, element));
-        json.writeEndArray();
-      }
-      default -> throw new IllegalArgumentException("unexpected value of " + value.getClass());
     }
   }
 }

@@ -29,6 +29,7 @@ public final class VectorRoutes {
 
   private final GenlockClient client;
   private final ReaderCache readers;
+  private final VectorJson json = new VectorJson();
 
   public VectorRoutes(GenlockClient client, ReaderCache readers) {
     this.client = client;
@@ -76,10 +77,10 @@ public final class VectorRoutes {
     }
   }
 
-  private static byte[] read(
+  private byte[] read(
       ApiRequest request, FeatureReader reader, List<Map<String, Object>> entities) {
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(entities.size(), reader.getFeatures().size()));
-    return VectorJson.encode(reader.getVectors(entities));
+    return json.encode(reader.getVectors(entities));
   }
 }

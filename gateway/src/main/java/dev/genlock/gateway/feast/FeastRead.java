@@ -95,8 +95,8 @@ final class FeastRead {
     return echoedKeys;
   }
 
-  List<String> getFeatureNames() {
-    return selection.names();
+  FeastSelection getSelection() {
+    return selection;
   }
 
   /** Returns the generation that {@code batch} has for each view. */

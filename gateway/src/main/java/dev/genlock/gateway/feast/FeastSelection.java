@@ -20,8 +20,10 @@ import java.util.regex.Pattern;
  * Immutable.
  *
  * @param names one for each feature of {@code reader}
+ * @param encodedNames the names as JSON
  */
-record FeastSelection(FeatureReader reader, List<String> names) {
+@SuppressWarnings("ArrayRecordComponent")
+record FeastSelection(FeatureReader reader, List<String> names, byte[] encodedNames) {
   private static final Pattern REFERENCE =
       Pattern.compile("(?<view>[\\w-]+)(?:@(?:[vV](?<version>\\d{1,9})|latest)?)?:(?<name>\\w+)");
 
@@ -57,7 +59,7 @@ record FeastSelection(FeatureReader reader, List<String> names) {
     }
     FeatureReader selected = references.isEmpty() ? reader : reader.select(translated);
     checkDistinct(selected, names, fullNames);
-    return new FeastSelection(selected, List.copyOf(names));
+    return new FeastSelection(selected, List.copyOf(names), FeastJson.encodeNames(names));
   }
 
   /** Returns the name by which a Feast client refers to the feature's view. */

@@ -102,7 +102,7 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
     metadata
         .getFeatureNamesBuilder()
         .addAllVal(read.getEchoedKeys().keySet())
-        .addAllVal(read.getFeatureNames());
+        .addAllVal(read.getSelection().names());
     if (includeVersions) {
       FeastRead.getGenerations(batch)
           .forEach(

@@ -5,7 +5,7 @@ import dev.genlock.core.error.GenlockException;
 /** The limits of a read whose reply spells out every value, status and event time. */
 public final class ReadLimits {
   private static final int MAX_VALUE_COUNT = 1_000_000;
-  private static final int MAX_REPLY_SIZE = 128 << 20;
+  static final int MAX_REPLY_SIZE = 128 << 20;
 
   /** Covers a scalar in the store's reply, and three copies of its JSON with status and time. */
   private static final long HEAP_BYTES_PER_VALUE = 200;

@@ -1,0 +1,157 @@
+package dev.genlock.gateway.read;
+
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.genlock.core.row.Timestamps;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.io.NumberOutput;
+
+/**
+ * A buffer for the JSON reply of a read. Most of such a reply is constant text, which the caller
+ * encodes once and copies here, where a JsonGenerator would track and escape every token. Jackson
+ * still formats the numbers and strings. Not thread-safe.
+ */
+public final class JsonOutput {
+  private static final int MAX_NUMBER_LENGTH = 64;
+  private static final byte[] NULL = encodeFragment("null");
+  private static final byte[] TRUE = encodeFragment("true");
+  private static final byte[] FALSE = encodeFragment("false");
+
+  /** The representations in which the APIs differ. */
+  public enum Dialect {
+    /** A float32 has its shortest form, and a timestamp is RFC 3339. */
+    GENLOCK,
+    /** A float32 is widened to a float64, and a timestamp is seconds since the Unix epoch. */
+    FEAST
+  }
+
+  private final Dialect dialect;
+  private byte[] buffer;
+  private int size;
+
+  public JsonOutput(Dialect dialect, int initialCapacity) {
+    this.dialect = dialect;
+    buffer = new byte[initialCapacity];
+  }
+
+  /** Encodes constant JSON text, in which single quotes stand for double quotes. */
+  public static byte[] encodeFragment(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  public JsonOutput writeFragment(byte[] fragment) {
+    ensureCapacity(fragment.length);
+    System.arraycopy(fragment, 0, buffer, size, fragment.length);
+    size += fragment.length;
+    return this;
+  }
+
+  /** Writes the earlier output from {@code start} to {@code end} again. */
+  public void repeatRange(int start, int end) {
+    ensureCapacity(end - start);
+    System.arraycopy(buffer, start, buffer, size, end - start);
+    size += end - start;
+  }
+
+  public JsonOutput writeSymbol(char symbol) {
+    ensureCapacity(1);
+    buffer[size++] = (byte) symbol;
+    return this;
+  }
+
+  /** Writes the comma that precedes the element at {@code index} of an array, if it needs one. */
+  public JsonOutput writeSeparator(int index) {
+    return index == 0 ? this : writeSymbol(',');
+  }
+
+  public JsonOutput writeLong(long value) {
+    ensureCapacity(MAX_NUMBER_LENGTH);
+    size = NumberOutput.outputLong(value, buffer, size);
+    return this;
+  }
+
+  public JsonOutput writeString(String text) {
+    return writeQuoted(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+  }
+
+  public void writeTime(long micros) {
+    writeQuoted(Timestamps.format(micros).getBytes(UTF_8));
+  }
+
+  /** Writes a result of {@code FeatureVector.getValue}. NaN and the infinities become strings. */
+  public void writeValue(@Nullable Object value) {
+    if (value instanceof Float number) {
+      writeFloat(number);
+    } else if (value instanceof Double number) {
+      writeDouble(number);
+    } else if (value instanceof Number integer) {
+      writeLong(integer.longValue());
+    } else {
+      writeNonNumber(value);
+    }
+  }
+
+  private void writeNonNumber(@Nullable Object value) {
+    switch (value) {
+      case null -> writeFragment(NULL);
+      case Boolean flag -> writeFragment(flag ? TRUE : FALSE);
+      case String text -> writeString(text);
+      case byte[] bytes -> writeQuoted(Base64.getEncoder().encode(bytes));
+      case Instant time when dialect == Dialect.FEAST -> writeLong(time.getEpochSecond());
+      case Instant time -> writeTime(Timestamps.toMicros(time));
+      case List<?> elements -> {
+        writeSymbol('[');
+        for (int i = 0; i < elements.size(); i++) {
+          writeSeparator(i).writeValue(elements.get(i));
+        }
+        writeSymbol(']');
+      }
+      default -> throw new IllegalArgumentException("unexpected value of " + value.getClass());
+    }
+  }
+
+  private void writeFloat(float value) {
+    if (dialect == Dialect.FEAST || !Float.isFinite(value)) {
+      writeDouble(value);
+    } else {
+      ensureCapacity(MAX_NUMBER_LENGTH);
+      size = NumberOutput.outputFloat(value, buffer, size);
+    }
+  }
+
+  private void writeDouble(double value) {
+    if (Double.isFinite(value)) {
+      ensureCapacity(MAX_NUMBER_LENGTH);
+      size = NumberOutput.outputDouble(value, buffer, size);
+    } else {
+      writeString(Double.toString(value));
+    }
+  }
+
+  private JsonOutput writeQuoted(byte[] escapedText) {
+    return writeSymbol('"').writeFragment(escapedText).writeSymbol('"');
+  }
+
+  /** Throws LIMIT_EXCEEDED if the reply outgrows its limit. */
+  private void ensureCapacity(int byteCount) {
+    if (byteCount > buffer.length - size) {
+      long requiredSize = (long) size + byteCount;
+      ReadLimits.checkReplySize(requiredSize);
+      buffer = Arrays.copyOf(buffer, Math.clamp(2L * size, (int) requiredSize, ReadLimits.MAX_REPLY_SIZE));
+    }
+  }
+}

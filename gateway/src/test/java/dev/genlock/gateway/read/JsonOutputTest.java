@@ -1,0 +1,45 @@
+package dev.genlock.gateway.read;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.json.JsonCodec;
+import java.util.List;
+import java.util.Random;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import org.junit.jupiter.api.Test;
+
+class JsonOutputTest {
+  @Test
+  void numbersAndStringsParseBackExactlyAtEveryBufferBoundary() {
+    Random random = new Random(7);
+    for (int i = 0; i < 20_000; i++) {
+      double real = Double.longBitsToDouble(random.nextLong());
+      float single = Float.intBitsToFloat(random.nextInt());
+      long integer = random.nextLong() >> random.nextInt(64);
+      String text = "\"\\\n" + (char) random.nextInt(0x800) + "😀";
+      JsonOutput json = new JsonOutput(JsonOutput.Dialect.GENLOCK, random.nextInt(100));
+
+      json.writeValue(List.of(real, single, integer, text));
+
+      String[] parsed = JsonCodec.read(json.toByteArray(), String[].class);
+      assertEquals(real, Double.parseDouble(parsed[0]));
+      assertEquals(single, Float.parseFloat(parsed[1]));
+      assertEquals(integer, Long.parseLong(parsed[2]));
+      assertEquals(text, parsed[3]);
+    }
+  }
+
+  @Test
+  void replyAboveTheSizeLimitIsRefused() {
+    byte[] fragment = new byte[ReadLimits.MAX_REPLY_SIZE / 4];
+    JsonOutput json = new JsonOutput(JsonOutput.Dialect.GENLOCK, ReadLimits.MAX_REPLY_SIZE);
+    for (int i = 0; i < 4; i++) {
+      json.writeFragment(fragment);
+    }
+
+    GenlockException failure = assertThrows(GenlockException.class, () -> json.writeSymbol(']'));
+    assertEquals(ErrorCode.LIMIT_EXCEEDED, failure.getCode());
+  }
+}
