@@ -12,6 +12,8 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.api.AdminRoutes;
 import dev.genlock.gateway.api.SourceRoutes;
 import dev.genlock.gateway.api.VectorRoutes;
+import dev.genlock.gateway.console.ConsoleFiles;
+import dev.genlock.gateway.console.LatencyHistory;
 import dev.genlock.gateway.feast.FeastReadRoutes;
 import dev.genlock.gateway.feast.FeastReaders;
 import dev.genlock.gateway.feast.FeastServingService;
@@ -32,6 +34,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +60,9 @@ public final class GatewayServer implements AutoCloseable {
   private final NettyNetwork network;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final LatencyHistory latency = new LatencyHistory(meters);
+  private final ScheduledExecutorService sampler =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private final GenlockClient client;
   private final Server server;
 
@@ -67,6 +75,10 @@ public final class GatewayServer implements AutoCloseable {
             network,
             network.createLoop("genlock-gateway-client"));
     server = createServer(address, settings.credentials());
+    long intervalMillis = LatencyHistory.SAMPLE_INTERVAL.toMillis();
+    var _ =
+        sampler.scheduleWithFixedDelay(
+            latency::recordSample, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Returns once the port is bound. The cluster may start later: see {@link #isReady}. */
@@ -105,7 +117,9 @@ public final class GatewayServer implements AutoCloseable {
             .decorator(new TransferLimit(Runtime.getRuntime().maxMemory() / 4))
             .decorator(
                 new Authentication(
-                    NodeCredentials.getAuthenticator(credentials), credentials != null))
+                    NodeCredentials.getAuthenticator(credentials),
+                    credentials != null,
+                    path -> path.equals("/health") || ConsoleFiles.isConsolePath(path)))
             .decorator(new OriginCheck(address.getAddress().isLoopbackAddress()));
     if (credentials == null) {
       builder.http(address);
@@ -130,6 +144,8 @@ public final class GatewayServer implements AutoCloseable {
             .addService(new FeatureService(client, readers, calls))
             .addService(new FeastServingService(feastReaders, calls))
             .build());
+    latency.register(router);
+    ConsoleFiles.register(builder);
     new MonitoringRoutes(client, meters).register(builder);
     return builder.build();
   }
@@ -146,6 +162,7 @@ public final class GatewayServer implements AutoCloseable {
   @Override
   public void close() {
     server.stop().join();
+    sampler.shutdownNow();
     client.close();
     network.close();
     meters.close();

@@ -1,9 +1,5 @@
 package dev.genlock.gateway.api;
 
-import java.util.Arrays;
-import dev.genlock.core.row.FeatureStatus;
-import dev.genlock.gateway.read.JsonOutput;
-import java.util.List;
 import static dev.genlock.gateway.read.JsonOutput.encodeFragment;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -11,6 +7,10 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureVector;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.gateway.read.JsonOutput;
+import java.util.Arrays;
+import java.util.List;
 
 /** Writes a {@link FeatureBatch} as the reply of /v1/vectors. Thread-safe. */
 final class VectorJson {

@@ -1,16 +1,16 @@
 package dev.genlock.gateway.feast;
 
-import java.util.Arrays;
-import dev.genlock.core.row.FeatureStatus;
-import dev.genlock.gateway.read.JsonOutput;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import static dev.genlock.gateway.read.JsonOutput.encodeFragment;
 
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureVector;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.gateway.read.JsonOutput;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** Writes the response of /get-online-features. */
 final class FeastJson {

@@ -14,7 +14,7 @@ import dev.genlock.protocol.security.Authenticator;
 import dev.genlock.protocol.security.Principal;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class Authentication implements DecoratingHttpServiceFunction {
   private static final AttributeKey<Principal> PRINCIPAL =
       AttributeKey.valueOf(Authentication.class, "PRINCIPAL");
-  private static final Set<String> PUBLIC_PATHS = Set.of("/health");
   private static final int GRPC_UNAUTHENTICATED = 16;
 
   private final Authenticator authenticator;
   private final boolean requireTls;
+  private final Predicate<String> isPublicPath;
 
-  public Authentication(Authenticator authenticator, boolean requireTls) {
+  public Authentication(
+      Authenticator authenticator, boolean requireTls, Predicate<String> isPublicPath) {
+    this.isPublicPath = isPublicPath;
     this.requireTls = requireTls;
     this.authenticator = authenticator;
   }
@@ -48,7 +50,7 @@ public final class Authentication implements DecoratingHttpServiceFunction {
           request.contentType(),
           GenlockException.invalidArgument("this gateway accepts only TLS; use an https:// URL"));
     }
-    if (!PUBLIC_PATHS.contains(context.path())) {
+    if (!isPublicPath.test(context.path())) {
       try {
         context.setAttr(
             PRINCIPAL,

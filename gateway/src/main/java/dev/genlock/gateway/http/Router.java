@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
+import java.util.stream.DoubleStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Router {
   public static final int MAX_BODY_SIZE = 16 << 20;
+  public static final String TIMER_NAME = "genlock.gateway.requests";
   private static final int MIN_RESERVED_BYTES = 64 << 10;
 
   /** An upper estimate of the heap that one byte of JSON takes once it is parsed into maps. */
@@ -40,8 +41,8 @@ public final class Router {
 
   private static final List<String> CHANGE_PARAMETERS = List.of("dry_run", "expect_epoch");
   private static final Duration[] LATENCY_BUCKETS =
-      LongStream.of(1, 2, 5, 10, 25, 100, 1000, 10_000)
-          .mapToObj(Duration::ofMillis)
+      DoubleStream.of(0.25, 0.5, 1, 2, 5, 10, 25, 50, 100, 250, 1000, 10_000)
+          .mapToObj(millis -> Duration.ofNanos((long) (millis * 1e6)))
           .toArray(Duration[]::new);
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
@@ -102,7 +103,7 @@ public final class Router {
 
   /** Returns the latency timer of the requests to {@code path} that end with {@code status}. */
   public Timer createTimer(String path, String status) {
-    return Timer.builder("genlock.gateway.requests")
+    return Timer.builder(TIMER_NAME)
         .tags("route", path, "status", status)
         .serviceLevelObjectives(LATENCY_BUCKETS)
         .register(meters);

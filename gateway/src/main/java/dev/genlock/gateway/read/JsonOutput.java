@@ -1,6 +1,5 @@
 package dev.genlock.gateway.read;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.row.Timestamps;
@@ -151,7 +150,9 @@ public final class JsonOutput {
     if (byteCount > buffer.length - size) {
       long requiredSize = (long) size + byteCount;
       ReadLimits.checkReplySize(requiredSize);
-      buffer = Arrays.copyOf(buffer, Math.clamp(2L * size, (int) requiredSize, ReadLimits.MAX_REPLY_SIZE));
+      buffer =
+          Arrays.copyOf(
+              buffer, Math.clamp(2L * size, (int) requiredSize, ReadLimits.MAX_REPLY_SIZE));
     }
   }
 }

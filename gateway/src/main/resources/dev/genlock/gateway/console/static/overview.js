@@ -1,0 +1,121 @@
+// The health of shards and nodes, and the gateway's latency.
+
+import { fetchJson } from "./api.js";
+import { createLatencyChart } from "./chart.js";
+import {
+  computeSum, createBadge, createCode, createElement, createNote, createProgress, createSection,
+  createText, formatBytes, formatCount,
+} from "./elements.js";
+import { createTable } from "./table.js";
+
+/** A problem is `[count, label, style, link]`, and is shown if its count is positive. */
+function createCard(title, count, problems, healthyText) {
+  const lines = problems
+    .filter(([problemCount]) => problemCount > 0)
+    .map(([problemCount, label, className, href]) => {
+      const text = `${formatCount(problemCount)} ${label}`;
+      return createElement("div", {}, createElement(href ? "a" : "span", { className, href }, text));
+    });
+  return createElement(
+    "div",
+    { className: "card" },
+    createText("muted", title),
+    createElement("strong", {}, formatCount(count)),
+    lines.length > 0 ? lines : createText("success", count > 0 ? healthyText : ""),
+  );
+}
+
+function createClusterCards({ store_nodes: nodes, shards }) {
+  const failedCount = nodes.filter((node) => !node.live).length;
+  const shardProblems = [
+    [shards.unavailable_count, "unavailable", "failure"],
+    [shards.under_replicated_count, "under-replicated", "warning"],
+    [shards.moving_count, "moving", "accent"],
+  ];
+  return [
+    createCard("Store nodes", nodes.length, [[failedCount, "failed", "failure"]], "all live"),
+    createCard("Shards", shards.shard_count, shardProblems, "fully replicated"),
+  ];
+}
+
+function createCatalogCards({ views, sources, deployments }) {
+  const countState = (state) => views.filter((view) => view.state === state).length;
+  const countSources = (predicate) => sources.filter(predicate).length;
+  const viewProblems = [
+    [countState("BACKFILLING"), "backfilling", "accent", "#/views?backfilling"],
+    [countState("LAPSED"), "lapsed", "muted", "#/views?lapsed"],
+  ];
+  const sourceProblems = [
+    [countSources((source) => source.lagging), "lagging", "failure", "#/sources?lagging"],
+    [countSources((source) => source.gaps.length > 0), "with a gap", "warning", "#/sources?gap"],
+    [countSources((source) => !source.complete), "incomplete", "warning", "#/sources?incomplete"],
+  ];
+  const refusedCount = deployments.filter((d) => d.rollback_manifest && !d.can_roll_back).length;
+  const rollbackProblems = [[refusedCount, "cannot roll back", "warning", "#/deployments?refused"]];
+  return [
+    createCard("Source generations", sources.length, sourceProblems, "all continuous"),
+    createCard("View generations", views.length, viewProblems, "all ready"),
+    createCard("Deployments", deployments.length, rollbackProblems, "no rollback is refused"),
+  ];
+}
+
+function createLatencySection(title, samples) {
+  const legend = [createText("accent", "━ p50"), createText("warning", "━ p99")];
+  const requestCount = formatCount(computeSum(samples, (sample) => sample.request_count));
+  const failureCount = formatCount(computeSum(samples, (sample) => sample.failure_count));
+  const note =
+    `Requests: ${requestCount}. Failed: ${failureCount}. Measured inside this gateway; ` +
+    "Java clients bypass it and are not included.";
+  return createSection(title, legend, createLatencyChart(samples), createNote(note));
+}
+
+function getStoreState(node) {
+  if (!node.live) return ["failure", "failed"];
+  return node.draining ? ["warning", "draining"] : ["success", "live"];
+}
+
+export function createOverviewPage() {
+  const cards = createElement("div", { className: "cards" });
+  const charts = createElement("div", { className: "columns" });
+  const stores = createTable(
+    "Store nodes",
+    [
+      ["Node", (node) => node.id],
+      ["State", (node) => createBadge(...getStoreState(node))],
+      ["Zone", (node) => node.zone],
+      ["Address", (node) => createCode(node.address)],
+      ["Table memory", (node) => [
+        createProgress(node.memory_used_bytes / node.memory_limit_bytes || 0),
+        `${formatBytes(node.memory_used_bytes)} of ${formatBytes(node.memory_limit_bytes)}`,
+      ]],
+      ["Primary shards", (node) => node.primary_count, "number"],
+      ["Voter shards", (node) => node.voter_count, "number"],
+      ["Cached shards", (node) => node.cache_count, "number"],
+    ],
+    { getSearchText: (node) => `${node.id} ${node.zone} ${node.address} ${getStoreState(node)[1]}` },
+  );
+  const registries = createTable("Registry nodes", [
+    ["Address", (node) => createCode(node.address)],
+    ["Role", (node) => (node.leader ? createBadge("success", "leader") : createBadge("muted", "voter"))],
+  ]);
+
+  // The plots need only the gateway, so they stay current while the registry is unavailable.
+  async function loadLatency() {
+    const latency = await fetchJson("latency");
+    charts.replaceChildren(
+      createLatencySection("Read latency at this gateway", latency.reads),
+      createLatencySection("Write latency at this gateway", latency.writes),
+    );
+  }
+
+  return {
+    elements: [cards, charts, stores.element, registries.element],
+    async load() {
+      const [status] = await Promise.all([fetchJson("status"), loadLatency()]);
+      cards.replaceChildren(...createClusterCards(status.cluster), ...createCatalogCards(status));
+      stores.setRows(status.cluster.store_nodes);
+      registries.setRows(status.cluster.registry_nodes);
+      return status;
+    },
+  };
+}
