@@ -1,0 +1,51 @@
+# Simulation and the history checker
+
+**Problem.** The promises depend on orderings that real processes reach rarely and never twice. Seeds below belong to the code of their
+time: any protocol change gives a seed another history.
+
+## Choices
+
+- **No linearizability search.** A row is the maximum of its writes, so pairwise conditions suffice. One is easy to miss: a read that
+  returns a write cannot take effect before that write was sent, so its start is the later of the two invocations.
+- **Pauses inside a call** run the scheduler recursively from `getNanoTime`. Threads with hand-over would allow any number of such pauses;
+  recursion allows one at a time and needs no thread switch. Only recursion was built.
+- **A model of Raft's visible behaviour**, not Raft. Ratis has its own threads and clocks and cannot run from a seed.
+- **Each seed leaves out about half of the fault kinds**, so that crashes do not constantly erase the states that other faults build.
+- **The scenario has its own oracle.** The benchmark's identifies a write by its event time, so it cannot express equal event times or
+  tombstones.
+- **Placement commands are injected into the log.** The real planner adds caches only above 200 keys/s.
+
+## Failures
+
+| Seed | Report | Cause | Fix |
+|---|---|---|---|
+| 952 | P7: an admitted manifest was refused | Product. The catalog remembered only successes under an idempotency key. A revocation was refused because its manifest was active, and the manifest was revoked 4.6 s later, when it no longer was, with no further call. A delayed attempt had been decided again. A refused rollback could have taken effect the same way. | Final refusals are remembered too. The same seed then passed. `CoordinatorTest.delayedAttemptOfARefusedCallIsRefusedOnAnyLeader` |
+| 33, 274 | The final calls did not end | Scenario. A slow reader waited for a manifest that the operator had already revoked. | Readers wait only for the manifest that is never revoked. |
+| 66, 298 | P6 on an admission | Checker. It counted every generation of a newly admitted manifest as newly routed, though not those of a promoted one. The rule exempts generations that the active route already serves. | Admissions are compared with the active route, like promotions. This accepts more than before. |
+| 3018, 3650 | P5: wrong route after a rollback | Checker. Its model predated commit c469c81, since which a rollback neither restores a skipped route nor moves the manifest that it leaves. | The model follows both rules, and still expects one exact route. |
+
+Still open: refusals that the leader makes before the log (parsing a definition, building a manifest) are not remembered, so a delayed
+attempt can still register a definition or manifest. That changes no route.
+
+## Making the checks able to fail
+
+The first fault mix found most mutations, but late, and missed three.
+
+| Mutation | Before | Change | After |
+|---|---|---|---|
+| Witness majority, barrier | Seeds 186 and 91 | A client cut off together with a node; the probe of every replica | Seed 29 for both |
+| Witness known epoch | Survived 500 seeds | A cut that ends between the two leases, with the leader's direction healing last | 1 of 700 seeds |
+| Acknowledging before the sync | Survived 700 seeds | Disks stall for up to 0.5 s before a total power loss | Seed 9 |
+| Lease check before the read instead of after | Survived 500, 700 and 1,000 seeds | The suspended node's replicas are moved away, so it drops its tables under the read | 2 of 1,327 seeds |
+
+The real client is a poor detector of stale replicas: it learns the new roster, hedges, and closes silent connections. My guess that the
+probe alone would expose the order of the lease check was wrong. Stale rows are harmless there, because the read began before the pause;
+only a dropped table gives a wrong answer.
+
+No restart reveals a missing `fsync` call, so `DiskSyncTest` observes writes and syncs with Flight Recorder.
+
+## Cost
+
+The first version took 0.91 CPU-seconds per seed over 600 seeds, compilation included. The profile was flat: CBOR 29%, the event queue
+about 9%. Running timers without a second event, shorter fault periods, lower call rates and ending the load early in three seeds of four
+together gave 0.40 over 2,000 seeds. They were not measured apart, and the machine was shared. With the probe, 7,000 seeds took 0.34 each.
