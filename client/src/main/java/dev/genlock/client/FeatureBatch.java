@@ -78,20 +78,28 @@ public final class FeatureBatch {
   }
 
   /**
-   * Copies one feature of all vectors, which is much cheaper than a {@link FeatureVector} for each.
+   * Copies one feature of the vectors from {@code firstIndex} to {@code endIndex}, exclusive. The
+   * offsets are those of vector 0.
    *
    * @param statuses receives each {@link FeatureStatus} ordinal, from {@code statusOffset}
    * @param values receives the values of a fixed-width type from {@code valueOffset}, little-endian
    *     and in that width; the entry of a value that is not PRESENT is left as it is
    */
   public void copyColumn(
-      int featureIndex, byte[] statuses, int statusOffset, byte[] values, int valueOffset) {
+      int featureIndex,
+      int firstIndex,
+      int endIndex,
+      byte[] statuses,
+      int statusOffset,
+      byte[] values,
+      int valueOffset) {
     ViewDecoder decoder = plan.featureDecoders[featureIndex];
     RowLayout layout = decoder.layout;
     int column = plan.featureColumns[featureIndex];
     int width = layout.getType(column).getFixedWidth();
     int slotOffset = layout.getSlotOffset(column);
-    for (int i = 0; i < vectorCount; i++) {
+    Objects.checkFromToIndex(firstIndex, endIndex, vectorCount);
+    for (int i = firstIndex; i < endIndex; i++) {
       KeyLookup lookup = getLookup(i, decoder);
       int rowIndex = lookup.firstRowIndex + decoder.indexInGroup;
       int status = rowStatuses[rowIndex];
