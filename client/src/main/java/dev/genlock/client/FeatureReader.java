@@ -163,7 +163,8 @@ public final class FeatureReader implements AutoCloseable {
     dispatcher.submit(new ReadCall(this, plan, keys, callback));
   }
 
-  private KeyBatch convertKeys(List<? extends Map<String, ?>> keys) {
+  /** Returns the keys of one vector for each map. Entries that are no key columns are ignored. */
+  public KeyBatch convertKeys(List<? extends Map<String, ?>> keys) {
     KeyBatch batch = createKeyBatch(keys.size());
     int vectorIndex = 0;
     for (Map<String, ?> values : keys) {

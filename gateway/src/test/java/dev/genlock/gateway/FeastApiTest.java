@@ -17,12 +17,14 @@ import dev.genlock.gateway.feast.proto.ServingServiceGrpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Checks Feast's protocol on the wire. Tests that write use keys of their own. */
@@ -102,6 +104,21 @@ class FeastApiTest {
              'event_timestamps':['2020-01-02T03:04:05.678Z','2020-01-02T03:04:05Z',
                '1900-01-01T00:00:00Z','2020-01-02T03:04:05.000001Z','1970-01-01T00:00:00Z']}"""),
         reply.at("/results/1"));
+  }
+
+  /** The sizes are below both limits of a read on the event loop, above one, and above both. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3000, 20_000})
+  void repeatedReadOfAnySizeReturnsEveryRow(int rowCount) {
+    String keys = String.join(",", Collections.nCopies(rowCount, "1"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      JsonNode reply =
+          read("{'features':['shops:ratio'],'entities':{'shop_id':[" + keys + "]}}")
+              .expectSuccess();
+
+      assertThat(reply.at("/results/1/values").values().stream().map(JsonNode::asInt))
+          .isEqualTo(Collections.nCopies(rowCount, 10));
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -37,18 +38,22 @@ public final class VectorRoutes {
   }
 
   public void register(Router router) {
-    router.allowAnyRole().addPost("/v1/vectors", List.of(), this::readVectors);
+    router.allowAnyRole().addRead("/v1/vectors", List.of(), this::prepareVectors);
     router.addPost(AdminRoutes.VIEW_PATH + "/vectors", List.of(), this::readViewVectors);
   }
 
-  private byte[] readVectors(ApiRequest request) {
+  private @Nullable PreparedRead prepareVectors(ApiRequest request, boolean mayBlock) {
     VectorsBody body = request.parseBody(VectorsBody.class);
     String deployment = requireField("deployment", body.deployment());
     String manifestId = requireField("manifest", body.manifest());
     List<Map<String, Object>> entities = requireField("entities", body.entities());
     request.getPrincipal().checkRead(deployment, manifestId);
     ApiRequest.checkElements("features", body.features());
-    return read(request, readers.getReader(deployment, manifestId, body.features()), entities);
+    FeatureReader reader =
+        mayBlock
+            ? readers.getReader(deployment, manifestId, body.features())
+            : readers.findReader(deployment, manifestId, body.features());
+    return reader == null ? null : prepareRead(request, reader, entities);
   }
 
   private byte[] readViewVectors(ApiRequest request) {
@@ -57,7 +62,7 @@ public final class VectorRoutes {
         requireField("entities", request.parseBody(ViewVectorsBody.class).entities());
     checkReady(view);
     try (FeatureReader reader = client.openViewReader(view.name(), view.number())) {
-      return read(request, reader, entities);
+      return prepareRead(request, reader, entities).execute();
     }
   }
 
@@ -77,10 +82,10 @@ public final class VectorRoutes {
     }
   }
 
-  private byte[] read(
+  private PreparedRead prepareRead(
       ApiRequest request, FeatureReader reader, List<Map<String, Object>> entities) {
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(entities.size(), reader.getFeatures().size()));
-    return json.encode(reader.getVectors(entities));
+    return new PreparedRead(reader, reader.convertKeys(entities), json::encode);
   }
 }

@@ -3,6 +3,7 @@ package dev.genlock.gateway.feast;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.protocol.serving.RouteKey;
 import java.util.List;
@@ -34,36 +35,46 @@ public final class FeastReadRoutes {
     Router router = adminRouter.allowAnyRole();
     // Clients of Feast's Go server send status=true to get statuses, which are always sent here.
     List<String> parameters = List.of("status");
-    router.addPost("/feast" + ENDPOINT, parameters, request -> read(request, null));
-    router.addPost(
+    router.addRead(
+        "/feast" + ENDPOINT,
+        parameters,
+        (request, mayBlock) -> prepareRead(request, mayBlock, null));
+    router.addRead(
         BOUND_PREFIX + ENDPOINT,
         parameters,
-        request ->
-            read(
+        (request, mayBlock) ->
+            prepareRead(
                 request,
+                mayBlock,
                 new RouteKey(
                     request.getPathParameter("deployment"), request.getPathParameter("manifest"))));
   }
 
-  private byte[] read(ApiRequest request, @Nullable RouteKey statedRoute) {
+  private @Nullable PreparedRead prepareRead(
+      ApiRequest request, boolean mayBlock, @Nullable RouteKey statedRoute) {
     RouteKey route =
         FeastReaders.authorizeRoute(
             request.getPrincipal(), statedRoute, "the URL " + BOUND_PREFIX + ENDPOINT);
     ReadBody body = request.parseBody(ReadBody.class);
     ApiRequest.requireField("entities", body.entities());
     ApiRequest.checkElements("features", body.features());
-    FeastSelection selection =
-        readers.getSelection(
+    FeastReaders.Features features =
+        FeastReaders.Features.of(
             route,
             body.featureService(),
             Objects.requireNonNullElse(body.features(), List.of()),
             body.fullFeatureNames());
+    FeastSelection selection =
+        mayBlock ? readers.getSelection(route, features) : readers.findSelection(route, features);
+    if (selection == null) {
+      return null;
+    }
     FeastRead read = new FeastRead(selection, body.entities());
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(read.getKeys().getVectorCount(), selection.names().size()));
-    return FeastJson.encode(
-        read,
-        read.getReader().getVectors(read.getKeys()),
-        body.includeFeatureViewVersionMetadata());
+    return new PreparedRead(
+        read.getReader(),
+        read.getKeys(),
+        batch -> FeastJson.encode(read, batch, body.includeFeatureViewVersionMetadata()));
   }
 }

@@ -18,14 +18,32 @@ public final class FeastReaders {
   private static final int MAX_CACHED_FEATURE_COUNT = 500_000;
 
   /** A reader is compared by identity, so the entries of a closed one are never used again. */
-  private record Key(FeatureReader reader, List<String> references, boolean fullNames) {}
+  private record Key(FeatureReader reader, Features features) {}
+
+  /** The features that a request names. Without references, they are the whole manifest. */
+  record Features(List<String> references, boolean fullNames) {
+    /** As in Feast, {@code featureService} takes precedence over {@code references}. */
+    static Features of(
+        RouteKey route,
+        @Nullable String featureService,
+        List<String> references,
+        boolean fullNames) {
+      if (featureService != null && !featureService.equals(route.deployment())) {
+        throw new GenlockException(
+            ErrorCode.NOT_FOUND,
+            "feature_service is %s, but the request is bound to deployment %s"
+                .formatted(GenlockException.formatValue(featureService), route.deployment()));
+      }
+      return new Features(featureService == null ? references : List.of(), fullNames);
+    }
+  }
 
   private final ReaderCache readers;
   private final Cache<Key, FeastSelection> selections =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_FEATURE_COUNT)
           .expireAfterAccess(Duration.ofMinutes(1))
-          .<Key, FeastSelection>weigher((key, selection) -> selection.names().size())
+          .<Key, FeastSelection>weigher((_, selection) -> selection.names().size())
           .build();
 
   public FeastReaders(ReaderCache readers) {
@@ -50,18 +68,17 @@ public final class FeastReaders {
     return route;
   }
 
-  /** As in Feast, {@code featureService} takes precedence over {@code references}. May block. */
-  FeastSelection getSelection(
-      RouteKey route, @Nullable String featureService, List<String> references, boolean fullNames) {
-    if (featureService != null && !featureService.equals(route.deployment())) {
-      throw new GenlockException(
-          ErrorCode.NOT_FOUND,
-          "feature_service is %s, but the request is bound to deployment %s"
-              .formatted(GenlockException.formatValue(featureService), route.deployment()));
-    }
+  /** Returns the selection of {@code features}, and opens the route's reader if necessary. */
+  FeastSelection getSelection(RouteKey route, Features features) {
     FeatureReader reader = readers.getReader(route.deployment(), route.manifestId(), null);
     return selections.get(
-        new Key(reader, featureService == null ? references : List.of(), fullNames),
-        key -> FeastSelection.create(key.reader(), key.references(), key.fullNames()));
+        new Key(reader, features),
+        _ -> FeastSelection.create(reader, features.references(), features.fullNames()));
+  }
+
+  /** Like {@link #getSelection}, but returns null unless it is cached. Never blocks. */
+  @Nullable FeastSelection findSelection(RouteKey route, Features features) {
+    FeatureReader reader = readers.findReader(route.deployment(), route.manifestId(), null);
+    return reader == null ? null : selections.getIfPresent(new Key(reader, features));
   }
 }

@@ -69,15 +69,19 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
 
   private GetOnlineFeaturesResponse readFeatures(
       GrpcCalls.Call call, @Nullable RouteKey statedRoute, GetOnlineFeaturesRequest request) {
+    RouteKey route =
+        FeastReaders.authorizeRoute(
+            call.principal(),
+            statedRoute,
+            "the metadata " + ROUTE_HEADER + ": DEPLOYMENT/MANIFEST_ID");
     FeastSelection selection =
         readers.getSelection(
-            FeastReaders.authorizeRoute(
-                call.principal(),
-                statedRoute,
-                "the metadata " + ROUTE_HEADER + ": DEPLOYMENT/MANIFEST_ID"),
-            request.hasFeatureService() ? request.getFeatureService() : null,
-            List.copyOf(request.getFeatures().getValList()),
-            request.getFullFeatureNames());
+            route,
+            FeastReaders.Features.of(
+                route,
+                request.hasFeatureService() ? request.getFeatureService() : null,
+                List.copyOf(request.getFeatures().getValList()),
+                request.getFullFeatureNames()));
     Map<String, List<?>> entities = new LinkedHashMap<>();
     request
         .getEntitiesMap()

@@ -12,21 +12,26 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.gateway.read.PreparedRead;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Registers JSON routes and runs their handlers. Each request gets a virtual thread, so a handler
- * may wait for the cluster or parse a large body without blocking an event loop.
+ * Registers JSON routes and runs their handlers. A {@link Handler} gets a virtual thread, so it may
+ * wait for the cluster or parse a large body without blocking an event loop.
  *
  * <p>Requests in progress share half of the heap. Each reserves an estimate from its
  * Content-Length, and one that does not fit is rejected with OVERLOADED before its body is read.
@@ -34,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Router {
   public static final int MAX_BODY_SIZE = 16 << 20;
   public static final String TIMER_NAME = "genlock.gateway.requests";
+  private static final int MAX_EVENT_LOOP_BODY_SIZE = 16 << 10;
   private static final int MIN_RESERVED_BYTES = 64 << 10;
 
   /** An upper estimate of the heap that one byte of JSON takes once it is parsed into maps. */
@@ -50,6 +56,18 @@ public final class Router {
   @FunctionalInterface
   public interface Handler {
     Object handle(ApiRequest request);
+  }
+
+  /** Prepares a read. Unless {@code mayBlock}, it returns null if its reader is not cached. */
+  @FunctionalInterface
+  public interface ReadHandler {
+    @Nullable PreparedRead prepare(ApiRequest request, boolean mayBlock);
+  }
+
+  /** Starts to compute the reply of a {@link Handler}. It runs on {@code eventLoop}. */
+  @FunctionalInterface
+  private interface AsyncHandler {
+    CompletableFuture<byte[]> start(ApiRequest request, Executor eventLoop);
   }
 
   private final ServerBuilder builder;
@@ -91,6 +109,25 @@ public final class Router {
     add(HttpMethod.POST, path, parameters, handler);
   }
 
+  /**
+   * Adds a POST route that reads vectors. A small read needs no virtual thread, which saves two
+   * thread switches (journal/gateway-reads.md).
+   */
+  public void addRead(String path, List<String> parameters, ReadHandler handler) {
+    AsyncHandler asyncHandler =
+        (request, eventLoop) -> {
+          PreparedRead read =
+              request.getBody().length <= MAX_EVENT_LOOP_BODY_SIZE
+                  ? handler.prepare(request, false)
+                  : null;
+          return read != null
+              ? read.executeAsync(eventLoop, executor)
+              : CompletableFuture.supplyAsync(
+                  () -> Objects.requireNonNull(handler.prepare(request, true)).execute(), executor);
+        };
+    builder.route().post(path).build(new RouteService(path, parameters, asyncHandler));
+  }
+
   /** Adds a POST route that accepts the parameters of {@link ApiRequest#getAdminOptions}. */
   public void addChange(String path, Handler handler) {
     addPost(path, CHANGE_PARAMETERS, handler);
@@ -115,16 +152,27 @@ public final class Router {
   }
 
   private void add(HttpMethod method, String path, List<String> parameters, Handler handler) {
-    builder.route().methods(method).path(path).build(new RouteService(path, parameters, handler));
+    AsyncHandler asyncHandler =
+        (request, _) ->
+            CompletableFuture.supplyAsync(() -> encodeReply(handler.handle(request)), executor);
+    builder
+        .route()
+        .methods(method)
+        .path(path)
+        .build(new RouteService(path, parameters, asyncHandler));
+  }
+
+  private static byte[] encodeReply(Object reply) {
+    return reply instanceof byte[] bytes ? bytes : JsonCodec.getMapper().writeValueAsBytes(reply);
   }
 
   private final class RouteService implements HttpService {
     private final String path;
     private final List<String> parameters;
-    private final Handler handler;
+    private final AsyncHandler handler;
     private final Map<Integer, Timer> timersByStatus = new ConcurrentHashMap<>();
 
-    RouteService(String path, List<String> parameters, Handler handler) {
+    RouteService(String path, List<String> parameters, AsyncHandler handler) {
       this.path = path;
       this.parameters = parameters;
       this.handler = handler;
@@ -145,30 +193,37 @@ public final class Router {
       return HttpResponse.of(
           request
               .aggregate()
-              .thenApplyAsync(
+              .thenCompose(
                   aggregated ->
-                      recordReply(
-                          callHandler(new ApiRequest(context, aggregated, reservation)),
-                          startNanos),
-                  executor)
-              .whenComplete((reply, error) -> reservation.release()));
+                      startHandler(
+                              new ApiRequest(context, aggregated, reservation),
+                              context.eventLoop().withoutContext())
+                          .handle(
+                              (json, error) -> recordReply(createReply(json, error), startNanos)))
+              .whenComplete((_, _) -> reservation.release()));
     }
 
-    private AggregatedHttpResponse callHandler(ApiRequest request) {
+    private CompletableFuture<byte[]> startHandler(ApiRequest request, Executor eventLoop) {
       try {
         request.checkParameters(parameters);
         // A chunked body has no Content-Length, so its size is known only now.
         request.reserveMemory(0);
-        Object reply = handler.handle(request);
-        byte[] json =
-            reply instanceof byte[] bytes ? bytes : JsonCodec.getMapper().writeValueAsBytes(reply);
-        return AggregatedHttpResponse.of(HttpStatus.OK, MediaType.JSON, json);
-      } catch (GenlockException e) {
-        return ErrorReplies.create(e.getCode(), e.getMessage());
+        return handler.start(request, eventLoop);
       } catch (RuntimeException e) {
-        LOG.error("the handler of {} failed", path, e);
-        return ErrorReplies.create(ErrorCode.INTERNAL, "internal error; see the gateway's log");
+        return CompletableFuture.failedFuture(e);
       }
+    }
+
+    private AggregatedHttpResponse createReply(byte[] json, @Nullable Throwable error) {
+      if (error == null) {
+        return AggregatedHttpResponse.of(HttpStatus.OK, MediaType.JSON, json);
+      }
+      Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+      if (cause instanceof GenlockException known) {
+        return ErrorReplies.create(known.getCode(), known.getMessage());
+      }
+      LOG.error("the handler of {} failed", path, cause);
+      return ErrorReplies.create(ErrorCode.INTERNAL, "internal error; see the gateway's log");
     }
 
     private HttpResponse recordReply(AggregatedHttpResponse reply, long startNanos) {

@@ -64,6 +64,16 @@ public final class ReaderCache {
         : entry.selections().get(features, entry.reader()::select);
   }
 
+  /** Like {@link #getReader}, but returns null instead of opening or selecting. Never blocks. */
+  public @Nullable FeatureReader findReader(
+      String deployment, String manifestId, @Nullable List<String> features) {
+    Entry entry = entries.getIfPresent(new Key(deployment, manifestId));
+    if (entry == null) {
+      return null;
+    }
+    return features == null ? entry.reader() : entry.selections().getIfPresent(features);
+  }
+
   /** Opens outside the cache's lock, so that a slow registry delays no other deployment. */
   private Entry openEntry(Key key) {
     Names.checkName("deployment", key.deployment());
