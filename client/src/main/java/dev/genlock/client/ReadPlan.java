@@ -10,7 +10,9 @@ import dev.genlock.core.manifest.FeatureReference;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowLayout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,7 +49,14 @@ final class ReadPlan {
   final KeyCodec[] columnCodecs;
   final KeyGroup[] groups;
 
-  private ReadPlan(Manifest manifest, List<Selection> selections) {
+  /**
+   * The layout of each accepted generation, by fingerprint. Creating one hashes its definition, so
+   * that is done by the thread that opens the reader and not on the loop.
+   */
+  private final Map<String, RowLayout> layouts;
+
+  private ReadPlan(Manifest manifest, Map<String, RowLayout> layouts, List<Selection> selections) {
+    this.layouts = layouts;
     this.manifest = manifest;
     this.selections = selections;
     features = selections.stream().map(this::describeFeature).toList();
@@ -95,6 +104,10 @@ final class ReadPlan {
     return new FeatureInfo(binding.alias(), binding.view(), selection.name, type);
   }
 
+  RowLayout getLayout(AcceptedGeneration generation) {
+    return Objects.requireNonNull(layouts.get(generation.fingerprint()));
+  }
+
   static int getColumn(ViewDefinition view, String featureName) {
     int column = view.findFeatureIndex(featureName);
     if (column < 0) {
@@ -106,8 +119,16 @@ final class ReadPlan {
 
   /** Returns the plan of all features of {@code manifest}. */
   static ReadPlan create(Manifest manifest) {
+    Map<String, RowLayout> layouts = new HashMap<>();
+    for (ViewBinding binding : manifest.views()) {
+      for (AcceptedGeneration generation : binding.generations()) {
+        layouts.computeIfAbsent(
+            generation.fingerprint(), unused -> RowLayout.of(generation.definition()));
+      }
+    }
     return new ReadPlan(
         manifest,
+        layouts,
         manifest.features().stream()
             .map(f -> new Selection(manifest.getBindingIndex(f), f.name(), List.of()))
             .toList());
@@ -141,7 +162,7 @@ final class ReadPlan {
     if (selected.isEmpty()) {
       throw GenlockException.invalidArgument("features is empty; select at least one");
     }
-    return new ReadPlan(manifest, selected);
+    return new ReadPlan(manifest, layouts, selected);
   }
 
   /** Returns the binding that {@code reference} names, or -1 if it names no generation either. */

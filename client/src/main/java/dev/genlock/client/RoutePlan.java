@@ -94,6 +94,7 @@ final class RoutePlan {
         new ViewDecoder(
             name,
             generation.definition(),
+            readPlan.getLayout(generation),
             groupIndex,
             indexInGroup,
             featureIndexes,

@@ -25,7 +25,8 @@ final class RouteTable {
   /** Each refusal costs the registry a barrier, so reads of a refused route must not spin. */
   private static final long PAUSE_NANOS = 20_000_000L;
 
-  private static final int MAX_KEYS_PER_REQUEST = 1024;
+  /** Bounds the time for which one reply, and the readers that it opens, delay reads. */
+  private static final int MAX_KEYS_PER_REQUEST = 32;
 
   /** The newest known state of one route. */
   static final class Entry {

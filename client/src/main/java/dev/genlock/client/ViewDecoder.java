@@ -23,6 +23,7 @@ final class ViewDecoder {
   ViewDecoder(
       GenerationName name,
       ViewDefinition definition,
+      RowLayout layout,
       int groupIndex,
       int indexInGroup,
       List<Integer> featureIndexes,
@@ -30,7 +31,7 @@ final class ViewDecoder {
     this.name = name;
     this.groupIndex = groupIndex;
     this.indexInGroup = indexInGroup;
-    layout = RowLayout.of(definition);
+    this.layout = layout;
     maxStalenessMicros = Staleness.getMaxStalenessMicros(definition);
     tag = layout.getTag();
     fixedSize = layout.getFixedSize();
