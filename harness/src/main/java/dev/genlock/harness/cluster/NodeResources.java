@@ -14,6 +14,7 @@ import java.util.List;
 public record NodeResources(NodeRole role, long memoryBytes, int processorCount) {
   private static final long MIB = 1 << 20;
   private static final long GIB = 1 << 30;
+  private static final String ZGC_OPTION = "-XX:+UseZGC";
 
   /** The smallest {@code memoryBytes} with which a node works. */
   public static final long MIN_MEMORY_BYTES = 256 * MIB;
@@ -72,6 +73,10 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
                 "-XX:MetaspaceSize=128m",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
+    if (options.contains(ZGC_OPTION)) {
+      // ZGC otherwise spreads over the whole heap, and each first touch of a page is a fault.
+      options.add("-XX:SoftMaxHeapSize=" + Math.max(GIB, getHeapBytes() / 3) / MIB + "m");
+    }
     if (processorCount == 1) {
       // The compiler shares the only processor with requests, and a first touch of a page can take
       // tens of microseconds in a virtual machine.
@@ -92,6 +97,6 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
     if (processorCount == 1) {
       return "-XX:+UseSerialGC";
     }
-    return role != NodeRole.REGISTRY && getHeapBytes() >= GIB ? "-XX:+UseZGC" : "-XX:+UseG1GC";
+    return role != NodeRole.REGISTRY && getHeapBytes() >= GIB ? ZGC_OPTION : "-XX:+UseG1GC";
   }
 }
