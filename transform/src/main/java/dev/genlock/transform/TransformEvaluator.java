@@ -1,5 +1,6 @@
 package dev.genlock.transform;
 
+import dev.cel.common.CelErrorCode;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelEvaluationException;
@@ -93,7 +94,8 @@ public final class TransformEvaluator {
     try {
       result = expression.program().eval(resolver);
     } catch (CelEvaluationException e) {
-      if (!resolver.hasReadNull()) {
+      // An expression can pass over a null column with && or ||, and then fail for another reason.
+      if (!resolver.hasReadNull() || e.getErrorCode() != CelErrorCode.ATTRIBUTE_NOT_FOUND) {
         markError(feature);
       }
       return;

@@ -139,6 +139,7 @@ class ViewTransformTest {
           cents / zero -> int64 -> TRANSFORM_ERROR
           cents % zero -> int64 -> TRANSFORM_ERROR
           missing == null ? cents / zero : 0 -> int64 -> TRANSFORM_ERROR
+          missing > 1.0 || open ? cents / zero : 0 -> int64 -> TRANSFORM_ERROR
           cents * 9223372036854775807 -> int64 -> TRANSFORM_ERROR
           cents * 10000000 -> int32 -> TRANSFORM_ERROR
           seconds * 1e300 -> float32 -> TRANSFORM_ERROR
