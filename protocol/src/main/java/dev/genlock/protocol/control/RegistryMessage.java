@@ -50,13 +50,16 @@ public sealed interface RegistryMessage {
    * @param viewIds the view generations to report, or null for all
    * @param sampleCoverage whether to estimate fresh row counts, which reads a sample of each table
    * @param includeRoutes whether to report the use of routes
+   * @param lastReadDeployments the deployments whose routes are reported even if no subscribed
+   *     client has them open, or null for all
    */
   record StatusRequest(
       long requestId,
       @Nullable List<Integer> sourceIds,
       @Nullable List<Integer> viewIds,
       boolean sampleCoverage,
-      boolean includeRoutes)
+      boolean includeRoutes,
+      @Nullable List<String> lastReadDeployments)
       implements RegistryMessage {}
 
   /** The encoded reply to {@link NodeMessage.AdminCall}. */

@@ -7,6 +7,7 @@ import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.membership.ProcessRef;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,12 @@ final class ConnectedNodes {
   /** Each notice causes one lease request per node, so this bounds them to 10,000 a second. */
   private static final long NOTICE_INTERVAL_PER_NODE_NANOS = 100_000L;
 
+  /** Bounds the replies that the loop may have to decode before it reads a lease request. */
+  static final int STATUS_WINDOW_SIZE = 48;
+
+  /** A request leaves the window after this long, so that silent nodes delay no others. */
+  private static final long STATUS_WINDOW_TIMEOUT_NANOS = 100_000_000L;
+
   private record StatusCall(
       NodeConnection connection, EventLoop.Timer timeout, Consumer<@Nullable NodeStatus> onReply) {}
 
@@ -30,6 +37,8 @@ final class ConnectedNodes {
   private final Map<String, NodeConnection> connections = new TreeMap<>();
   private final Map<Long, StatusCall> statusCalls = new TreeMap<>();
   private final Map<String, Long> memoryUsedBytes = new HashMap<>();
+  private final ArrayDeque<Runnable> queuedStatusRequests = new ArrayDeque<>();
+  private final Map<Long, EventLoop.Timer> statusWindow = new HashMap<>();
   private long nextRequestId = 1;
   private long newestEpoch;
   private boolean noticeScheduled;
@@ -95,8 +104,30 @@ final class ConnectedNodes {
       String nodeId,
       RegistryMessage.StatusRequest request,
       Consumer<@Nullable NodeStatus> onReply) {
+    queuedStatusRequests.addLast(() -> sendStatusRequest(nodeId, request, onReply));
+    fillStatusWindow();
+  }
+
+  private void fillStatusWindow() {
+    while (statusWindow.size() < STATUS_WINDOW_SIZE && !queuedStatusRequests.isEmpty()) {
+      queuedStatusRequests.removeFirst().run();
+    }
+  }
+
+  private void releaseStatusWindow(long requestId) {
+    EventLoop.Timer timer = statusWindow.remove(requestId);
+    if (timer != null) {
+      timer.cancel();
+      fillStatusWindow();
+    }
+  }
+
+  private void sendStatusRequest(
+      String nodeId,
+      RegistryMessage.StatusRequest request,
+      Consumer<@Nullable NodeStatus> onReply) {
     NodeConnection connection = connections.get(nodeId);
-    if (connection == null) {
+    if (connection == null || connection.isClosed()) {
       loop.execute(() -> onReply.accept(null));
       return;
     }
@@ -104,13 +135,17 @@ final class ConnectedNodes {
     EventLoop.Timer timeout =
         loop.schedule(STATUS_TIMEOUT_NANOS, () -> completeStatusCall(requestId, null));
     statusCalls.put(requestId, new StatusCall(connection, timeout, onReply));
+    statusWindow.put(
+        requestId,
+        loop.schedule(STATUS_WINDOW_TIMEOUT_NANOS, () -> releaseStatusWindow(requestId)));
     connection.send(
         new RegistryMessage.StatusRequest(
             requestId,
             request.sourceIds(),
             request.viewIds(),
             request.sampleCoverage(),
-            request.includeRoutes()));
+            request.includeRoutes(),
+            request.lastReadDeployments()));
   }
 
   void onStatusReply(NodeConnection connection, NodeMessage.StatusReply reply) {
@@ -124,6 +159,7 @@ final class ConnectedNodes {
     StatusCall call = statusCalls.remove(requestId);
     if (call != null) {
       call.timeout.cancel();
+      releaseStatusWindow(requestId);
       call.onReply.accept(status);
     }
   }

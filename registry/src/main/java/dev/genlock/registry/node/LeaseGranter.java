@@ -20,7 +20,7 @@ final class LeaseGranter {
   private final ImageHistory history;
   private final ClusterClock clock;
   private final Witness witness;
-  private final Map<Long, GrantFrame> framesByKnownEpoch = new HashMap<>();
+  private final Map<Long, GrantFrame> framesByBaseEpoch = new HashMap<>();
   private long frameEpoch;
 
   LeaseGranter(
@@ -53,17 +53,18 @@ final class LeaseGranter {
       return;
     }
     if (frameEpoch != image.epoch()) {
-      framesByKnownEpoch.clear();
+      framesByBaseEpoch.clear();
       frameEpoch = image.epoch();
     }
-    GrantFrame frame = framesByKnownEpoch.get(request.knownEpoch());
+    long baseEpoch = connection.selectBaseEpoch(request.knownEpoch(), clock.getTimeMicros());
+    GrantFrame frame = framesByBaseEpoch.get(baseEpoch);
     if (frame == null) {
-      List<ImageDelta> deltas = history.getDeltas(request.knownEpoch(), image);
+      List<ImageDelta> deltas = history.getDeltas(baseEpoch, image);
       frame = new GrantFrame(image.epoch(), deltas);
-      framesByKnownEpoch.put(request.knownEpoch(), frame);
+      framesByBaseEpoch.put(baseEpoch, frame);
     }
     witness.recordGrant(new ProcessRef(request.nodeId(), request.incarnation()), image);
-    connection.sendGrant(frame.getFrame(request.requestId(), clock.getTimeMicros()));
+    connection.sendGrant(image.epoch(), frame.getFrame(request.requestId(), clock.getTimeMicros()));
   }
 
   private static @Nullable String findRejection(

@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The registry's end of a store node's connection. */
 final class NodeConnection {
+  /** After this long, a node that still reports an older epoch receives the deltas again. */
+  private static final long RESEND_DELAY_MICROS = 2_000_000;
+
   private final Connection connection;
   private final long serialNumber;
   private @Nullable ProcessRef process;
   private boolean closed;
   private boolean hasGrant;
+  private long sentEpoch;
+  private long resendMicros;
 
   NodeConnection(Connection connection, long serialNumber) {
     this.connection = connection;
@@ -54,7 +59,20 @@ final class NodeConnection {
     sendFrame(MessageCodec.encodeFrame(message));
   }
 
-  void sendGrant(byte[] frame) {
+  /**
+   * Returns the epoch at which the deltas of the next grant start. It omits those that are still in
+   * transit, since repeating them would congest the connection further.
+   */
+  long selectBaseEpoch(long knownEpoch, long nowMicros) {
+    if (knownEpoch < sentEpoch && nowMicros < resendMicros) {
+      return sentEpoch;
+    }
+    resendMicros = nowMicros + RESEND_DELAY_MICROS;
+    return knownEpoch;
+  }
+
+  void sendGrant(long epoch, byte[] frame) {
+    sentEpoch = epoch;
     hasGrant = true;
     sendFrame(frame);
   }

@@ -41,6 +41,29 @@ class LeaseTest {
   }
 
   @Test
+  void deltasInTransitAreRepeatedOnlyAfterADelay() {
+    registry.createKeyspace(1);
+    store.silent = true;
+    registry.loop.runForMillis(200);
+    long oldEpoch = store.getImage().epoch();
+    registry.runCommand(editor -> registry.getHost().createShards(editor, 2));
+
+    assertThat(requestDeltas(oldEpoch)).isNotEmpty();
+    assertThat(requestDeltas(oldEpoch)).isEmpty();
+    registry.loop.runForMillis(2000);
+    assertThat(requestDeltas(oldEpoch).getFirst().fromEpoch()).isEqualTo(oldEpoch);
+  }
+
+  private List<ImageDelta> requestDeltas(long knownEpoch) {
+    store.received.clear();
+    store.sendMessage(
+        new NodeMessage.LeaseRequest(
+            0, "n0", store.getIncarnation(), knownEpoch, 0, List.of(), List.of()));
+    registry.loop.runForMillis(20);
+    return store.getReceived(RegistryMessage.LeaseGrant.class).getFirst().deltas();
+  }
+
+  @Test
   void replayedBarrierGrantsNothing() {
     byte[] oldBarrier = registry.committedEntries.getLast();
     registry.holdCommits();

@@ -39,6 +39,9 @@ public final class Materializer {
   private static final long MAX_WAITING_BYTES = 64 << 20;
   private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
 
+  /** Bounds the completed backfills that all nodes together report to 50,000 a second. */
+  private static final long REPORT_INTERVAL_PER_BACKFILL_NANOS = 20_000;
+
   /** Backfills leave the loop this much idle time for each unit that they use. */
   private static final int BACKFILL_IDLE_RATIO = 2;
 
@@ -54,6 +57,7 @@ public final class Materializer {
   private boolean roundScheduled;
   private long nextRoundNanos;
   private long nextReportNanos;
+  private long earliestReportNanos;
   private long backfillStartNanos;
   private long nextBackfillNanos;
 
@@ -75,6 +79,7 @@ public final class Materializer {
     builder = new EntryBuilder(generations);
     nextRoundNanos = loop.getNanoTime();
     nextReportNanos = nextRoundNanos;
+    earliestReportNanos = nextRoundNanos;
     nextBackfillNanos = nextRoundNanos;
   }
 
@@ -135,7 +140,7 @@ public final class Materializer {
   /** Returns the completed backfills that the image still shows as running, if a report is due. */
   public List<CompletedBackfill> collectCompletedBackfills() {
     long now = loop.getNanoTime();
-    if (now - nextReportNanos < 0) {
+    if (now - nextReportNanos < 0 || now - earliestReportNanos < 0) {
       return List.of();
     }
     nextReportNanos = now + REPORT_INTERVAL_NANOS;
@@ -159,6 +164,10 @@ public final class Materializer {
         completed.add(new CompletedBackfill(generation.id(), generation.backfillEpoch(), shardIds));
       }
     }
+    long intervalNanos =
+        REPORT_INTERVAL_PER_BACKFILL_NANOS * completed.size() * session.getImage().nodes().size();
+    // The jitter keeps the nodes from repeating their reports at the same time.
+    earliestReportNanos = now + intervalNanos / 2 + loop.getRandom().nextLong(intervalNanos + 1);
     return completed;
   }
 
@@ -189,7 +198,9 @@ public final class Materializer {
 
   void reportBackfillsSoon() {
     nextReportNanos = loop.getNanoTime();
-    session.renewSoon();
+    if (nextReportNanos - earliestReportNanos >= 0) {
+      session.renewSoon();
+    }
   }
 
   void remove(ShardWriter writer) {

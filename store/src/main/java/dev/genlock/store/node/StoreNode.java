@@ -198,7 +198,11 @@ public final class StoreNode {
     @Override
     public NodeStatus collectStatus(RegistryMessage.StatusRequest request) {
       return new StatusCollector(session, request, host.loop.getRandom())
-          .collect(replicas, request.includeRoutes() ? clients.listRouteUse() : List.of());
+          .collect(
+              replicas,
+              request.includeRoutes()
+                  ? clients.listRouteUse(request.lastReadDeployments())
+                  : List.of());
     }
   }
 }

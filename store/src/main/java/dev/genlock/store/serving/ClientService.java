@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The client port of a store node. It publishes the serving view and dispatches requests. */
 public final class ClientService {
@@ -87,8 +88,8 @@ public final class ClientService {
     }
   }
 
-  public List<NodeStatus.RouteUse> listRouteUse() {
-    return subscriptions.listRouteUse(view);
+  public List<NodeStatus.RouteUse> listRouteUse(@Nullable List<String> lastReadDeployments) {
+    return subscriptions.listRouteUse(view, lastReadDeployments);
   }
 
   /** {@code onDone} runs once, when the request no longer waits outside a write queue. */

@@ -117,7 +117,12 @@ final class Subscriptions {
     return state;
   }
 
-  List<NodeStatus.RouteUse> listRouteUse(ServingView view) {
+  List<NodeStatus.RouteUse> listRouteUse(
+      ServingView view, @Nullable List<String> lastReadDeployments) {
+    Set<String> selectedNames =
+        lastReadDeployments == null
+            ? session.getImage().deployments().keySet()
+            : new TreeSet<>(lastReadDeployments);
     Map<RouteKey, Integer> processCounts = new HashMap<>();
     for (ClientConnection client : clients) {
       client.subscription.routes.keySet().forEach(key -> processCounts.merge(key, 1, Integer::sum));
@@ -128,7 +133,7 @@ final class Subscriptions {
         int processCount =
             processCounts.getOrDefault(new RouteKey(deployment.name(), route.manifestId()), 0);
         long lastReadMicros = view.getLastReadMicros(route.id());
-        if (processCount > 0 || lastReadMicros > 0) {
+        if (processCount > 0 || (lastReadMicros > 0 && selectedNames.contains(deployment.name()))) {
           uses.add(
               new NodeStatus.RouteUse(
                   deployment.name(), route.manifestId(), processCount, lastReadMicros));

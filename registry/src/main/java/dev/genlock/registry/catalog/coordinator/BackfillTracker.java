@@ -55,7 +55,8 @@ final class BackfillTracker {
           view == null ? null : leader.host.getImage().keyspaces().get(view.keyspaceId());
       if (keyspace == null) {
         iterator.remove();
-      } else if (reports.shardIds().containsAll(keyspace.shardIds())) {
+      } else if (reports.shardIds().size() >= keyspace.shardIds().size()
+          && reports.shardIds().containsAll(keyspace.shardIds())) {
         completed.add(
             new CompletedBackfill(
                 entry.getKey(), reports.backfillEpoch(), List.copyOf(reports.shardIds())));

@@ -41,7 +41,7 @@ public final class Coordinator {
   private static final int MAX_PENDING_REQUEST_COUNT = 4096;
   private static final int MAX_OPTION_LENGTH = 256;
   private static final ShardSurvey.Scope EVERYTHING =
-      new ShardSurvey.Scope(null, null, false, true);
+      new ShardSurvey.Scope(null, null, false, true, null);
 
   private final Leader leader;
   private final ShardMonitor monitor;
@@ -131,7 +131,7 @@ public final class Coordinator {
       case AdminRequest.Plan plan -> {
         AdminEnvelope dryRun = new AdminEnvelope(plan, AdminOptions.DEFAULT.withDryRun(true));
         yield monitor
-            .survey(new ShardSurvey.Scope(null, List.of(), false, false))
+            .survey(ShardSurvey.Scope.ofSources(null))
             .thenCompose(_ -> applyDefinitions(dryRun, plan.files(), false));
       }
     };
@@ -182,16 +182,17 @@ public final class Coordinator {
   private ShardSurvey.Scope createScope(AdminRequest.Rollout request) {
     try {
       RoutePlan plan = RoutePlanner.createPlan(leader.createEditor(), request);
-      return new ShardSurvey.Scope(plan.getNeededSourceIds(), plan.getNeededViewIds(), true, true);
+      return new ShardSurvey.Scope(
+          plan.getNeededSourceIds(), plan.getNeededViewIds(), true, true, List.of());
     } catch (GenlockException e) {
       // The state machine refuses it too, unless its idempotency key has a reply already.
-      return new ShardSurvey.Scope(List.of(), List.of(), false, true);
+      return new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of());
     }
   }
 
   private CompletableFuture<byte[]> deleteDeployment(AdminEnvelope call, String name) {
     return monitor
-        .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true))
+        .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(name)))
         .thenCompose(
             evidence ->
                 execute(
@@ -216,8 +217,8 @@ public final class Coordinator {
   }
 
   private CompletableFuture<byte[]> reportStatus(AdminRequest.GetStatus request) {
-    return monitor
-        .survey(EVERYTHING)
+    return prepare(editor -> StatusReporter.createScope(editor, request))
+        .thenCompose(monitor::survey)
         .thenCompose(
             evidence -> {
               CatalogEditor editor = leader.createEditor();
@@ -243,7 +244,7 @@ public final class Coordinator {
 
   private CompletableFuture<Evidence> surveySource(String name) {
     List<Integer> sourceIds = leader.stateMachine.getState().sources().getUnretiredIds(name);
-    return monitor.surveyWithRetries(new ShardSurvey.Scope(sourceIds, List.of(), false, false));
+    return monitor.surveyWithRetries(ShardSurvey.Scope.ofSources(sourceIds));
   }
 
   /** Runs {@code task} in the background, on a state that a deposed leader could not have. */

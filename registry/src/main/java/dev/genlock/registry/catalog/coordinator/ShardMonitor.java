@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.transport.EventLoop;
@@ -26,6 +27,10 @@ import org.slf4j.LoggerFactory;
 final class ShardMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMonitor.class);
   private static final long POLL_INTERVAL_NANOS = 2_000_000_000L;
+
+  /** Each node reports each source, so this bounds the share of the loop that polls take. */
+  private static final long POLL_INTERVAL_PER_REPORT_NANOS = 20_000L;
+
   private static final long RETRY_INTERVAL_NANOS = 200_000_000L;
   private static final long RETRY_TIMEOUT_NANOS = 2_000_000_000L;
 
@@ -104,15 +109,22 @@ final class ShardMonitor {
       return;
     }
     var _ =
-        survey(new ShardSurvey.Scope(null, List.of(), false, false))
+        survey(ShardSurvey.Scope.ofSources(null))
             .thenCompose(this::recordEvidence)
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {
                     LOG.error("cannot record the progress of sources", failure);
                   }
-                  leader.host.getLoop().schedule(POLL_INTERVAL_NANOS, this::poll);
+                  leader.host.getLoop().schedule(getPollIntervalNanos(), this::poll);
                 });
+  }
+
+  private long getPollIntervalNanos() {
+    ClusterImage image = leader.host.getImage();
+    return Math.max(
+        POLL_INTERVAL_NANOS,
+        POLL_INTERVAL_PER_REPORT_NANOS * image.nodes().size() * image.sources().size());
   }
 
   private static List<NodeStatus.Source> selectNews(

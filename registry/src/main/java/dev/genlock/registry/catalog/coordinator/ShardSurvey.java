@@ -38,12 +38,18 @@ final class ShardSurvey {
    *
    * @param sourceIds null for all
    * @param viewIds null for all
+   * @param lastReadDeployments see {@link RegistryMessage.StatusRequest}
    */
   record Scope(
       @Nullable List<Integer> sourceIds,
       @Nullable List<Integer> viewIds,
       boolean sampleCoverage,
-      boolean includeRoutes) {}
+      boolean includeRoutes,
+      @Nullable List<String> lastReadDeployments) {
+    static Scope ofSources(@Nullable List<Integer> sourceIds) {
+      return new Scope(sourceIds, List.of(), false, false, List.of());
+    }
+  }
 
   private final Leader leader;
   private final Scope scope;
@@ -96,7 +102,12 @@ final class ShardSurvey {
     }
     RegistryMessage.StatusRequest request =
         new RegistryMessage.StatusRequest(
-            0, scope.sourceIds(), scope.viewIds(), scope.sampleCoverage(), scope.includeRoutes());
+            0,
+            scope.sourceIds(),
+            scope.viewIds(),
+            scope.sampleCoverage(),
+            scope.includeRoutes(),
+            scope.lastReadDeployments());
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
     }

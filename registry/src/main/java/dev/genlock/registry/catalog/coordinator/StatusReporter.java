@@ -36,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a private copy of the state with a survey of the shards. It may run on any thread. */
@@ -55,6 +56,36 @@ final class StatusReporter {
     gates = new Gates(editor, evidence);
     evidence.sources().forEach(report -> sourceReports.put(report.sourceId(), report));
     evidence.views().forEach(report -> viewReports.put(report.viewId(), report));
+  }
+
+  /** Returns the survey that {@code request} needs. Its cost is multiplied by the node count. */
+  static ShardSurvey.Scope createScope(CatalogEditor editor, AdminRequest.GetStatus request) {
+    List<String> deployments = request.deployments();
+    if (deployments == null) {
+      return new ShardSurvey.Scope(null, null, false, true, null);
+    }
+    Set<Integer> sourceIds = new TreeSet<>(selectIds(editor.sources, request.sources()));
+    Set<Integer> viewIds = new TreeSet<>(selectIds(editor.views, request.views()));
+    viewIds.forEach(viewId -> sourceIds.add(editor.views.get(viewId).sourceId()));
+    for (int sourceId : List.copyOf(sourceIds)) {
+      editor.getSuccessors(editor.getSource(sourceId)).forEach(s -> sourceIds.add(s.id()));
+    }
+    for (String name : deployments) {
+      try {
+        RoutePlan plan = planRollback(editor, name);
+        sourceIds.addAll(plan.getNeededSourceIds());
+        viewIds.addAll(plan.getNeededViewIds());
+      } catch (GenlockException e) {
+        // describeDeployment reports this refusal, which needs no evidence.
+      }
+    }
+    return new ShardSurvey.Scope(
+        List.copyOf(sourceIds), List.copyOf(viewIds), false, !deployments.isEmpty(), deployments);
+  }
+
+  private static RoutePlan planRollback(CatalogEditor editor, String deployment) {
+    return RoutePlanner.createPlan(
+        editor, new AdminRequest.Rollback(List.of(deployment), null, null, false));
   }
 
   StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes) {
@@ -199,9 +230,7 @@ final class StatusReporter {
     String rollbackManifestId = null;
     List<Refusal> refusals;
     try {
-      RoutePlan plan =
-          RoutePlanner.createPlan(
-              editor, new AdminRequest.Rollback(List.of(name), null, null, false));
+      RoutePlan plan = planRollback(editor, name);
       rollbackManifestId = plan.getDeployments().getFirst().activeManifestId();
       refusals = gates.checkPlan(plan);
     } catch (GenlockException e) {
