@@ -148,7 +148,7 @@ class ConsoleEndToEndTest {
     assertThat(browser.findElements(By.id("markup"))).isEmpty();
     assertThat(getRows("Deployments that read it").getFirst())
         .startsWith("view_000@2 eta " + secondManifest + " active");
-    waitUntilShown("1–25 of 1,201");
+    waitUntilShown("1–10 of 1,201");
   }
 
   @Test

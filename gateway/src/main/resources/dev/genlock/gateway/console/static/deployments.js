@@ -2,13 +2,20 @@
 
 import { fetchJson } from "./api.js";
 import {
-  computeSum, createBadge, createCode, createElement, createLines, createLink, createList,
-  createText, formatTime,
+  abbreviateIds,
+  computeSum,
+  createBadge,
+  createCode,
+  createElement,
+  createLines,
+  createLink,
+  createList,
+  createText,
+  formatTime,
 } from "./elements.js";
 import { createTable } from "./table.js";
 import { createHistoryTable } from "./timeline.js";
 
-const SHORT_ID_LENGTH = 12;
 const LISTED_GENERATION_COUNT = 3;
 
 const createViewLink = (generation) => createLink("views", generation);
@@ -23,7 +30,11 @@ function getRollbackState(deployment) {
 export function createUsageColumns() {
   return [
     ["Manifest", (manifest) => createCode(manifest.id)],
-    ["State", ({ active }) => (active ? createBadge("success", "active") : createBadge("muted", "admitted"))],
+    [
+      "State",
+      ({ active }) =>
+        active ? createBadge("success", "active") : createBadge("muted", "admitted"),
+    ],
     ["Processes", (manifest) => manifest.process_count, "number"],
     ["Last read (UTC)", (manifest) => formatTime(manifest.last_read)],
   ];
@@ -40,11 +51,25 @@ function createListPage(filter) {
     "Deployments",
     [
       ["Deployment", (deployment) => createLink("deployments", deployment.name)],
-      ["Active manifest", (deployment) => createCode(deployment.active_manifest?.slice(0, SHORT_ID_LENGTH))],
-      ["Generations", (deployment) =>
-        createList(findActiveManifest(deployment)?.generations ?? [], createViewLink, LISTED_GENERATION_COUNT)],
+      [
+        "Active manifest",
+        (deployment) => createCode(abbreviateIds(deployment.active_manifest ?? "")),
+      ],
+      [
+        "Generations",
+        (deployment) =>
+          createList(
+            findActiveManifest(deployment)?.generations ?? [],
+            createViewLink,
+            LISTED_GENERATION_COUNT,
+          ),
+      ],
       ["Manifests", (deployment) => deployment.manifests.length, "number"],
-      ["Processes", (deployment) => computeSum(deployment.manifests, (m) => m.process_count), "number"],
+      [
+        "Readers",
+        (deployment) => computeSum(deployment.manifests, (m) => m.process_count),
+        "number",
+      ],
       ["Rollback", (deployment) => createBadge(...getRollbackState(deployment))],
     ],
     { getSearchText, filter },
@@ -66,10 +91,17 @@ function createDetailPage(name) {
   ]);
   const rollback = createTable("Rollback", [
     ["State", (deployment) => createBadge(...getRollbackState(deployment))],
-    ["Target manifest", ({ rollback_manifest: id }) => (id ? createCode(id) : createText("muted", "none"))],
-    ["Reasons", (deployment) => createLines(deployment.rollback_refusals.map((r) => r.message)), "wrap"],
+    [
+      "Target manifest",
+      ({ rollback_manifest: id }) => (id ? createCode(id) : createText("muted", "none")),
+    ],
+    [
+      "Reasons",
+      (deployment) => createLines(deployment.rollback_refusals.map((r) => r.message)),
+      "wrap",
+    ],
   ]);
-  const history = createHistoryTable();
+  const history = createHistoryTable({ pageSize: 10 });
   return {
     elements: [createElement("h1", {}, name), manifests.element, rollback.element, history.element],
     async load() {

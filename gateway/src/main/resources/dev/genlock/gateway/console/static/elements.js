@@ -33,7 +33,8 @@ export function createSection(title, controls, ...content) {
 export const createProgress = (value) => createElement("progress", { value });
 export const formatCount = (count) => count.toLocaleString("en-US");
 export const formatGeneration = (item) => `${item.name}@${item.generation}`;
-export const formatTime = (time) => (time ? time.slice(0, 19).replace("T", " ") : "never");
+export const formatTime = (time) => (time ? time.slice(0, 19).replace("T", " ") : "–");
+export const abbreviateIds = (text) => text.replace(/\b([0-9a-f]{12})[0-9a-f]{20}\b/g, "$1…");
 export const computeSum = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 
 export function formatBytes(byteCount) {

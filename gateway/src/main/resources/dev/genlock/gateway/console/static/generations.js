@@ -2,8 +2,19 @@
 
 import { fetchJson } from "./api.js";
 import {
-  computeSum, createBadge, createCode, createElement, createLines, createLink, createList,
-  createProgress, createText, formatBytes, formatCount, formatGeneration, formatTime,
+  computeSum,
+  createBadge,
+  createCode,
+  createElement,
+  createLines,
+  createLink,
+  createList,
+  createProgress,
+  createText,
+  formatBytes,
+  formatCount,
+  formatGeneration,
+  formatTime,
 } from "./elements.js";
 import { createTable } from "./table.js";
 import { createHistoryTable } from "./timeline.js";
@@ -31,7 +42,8 @@ function joinRoutes({ views, deployments }) {
 }
 
 function createBackfillCell(view) {
-  if (view.state !== "BACKFILLING") return createText("muted", view.state === "READY" ? "done" : "");
+  if (view.state !== "BACKFILLING")
+    return createText("muted", view.state === "READY" ? "done" : "");
   if (view.needed_load) return createText("warning", `needs a load of ${view.needed_load}`);
   return [createProgress(view.backfill_progress), `${Math.floor(100 * view.backfill_progress)}%`];
 }
@@ -63,11 +75,22 @@ const SOURCE_COLUMNS = [
   ...SIZE_COLUMNS,
   ["Last progress (UTC)", (source) => formatTime(source.last_progress)],
   ["Newest event (UTC)", (source) => formatTime(source.newest_event_time)],
-  ["Open writers", (source) => source.writers.filter((w) => w.open).map((w) => w.name).join(", "), "wrap"],
+  [
+    "Open writers",
+    (source) =>
+      source.writers
+        .filter((w) => w.open)
+        .map((w) => w.name)
+        .join(", "),
+    "wrap",
+  ],
 ];
 
 function listViewNotes(view) {
-  return [...view.refusals.map((refusal) => `Not promotable: ${refusal.message}`), ...view.pinned_by];
+  return [
+    ...view.refusals.map((refusal) => `Not promotable: ${refusal.message}`),
+    ...view.pinned_by,
+  ];
 }
 
 function listSourceNotes(source) {
@@ -76,7 +99,9 @@ function listSourceNotes(source) {
     ...source.gaps.map((gap) => `Gap from ${gap.start} to ${gap.end}: ${gap.reason}`),
     ...source.writers
       .filter((writer) => writer.rejected_record_count > 0)
-      .map((w) => `${w.name} rejected ${w.rejected_record_count} records, last: ${w.last_rejection}`),
+      .map(
+        (w) => `${w.name} rejected ${w.rejected_record_count} records, last: ${w.last_rejection}`,
+      ),
   ];
 }
 
@@ -123,7 +148,11 @@ function createDiffTable(name) {
 }
 
 /** The parts that the pages of a view and of a source share. `target` is `name` or `name@N`. */
-function createDetailPage(kind, target, { columns, listGenerations, listNotes, related, listRelated }) {
+function createDetailPage(
+  kind,
+  target,
+  { columns, listGenerations, listNotes, related, listRelated },
+) {
   const [name, targetNumber] = target.split("@");
   const generations = createTable("Generations", columns);
   const diff = createDiffTable(name);
@@ -138,19 +167,26 @@ function createDetailPage(kind, target, { columns, listGenerations, listNotes, r
     ...(kind === "views" ? [["Expression", (field) => createCode(field.expression), "wrap"]] : []),
     ["Description", (field) => field.description, "wrap"],
   ]);
-  const history = createHistoryTable();
+  const history = createHistoryTable({ pageSize: 10 });
   const tables = [generations, diff, fields, related, notes, history];
   return {
     elements: [createElement("h1", {}, name), ...tables.map((table) => table.element)],
     async load() {
       const [status] = await Promise.all([fetchJson("status"), history.load(name)]);
-      const items = listGenerations(status).filter((item) => item.name === name).reverse();
+      const items = listGenerations(status)
+        .filter((item) => item.name === name)
+        .reverse();
       generations.setRows(items);
       related.setRows(listRelated(items, status));
       notes.setRows(items.filter((item) => listNotes(item).length > 0));
-      const newestNumber = Math.max(Number(targetNumber) || 1, ...items.map((item) => item.generation));
+      const newestNumber = Math.max(
+        Number(targetNumber) || 1,
+        ...items.map((item) => item.generation),
+      );
       const number = Number(targetNumber) || newestNumber;
-      const { definition } = await fetchJson(`${kind}/${encodeURIComponent(name)}/generations/${number}`);
+      const { definition } = await fetchJson(
+        `${kind}/${encodeURIComponent(name)}/generations/${number}`,
+      );
       fields.element.querySelector("h2").textContent = `Definition of ${name}@${number}`;
       fields.setRows(definition.features ?? definition.columns);
       await diff.load(newestNumber, number);
@@ -173,8 +209,16 @@ function createListPage(table, listRows) {
 export function createViewsPage(target, filter) {
   if (!target) {
     const getSearchText = (view) =>
-      [formatGeneration(view), view.state, view.source, ...view.routes.map((r) => r.deployment)].join(" ");
-    return createListPage(createTable("View generations", VIEW_COLUMNS, { getSearchText, filter }), joinRoutes);
+      [
+        formatGeneration(view),
+        view.state,
+        view.source,
+        ...view.routes.map((r) => r.deployment),
+      ].join(" ");
+    return createListPage(
+      createTable("View generations", VIEW_COLUMNS, { getSearchText, filter }),
+      joinRoutes,
+    );
   }
   return createDetailPage("views", target, {
     columns: VIEW_COLUMNS,
@@ -187,9 +231,13 @@ export function createViewsPage(target, filter) {
         ["Deployment", (route) => createLink("deployments", route.deployment)],
         ...createUsageColumns(),
       ],
-      { getSearchText: (route) => `${route.generation} ${route.deployment} ${route.id}` },
+      {
+        getSearchText: (route) => `${route.generation} ${route.deployment} ${route.id}`,
+        pageSize: 10,
+      },
     ),
-    listRelated: (views) => views.flatMap((view) => view.routes),
+    listRelated: (views) =>
+      views.flatMap((view) => view.routes).sort((a, b) => b.process_count - a.process_count),
   });
 }
 
@@ -198,7 +246,10 @@ export function createSourcesPage(target, filter) {
   if (!target) {
     const getSearchText = (source) =>
       [formatGeneration(source), ...getSourceStates(source).map(([, label]) => label)].join(" ");
-    return createListPage(createTable("Source generations", SOURCE_COLUMNS, { getSearchText, filter }), listSources);
+    return createListPage(
+      createTable("Source generations", SOURCE_COLUMNS, { getSearchText, filter }),
+      listSources,
+    );
   }
   return createDetailPage("sources", target, {
     columns: SOURCE_COLUMNS,

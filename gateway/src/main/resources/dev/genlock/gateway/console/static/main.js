@@ -17,10 +17,14 @@ const PAGE_FACTORIES = new Map([
   ["timeline", createTimelinePage],
 ]);
 
-const [main, errorBanner, updated, signIn, signOut, tokenInput] =
-  ["main", "#error", "#updated", "#sign-in", "#sign-out", "#token"].map((selector) =>
-    document.querySelector(selector),
-  );
+const [main, errorBanner, updated, signIn, signOut, tokenInput] = [
+  "main",
+  "#error",
+  "#updated",
+  "#sign-in",
+  "#sign-out",
+  "#token",
+].map((selector) => document.querySelector(selector));
 let currentPage = null;
 
 function showError(message) {
@@ -40,7 +44,10 @@ function showSignIn(message) {
 }
 
 async function loadPage(page) {
-  const outcome = await page.load().then((reply) => ({ reply }), (error) => ({ error }));
+  const outcome = await page.load().then(
+    (reply) => ({ reply }),
+    (error) => ({ error }),
+  );
   if (page !== currentPage) return;
   const { reply, error } = outcome;
   main.classList.toggle("outdated", Boolean(error));

@@ -3,8 +3,16 @@
 import { fetchJson } from "./api.js";
 import { createLatencyChart } from "./chart.js";
 import {
-  computeSum, createBadge, createCode, createElement, createNote, createProgress, createSection,
-  createText, formatBytes, formatCount,
+  computeSum,
+  createBadge,
+  createCode,
+  createElement,
+  createNote,
+  createProgress,
+  createSection,
+  createText,
+  formatBytes,
+  formatCount,
 } from "./elements.js";
 import { createTable } from "./table.js";
 
@@ -14,7 +22,11 @@ function createCard(title, count, problems, healthyText) {
     .filter(([problemCount]) => problemCount > 0)
     .map(([problemCount, label, className, href]) => {
       const text = `${formatCount(problemCount)} ${label}`;
-      return createElement("div", {}, createElement(href ? "a" : "span", { className, href }, text));
+      return createElement(
+        "div",
+        {},
+        createElement(href ? "a" : "span", { className, href }, text),
+      );
     });
   return createElement(
     "div",
@@ -64,8 +76,8 @@ function createLatencySection(title, samples) {
   const requestCount = formatCount(computeSum(samples, (sample) => sample.request_count));
   const failureCount = formatCount(computeSum(samples, (sample) => sample.failure_count));
   const note =
-    `Requests: ${requestCount}. Failed: ${failureCount}. Measured inside this gateway; ` +
-    "Java clients bypass it and are not included.";
+    `Requests: ${requestCount}. Failed: ${failureCount}. Estimated from this gateway’s histogram. ` +
+    "It excludes Java clients, which connect to the store nodes.";
   return createSection(title, legend, createLatencyChart(samples), createNote(note));
 }
 
@@ -84,19 +96,27 @@ export function createOverviewPage() {
       ["State", (node) => createBadge(...getStoreState(node))],
       ["Zone", (node) => node.zone],
       ["Address", (node) => createCode(node.address)],
-      ["Table memory", (node) => [
-        createProgress(node.memory_used_bytes / node.memory_limit_bytes || 0),
-        `${formatBytes(node.memory_used_bytes)} of ${formatBytes(node.memory_limit_bytes)}`,
-      ]],
+      [
+        "Table memory",
+        (node) => [
+          createProgress(node.memory_used_bytes / node.memory_limit_bytes || 0),
+          `${formatBytes(node.memory_used_bytes)} of ${formatBytes(node.memory_limit_bytes)}`,
+        ],
+      ],
       ["Primary shards", (node) => node.primary_count, "number"],
       ["Voter shards", (node) => node.voter_count, "number"],
       ["Cached shards", (node) => node.cache_count, "number"],
     ],
-    { getSearchText: (node) => `${node.id} ${node.zone} ${node.address} ${getStoreState(node)[1]}` },
+    {
+      getSearchText: (node) => `${node.id} ${node.zone} ${node.address} ${getStoreState(node)[1]}`,
+    },
   );
-  const registries = createTable("Registry nodes", [
+  const registries = createTable("Registry voters", [
     ["Address", (node) => createCode(node.address)],
-    ["Role", (node) => (node.leader ? createBadge("success", "leader") : createBadge("muted", "voter"))],
+    [
+      "Role",
+      (node) => (node.leader ? createBadge("success", "leader") : createBadge("muted", "follower")),
+    ],
   ]);
 
   // The plots need only the gateway, so they stay current while the registry is unavailable.
@@ -109,7 +129,12 @@ export function createOverviewPage() {
   }
 
   return {
-    elements: [cards, charts, stores.element, registries.element],
+    elements: [
+      cards,
+      charts,
+      stores.element,
+      createElement("div", { className: "narrow" }, registries.element),
+    ],
     async load() {
       const [status] = await Promise.all([fetchJson("status"), loadLatency()]);
       cards.replaceChildren(...createClusterCards(status.cluster), ...createCatalogCards(status));

@@ -1,14 +1,16 @@
 import { createElement, createSection, createText, formatCount } from "./elements.js";
 
-const PAGE_SIZE = 25;
-
 /**
  * Creates a table that keeps its filter and page when `setRows` replaces the rows. The filter
  * matches the rows whose `getSearchText` contains every typed word.
  *
  * A column is `[heading, createCell, className]`.
  */
-export function createTable(title, columns, { getSearchText, filter = "", controls = [] } = {}) {
+export function createTable(
+  title,
+  columns,
+  { getSearchText, filter = "", controls = [], pageSize = 25 } = {},
+) {
   let rows = null;
   let pageIndex = 0;
   const input = createElement("input", {
@@ -23,7 +25,9 @@ export function createTable(title, columns, { getSearchText, filter = "", contro
   const previous = createElement("button", { onclick: () => showPage(pageIndex - 1) }, "Previous");
   const next = createElement("button", { onclick: () => showPage(pageIndex + 1) }, "Next");
   const body = createElement("tbody", {});
-  const headings = columns.map(([text, , className = ""]) => createElement("th", { className }, text));
+  const headings = columns.map(([text, , className = ""]) =>
+    createElement("th", { className }, text),
+  );
   const head = createElement("thead", {}, createElement("tr", {}, headings));
 
   function createRow(row) {
@@ -35,15 +39,18 @@ export function createTable(title, columns, { getSearchText, filter = "", contro
 
   function matchesFilter(row) {
     const text = getSearchText(row).toLowerCase();
-    return input.value.toLowerCase().split(" ").every((word) => text.includes(word));
+    return input.value
+      .toLowerCase()
+      .split(" ")
+      .every((word) => text.includes(word));
   }
 
   function showPage(index) {
     const matches = (getSearchText ? rows?.filter(matchesFilter) : rows) ?? [];
-    const pageCount = Math.ceil(matches.length / PAGE_SIZE);
+    const pageCount = Math.ceil(matches.length / pageSize);
     pageIndex = Math.max(0, Math.min(index, pageCount - 1));
-    const start = pageIndex * PAGE_SIZE;
-    const shown = matches.slice(start, start + PAGE_SIZE);
+    const start = pageIndex * pageSize;
+    const shown = matches.slice(start, start + pageSize);
     body.replaceChildren(...shown.map(createRow));
     if (shown.length === 0) {
       const cell = createElement("td", { className: "muted", colSpan: columns.length });

@@ -1,14 +1,21 @@
 // The changes of the registry, by epoch.
 
 import { fetchJson } from "./api.js";
-import { createBadge, createNote, formatCount, formatTime } from "./elements.js";
+import {
+  abbreviateIds,
+  createBadge,
+  createElement,
+  createNote,
+  formatCount,
+  formatTime,
+} from "./elements.js";
 import { createTable } from "./table.js";
 
 const ENTRY_LIMIT = 1000;
 const ACTION_STYLES = { promote: "success", admit: "accent", apply: "accent", rollback: "failure" };
 
 /** Creates a table whose `load` fetches the newest changes of `subject`, or of everything. */
-export function createHistoryTable(filter) {
+export function createHistoryTable(options) {
   const table = createTable(
     "Timeline",
     [
@@ -16,20 +23,30 @@ export function createHistoryTable(filter) {
       ["Time (UTC)", (entry) => formatTime(entry.time)],
       ["Action", (entry) => createBadge(ACTION_STYLES[entry.action] ?? "muted", entry.action)],
       ["Caller", (entry) => entry.caller, "wrap"],
-      ["Change", (entry) => entry.summary, "wrap"],
+      [
+        "Change",
+        ({ summary }) => createElement("span", { title: summary }, abbreviateIds(summary)),
+        "wrap",
+      ],
     ],
     {
-      getSearchText: (entry) => [entry.action, entry.caller, entry.summary, ...entry.subjects].join(" "),
-      filter,
+      getSearchText: (entry) =>
+        [entry.action, entry.caller, entry.summary, ...entry.subjects].join(" "),
+      ...options,
     },
   );
-  const note = createNote(`The newest ${formatCount(ENTRY_LIMIT)} changes. “genlock history” lists older ones.`);
+  const note = createNote(
+    `The newest ${formatCount(ENTRY_LIMIT)} changes. “genlock history” lists older ones.`,
+  );
   note.hidden = true;
   table.element.append(note);
   return {
     element: table.element,
     async load(subject) {
-      const { entries } = await fetchJson("history", { limit: ENTRY_LIMIT, ...(subject && { subject }) });
+      const { entries } = await fetchJson("history", {
+        limit: ENTRY_LIMIT,
+        ...(subject && { subject }),
+      });
       note.hidden = entries.length < ENTRY_LIMIT;
       table.setRows(entries);
     },
@@ -37,7 +54,7 @@ export function createHistoryTable(filter) {
 }
 
 export function createTimelinePage(_target, filter) {
-  const history = createHistoryTable(filter);
+  const history = createHistoryTable({ filter });
   return {
     elements: [history.element],
     async load() {
