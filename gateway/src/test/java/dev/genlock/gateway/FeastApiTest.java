@@ -194,6 +194,17 @@ class FeastApiTest {
   }
 
   @Test
+  void readAboveTheLimitsIsRefused() {
+    String features = String.join(",", Collections.nCopies(8193, "'shops:ratio'"));
+    String keys = String.join(",", Collections.nCopies(100_000, "1"));
+
+    read("{'features':[" + features + "],'entities':{'shop_id':[1]}}")
+        .expectError(413, "LIMIT_EXCEEDED", "8193 references");
+    read("{'full_feature_names':true,'entities':{'shop_id':[" + keys + "]}}")
+        .expectError(413, "LIMIT_EXCEEDED", "limit of 1000000 values");
+  }
+
+  @Test
   void writeToOnlineStoreKeepsTheNewestEventAndCreatedTimes() {
     writeView(
             "shops",

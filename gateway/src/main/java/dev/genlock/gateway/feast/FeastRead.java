@@ -10,11 +10,13 @@ import dev.genlock.client.KeyColumn;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.gateway.feast.proto.FieldStatus;
+import dev.genlock.gateway.read.ReadLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** The keys of one Feast read, and the parts of its response that HTTP and gRPC share. */
 final class FeastRead {
@@ -25,11 +27,20 @@ final class FeastRead {
   private final KeyBatch keys;
   private final Map<String, List<?>> echoedKeys = new LinkedHashMap<>();
 
-  /** As in Feast, columns of {@code entities} that are not keys are ignored. */
-  FeastRead(FeastSelection selection, Map<String, ? extends List<?>> entities) {
+  /**
+   * As in Feast, columns of {@code entities} that are not keys are ignored.
+   *
+   * @param reserveMemory receives the estimated bytes of the response before any are allocated
+   */
+  FeastRead(
+      FeastSelection selection,
+      Map<String, ? extends List<?>> entities,
+      LongConsumer reserveMemory) {
     this.selection = selection;
     FeatureReader reader = selection.reader();
-    keys = reader.createKeyBatch(entities.isEmpty() ? 1 : countRows("entities", entities));
+    int rowCount = entities.isEmpty() ? 1 : countRows("entities", entities);
+    reserveMemory.accept(ReadLimits.estimateReplyBytes(rowCount, selection.names().size()));
+    keys = reader.createKeyBatch(rowCount);
     for (int column = 0; column < reader.getKeyColumns().size(); column++) {
       KeyColumn key = reader.getKeyColumns().get(column);
       List<?> values = entities.get(key.name());

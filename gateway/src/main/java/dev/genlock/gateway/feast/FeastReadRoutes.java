@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.PreparedRead;
-import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.protocol.serving.RouteKey;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +68,7 @@ public final class FeastReadRoutes {
     if (selection == null) {
       return null;
     }
-    FeastRead read = new FeastRead(selection, body.entities());
-    request.reserveMemory(
-        ReadLimits.estimateReplyBytes(read.getKeys().getVectorCount(), selection.names().size()));
+    FeastRead read = new FeastRead(selection, body.entities(), request::reserveMemory);
     return new PreparedRead(
         read.getReader(),
         read.getKeys(),

@@ -5,6 +5,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureReader;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ViewBinding;
 import java.util.ArrayList;
@@ -33,6 +34,11 @@ record FeastSelection(FeatureReader reader, List<String> names, byte[] encodedNa
    * @param references {@code view:feature} or {@code view@vN:feature}; empty for all features
    */
   static FeastSelection create(FeatureReader reader, List<String> references, boolean fullNames) {
+    if (references.size() > Manifest.MAX_FEATURE_COUNT) {
+      throw GenlockException.limitExceeded(
+          "features has %d references; the limit is %d"
+              .formatted(references.size(), Manifest.MAX_FEATURE_COUNT));
+    }
     List<String> translated = new ArrayList<>();
     List<String> names = new ArrayList<>();
     for (String reference : references) {

@@ -89,11 +89,7 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
             (name, column) ->
                 entities.put(
                     name, column.getValList().stream().map(FeastValues::decodeKey).toList()));
-    FeastRead read = new FeastRead(selection, entities);
-    call.memory()
-        .growTo(
-            ReadLimits.estimateReplyBytes(
-                read.getKeys().getVectorCount(), selection.names().size()));
+    FeastRead read = new FeastRead(selection, entities, call.memory()::growTo);
     FeatureBatch batch = read.getReader().getVectors(read.getKeys());
     return addColumns(read, batch)
         .setMetadata(createMetadata(read, batch, request.getIncludeFeatureViewVersionMetadata()))
