@@ -106,6 +106,10 @@ final class RatisGroup implements AutoCloseable {
         .toList();
   }
 
+  long getAppliedIndex() {
+    return division.getInfo().getLastAppliedIndex();
+  }
+
   LogPosition getPosition() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();

@@ -67,6 +67,12 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   private volatile @Nullable Thread startThread;
   private volatile boolean closed;
   private boolean confirmedAsVoter;
+
+  /**
+   * The shortest log that a leader has reported. This node is not ready before it has applied it.
+   */
+  private long catchUpIndex = Long.MAX_VALUE;
+
   private boolean addingVoter;
   private long pollCount;
 
@@ -99,7 +105,10 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     loop.execute(() -> poll(listener));
   }
 
-  /** Returns true once a leader has listed this process as a voter. Call it on the loop. */
+  /**
+   * Returns true once a leader has listed this process as a voter, and it has caught up. Call it on
+   * the loop.
+   */
   public boolean isVoter() {
     return confirmedAsVoter;
   }
@@ -251,7 +260,15 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
         ownReport.leading()
             || related.stream()
                 .anyMatch(r -> r.leading() && r.voters().contains(ownReport.member()));
-    if (listed && gate.isOpen()) {
+    for (MemberReport report : related) {
+      if (report.leading()) {
+        catchUpIndex = Math.min(catchUpIndex, report.position().lastEntryIndex());
+      }
+    }
+    RatisGroup running = group;
+    boolean caughtUp =
+        ownReport.leading() || (running != null && running.getAppliedIndex() >= catchUpIndex);
+    if (listed && caughtUp && gate.isOpen()) {
       confirmedAsVoter = true;
       probe.closeConnections();
       return;

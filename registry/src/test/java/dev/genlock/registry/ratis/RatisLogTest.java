@@ -155,6 +155,23 @@ class RatisLogTest {
     }
   }
 
+  /** A node that lags cannot witness, so it must not tell an operator that it is ready. */
+  @Test
+  void restartedMemberIsAVoterOnlyOnceItHasAppliedTheLog() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      int follower = (group.waitForLeader() + 1) % 3;
+      group.stop(follower);
+      IntStream.range(0, 8).forEach(number -> group.commit(number + "x".repeat(4 << 20)));
+      group.commit("last");
+
+      TestGroup.Node restarted = group.start(follower, false);
+      TestGroup.waitUntil(restarted::isVoter);
+
+      restarted.isVoter(); // Passes the loop tasks that were queued before.
+      assertThat(restarted.values.contains("last")).isTrue();
+    }
+  }
+
   @Test
   void restartsAfterOneDiskWasLostWhileAllMembersWereDown() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
