@@ -61,6 +61,13 @@ final class ReadCall {
 
   boolean waiting;
   long resumeAtNanos;
+
+  /**
+   * The client's count of successful reads when a node that may not read last refused this call.
+   */
+  long readCountAtLeaseRefusal = Long.MAX_VALUE;
+
+  boolean usedFreeRetry;
   int backoffCount;
   int forcedHedgeCount;
   @Nullable String lastFailure;

@@ -302,6 +302,7 @@ final class ReadDispatcher {
         }
       }
       case LEASE_EXPIRED, NOT_READER -> {
+        call.readCountAtLeaseRefusal = readCount;
         link.markSuspect(link.getLastReceivedNanos());
         retry(attempt, reason);
       }
@@ -418,8 +419,14 @@ final class ReadDispatcher {
     if (missing.length == 0) {
       return;
     }
-    if (hedgePolicy.hasToken(nowNanos)) {
-      hedgePolicy.spendToken();
+    // The budget is too small for all the calls that a short loss of every lease leaves waiting.
+    boolean free = !call.usedFreeRetry && readCount > call.readCountAtLeaseRefusal;
+    if (free || hedgePolicy.hasToken(nowNanos)) {
+      if (free) {
+        call.usedFreeRetry = true;
+      } else {
+        hedgePolicy.spendToken();
+      }
       call.triedLinks = null;
       resend(call, missing, NodeLink.SUSPECT, nowNanos);
     } else {

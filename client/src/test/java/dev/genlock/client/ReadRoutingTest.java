@@ -189,6 +189,20 @@ class ReadRoutingTest extends ClientFixture {
   }
 
   @Test
+  void completesTheWaitingReadsWhenTheLeasesReturn() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    cluster.nodes.values().forEach(node -> node.readRefusal = ErrorCode.LEASE_EXPIRED);
+    List<CompletableFuture<FeatureVector>> reads = startReads(reader, 2000);
+    loop.runForMillis(800);
+
+    cluster.nodes.values().forEach(node -> node.readRefusal = null);
+    reads.forEach(loop::runUntilDone);
+
+    assertThat(client.getCounters().readFailureCount()).isZero();
+    assertThat(client.getCounters().readMessageCount()).isLessThan(5 * 2000);
+  }
+
+  @Test
   void refusesReadsAboveTheLimitAtOnce() {
     connect(ClientOptions.DEFAULT.withMaxReadsInFlight(2));
     FeatureReader reader = openReader();
