@@ -60,12 +60,16 @@ final class CachePlanner {
   private final Map<Integer, Imbalance> imbalances = new HashMap<>();
   private final Map<String, Long> evictionNanos = new HashMap<>();
 
+  /** The keys per second that the targets assign to each node. Recomputed in every pass. */
+  private final Map<String, Double> readRatesByNode = new HashMap<>();
+
   void planCaches(PlacementDraft draft, ClusterLoad load, Set<String> leavingIds, long nowNanos) {
     List<NodeInfo> nodes =
         draft.getImage().nodes().values().stream()
             .filter(node -> !leavingIds.contains(node.id()))
             .toList();
     removeUnaffordableCaches(draft, leavingIds, nowNanos);
+    measureNodes(draft, load);
     List<KeyspaceLoad> keyspaces = measureKeyspaces(draft.getImage(), load);
     KeyspaceLoad largest =
         keyspaces.reversed().stream()
@@ -88,6 +92,18 @@ final class CachePlanner {
         incomplete |= resize(draft, load, roster, nodes, readerCount, mayAdd, nowNanos);
       }
       smallerIsIncomplete |= everywhere && incomplete;
+    }
+  }
+
+  private void measureNodes(PlacementDraft draft, ClusterLoad load) {
+    readRatesByNode.clear();
+    for (Roster roster : draft.getImage().rosters().values()) {
+      Roster.Target target = draft.getTarget(roster);
+      double share =
+          load.getShard(roster.shardId()).readRate()
+              / (target.voters().size() + target.caches().size());
+      target.voters().forEach(id -> readRatesByNode.merge(id, share, Double::sum));
+      target.caches().forEach(id -> readRatesByNode.merge(id, share, Double::sum));
     }
   }
 
@@ -174,13 +190,20 @@ final class CachePlanner {
         nodes.stream()
             .filter(node -> node.live() && !target.contains(node.id()))
             .filter(node -> draft.hasRoomForCache(node, byteCount))
-            .sorted(Comparator.comparingLong(node -> draft.getCommittedBytes(node.id())))
+            .sorted(
+                Comparator.comparingDouble(
+                        (NodeInfo node) -> readRatesByNode.getOrDefault(node.id(), 0.0))
+                    .thenComparingLong(node -> draft.getCommittedBytes(node.id())))
             .limit(missingCount)
             .toList();
     int addedCount = 0;
     if (mayAdd && durationNanos >= ADD_DELAY_NANOS) {
+      double share = load.getShard(roster.shardId()).readRate() / readerCount;
       for (NodeInfo node : candidates) {
-        addedCount += tryAddCache(draft, roster, node.id()) ? 1 : 0;
+        if (tryAddCache(draft, roster, node.id())) {
+          addedCount++;
+          readRatesByNode.merge(node.id(), share, Double::sum);
+        }
       }
     }
     return durationNanos >= ADD_DELAY_NANOS && addedCount < candidates.size();

@@ -112,6 +112,22 @@ class CachePlacementTest {
     assertThat(registry.getRoster(2).readers()).hasSize(3);
   }
 
+  @Test
+  void cachesOfDifferentHotShardsGoToDifferentNodes() {
+    startCluster(60);
+    for (FakeStoreNode store : registry.stores.values()) {
+      store.memoryUsedBytes = MIB * Integer.parseInt(store.getRegistration().nodeId().substring(1));
+      store.getShardLoad =
+          roster -> new FakeStoreNode.ShardLoad(0, roster.shardId() <= 3 ? 100_000 : 500, 0);
+    }
+
+    registry.loop.runForMillis(10_000);
+
+    assertThat(Stream.of(1, 2, 3).flatMap(id -> registry.getRoster(id).target().caches().stream()))
+        .hasSizeGreaterThan(15)
+        .doesNotHaveDuplicates();
+  }
+
   private void startCluster(int nodeCount) {
     registry = new TestRegistry(nodeCount);
     int shardCount = 2 * nodeCount;
