@@ -21,7 +21,7 @@ time: any protocol change gives a seed another history.
 |---|---|---|---|
 | 952 | P7: an admitted manifest was refused | Product. The catalog remembered only successes under an idempotency key. A revocation was refused because its manifest was active, and the manifest was revoked 4.6 s later, when it no longer was, with no further call. A delayed attempt had been decided again. A refused rollback could have taken effect the same way. | Final refusals are remembered too. The same seed then passed. `CoordinatorTest.delayedAttemptOfARefusedCallIsRefusedOnAnyLeader` |
 | 33, 274 | The final calls did not end | Scenario. A slow reader waited for a manifest that the operator had already revoked. | Readers wait only for the manifest that is never revoked. |
-| 66, 298 | P6 on an admission | Checker. It counted every generation of a newly admitted manifest as newly routed, though not those of a promoted one. The rule exempts generations that the active route already serves. | Admissions are compared with the active route, like promotions. This accepts more than before. |
+| 66, 298 | P6 on an admission | Checker. It counted every generation of a newly admitted manifest as newly routed, though not those of a promoted one. The rule exempts generations that the active route already serves. | Admissions are compared with the active route, like promotions. That also dropped the check for a stopped generation, which the exemption does not cover; a review restored it for every route that is admitted, activated or moved. |
 | 3018, 3650 | P5: wrong route after a rollback | Checker. Its model predated commit c469c81, since which a rollback neither restores a skipped route nor moves the manifest that it leaves. | The model follows both rules, and still expects one exact route. |
 
 Still open: refusals that the leader makes before the log (parsing a definition, building a manifest) are not remembered, so a delayed

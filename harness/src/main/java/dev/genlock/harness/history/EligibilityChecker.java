@@ -9,10 +9,8 @@ import dev.genlock.protocol.admin.AdminRequest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -76,7 +74,14 @@ final class EligibilityChecker {
       case AdminRequest.RetireView(String view, int generation, boolean force) when !force ->
           checkUnused(change, new GenerationName(view, generation));
       case AdminRequest.Rollout _ ->
-          listNewlyRouted(change).forEach(generation -> checkMaintained(change, generation));
+          listRouted(change)
+              .forEach(
+                  (generation, newlyRouted) -> {
+                    checkNotStopped(change, generation);
+                    if (newlyRouted) {
+                      checkSourceLag(change, generation);
+                    }
+                  });
       default -> {}
     }
   }
@@ -92,8 +97,12 @@ final class EligibilityChecker {
     }
   }
 
-  private static Set<GenerationName> listNewlyRouted(Change change) {
-    Set<GenerationName> generations = new TreeSet<>();
+  /**
+   * Returns the generations of every route that {@code change} admits, activates or moves, each
+   * with whether it is newly routed to.
+   */
+  private static SortedMap<GenerationName, Boolean> listRouted(Change change) {
+    SortedMap<GenerationName, Boolean> generations = new TreeMap<>();
     for (String name : change.after().deployments().keySet()) {
       DeploymentState before = change.before().getDeployment(name);
       DeploymentState after = change.after().getDeployment(name);
@@ -104,6 +113,9 @@ final class EligibilityChecker {
                 boolean activated =
                     manifestId.equals(after.activeManifestId())
                         && !manifestId.equals(before.activeManifestId());
+                if (!activated && route.equals(before.routes().get(manifestId))) {
+                  return;
+                }
                 // A manifest that is activated or newly admitted is compared with the active route.
                 String replacedId =
                     activated || !before.routes().containsKey(manifestId)
@@ -113,19 +125,22 @@ final class EligibilityChecker {
                     replacedId == null
                         ? List.of()
                         : before.routes().getOrDefault(replacedId, List.of());
-                route.stream()
-                    .filter(served -> !replaced.contains(served))
-                    .forEach(generations::add);
+                for (GenerationName served : route) {
+                  generations.merge(served, !replaced.contains(served), Boolean::logicalOr);
+                }
               });
     }
     return generations;
   }
 
-  private void checkMaintained(Change change, GenerationName generation) {
-    Operation operation = change.operation();
+  private void checkNotStopped(Change change, GenerationName generation) {
     if (change.before().stoppedGenerations().contains(generation)) {
-      report.accept(new Violation(Promise.P6, generation + " is stopped", operation));
+      report.accept(new Violation(Promise.P6, generation + " is stopped", change.operation()));
     }
+  }
+
+  private void checkSourceLag(Change change, GenerationName generation) {
+    Operation operation = change.operation();
     GenerationName source = oracle.getSource(generation.name(), generation.number());
     RunningMaximum sent = sentEventTimes.get(source);
     long latestNanos = operation.completeNanos() + 4 * history.clockUncertaintyNanos() + 1;

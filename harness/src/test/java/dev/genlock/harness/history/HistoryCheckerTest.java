@@ -230,6 +230,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsStoppedGenerationAlthoughTheActiveRouteServesIt() {
+    change(4, 20, new AdminRequest.StopView(VIEW, 1, true));
+    change(6, 30, new AdminRequest.Admit(Map.of("eta", "either"), null));
+    assertThat(check()).containsExactly(Promise.P6);
+    promote(8, 40, "either");
+    assertThat(check()).containsExactly(Promise.P6, Promise.P6);
+  }
+
+  @Test
   void reportsRollbackToGenerationWhoseSourceFellBehind() {
     promote(4, 20, "revised");
     add(20, 21, new Write(ORACLE.getSource(VIEW, 3), List.of(row(20))), null);
