@@ -252,7 +252,7 @@ class DefinitionChangeEndToEndTest {
 
     cluster
         .runCommand("push", name + "_stats@1", formatZoneRow(3600, "'zone_id': 7, 'seconds': 1"))
-        .assertFailure(1, "future");
+        .assertFailure(1, "field event_time", "future");
 
     assertThat(readZone(manifest)).containsExactly("@1 90");
   }

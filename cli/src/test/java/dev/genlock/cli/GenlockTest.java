@@ -64,6 +64,30 @@ class GenlockTest {
   }
 
   @Test
+  void pushNamesTheFileAndLineOfARefusedRow() throws IOException {
+    Path first = Files.writeString(directory.resolve("first.json"), "[{}, {}]");
+    Path second = Files.writeString(directory.resolve("second.jsonl"), "\uFEFF{}\r\n\r\n{}\r\n");
+    String errorFormat =
+        "{\"error\": {\"code\": \"INVALID_ARGUMENT\", \"message\": \"rows[%d]: field x\"}}";
+    replyStatus = 400;
+
+    replyBody = errorFormat.formatted(3);
+    runCommand("push", "stats@1", first, second, urlOption)
+        .assertFailure(1, "second.jsonl, line 3: field x");
+    replyBody = errorFormat.formatted(1);
+    runCommand("push", "stats@1", first, second, urlOption)
+        .assertFailure(1, "first.json, line 1, rows[1]: field x");
+  }
+
+  @Test
+  void truncatedJsonIsReportedWithoutParserInternals() {
+    CommandResult result = runCommand("push", "stats@1", "{\"x\": 1", urlOption);
+
+    result.assertFailure(1, "invalid JSON at line 1", "expected close marker");
+    assertThat(result.stderr()).doesNotContain("REDACTED");
+  }
+
+  @Test
   void usageErrorsExitWith2AndSendNothing() {
     runCommand().assertFailure(2, "subcommand");
     runCommand("promot").assertFailure(2, "genlock promote");

@@ -141,6 +141,7 @@ class RolloutEndToEndTest {
     cluster.runCommand("manifest", "create", "strict@1:absent").assertFailure(1, "absent");
     Files.writeString(manifest, Files.readString(manifest).replace("2h", "3h"));
     cluster.runCommand("promote", "strict", manifest).assertFailure(1, manifest.toString());
+    cluster.runForJson("push", "strict_stats@1", formatRow(1, now, 60), "--dry-run");
     cluster
         .runCommand("push", "strict_stats@1", formatRow(1, now, 60), formatRow(2, now, "\"slow\""))
         .assertFailure(1, "prep_seconds", "slow");

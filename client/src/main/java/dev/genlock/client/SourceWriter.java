@@ -79,7 +79,7 @@ public final class SourceWriter {
 
   /** Throws what {@link #write(List)} would throw for an invalid row, and writes nothing. */
   public void validate(List<? extends Map<String, ?>> rows) {
-    dispatcher.validateBlock(encodeRows(rows));
+    encodeRows(rows);
   }
 
   /** Encodes rows as a block. Among equal event times of a key, the later row wins. */
@@ -106,6 +106,8 @@ public final class SourceWriter {
       throw e.withContext("rows[" + block.getRowCount() + "]");
     }
     idleEncoders.add(encoder);
-    return block.toByteArray();
+    byte[] encoded = block.toByteArray();
+    dispatcher.validateBlock(encoded, "field " + source.definition().timestampField());
+    return encoded;
   }
 }

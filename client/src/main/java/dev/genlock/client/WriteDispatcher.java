@@ -109,7 +109,7 @@ final class WriteDispatcher {
       ClientRequest.WriteKind kind,
       ClientRequest.@Nullable Writer writer,
       boolean waitForSpace) {
-    int rowCount = validateBlock(block);
+    int rowCount = validateBlock(block, "event time");
     if ((kind == ClientRequest.WriteKind.SESSION) != (writer != null)) {
       throw GenlockException.invalidArgument(
           "writer must be given exactly when kind is SESSION, but kind is " + kind);
@@ -136,8 +136,12 @@ final class WriteDispatcher {
     return ClientContext.runFirst(saved, error -> releaseSpace(byteCount));
   }
 
-  /** Checks the framing and the event times, and returns the number of rows. */
-  int validateBlock(byte[] block) {
+  /**
+   * Checks the framing and the event times, and returns the number of rows.
+   *
+   * @param eventTimeName what an error calls the event time
+   */
+  int validateBlock(byte[] block, String eventTimeName) {
     long clusterMicros = context.getClusterTimeMicros();
     int rowCount = 0;
     for (RowBlockReader reader = new RowBlockReader(block); reader.next(); rowCount++) {
@@ -148,9 +152,10 @@ final class WriteDispatcher {
       long eventMicros = RowHeader.getEventTimeMicros(block, reader.getRowOffset());
       if (eventMicros > clusterMicros + TimeLimits.MAX_FUTURE_MICROS) {
         throw GenlockException.invalidArgument(
-            "rows[%d]: event time %s is more than %s in the future; cluster time is %s"
+            "rows[%d]: %s: %s is more than %s in the future; cluster time is %s"
                 .formatted(
                     rowCount,
+                    eventTimeName,
                     Timestamps.format(eventMicros),
                     Durations.format(Duration.ofMillis(TimeLimits.MAX_FUTURE_MICROS / 1000)),
                     Timestamps.format(clusterMicros)));

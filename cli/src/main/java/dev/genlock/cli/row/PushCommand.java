@@ -5,10 +5,14 @@ import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.InputFiles;
 import dev.genlock.cli.command.Output;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,6 +38,11 @@ public final class PushCommand extends GatewayCommand {
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  private static final Pattern ROW_ERROR = Pattern.compile("(?s)rows\\[(\\d+)]: (.*)");
+
+  /** The input and position of each row, by its index in the request. */
+  private final List<String> rowLocations = new ArrayList<>();
+
   @Parameters(index = "0", paramLabel = "SOURCE@N", description = "The source generation.")
   private String source;
 
@@ -51,14 +60,18 @@ public final class PushCommand extends GatewayCommand {
       description = "Required if the source declares one.")
   private @Nullable String revision;
 
+  @Option(names = "--dry-run", description = "Validate the rows and write nothing.")
+  private boolean dryRun;
+
   @Override
   protected void execute() throws IOException {
     GenerationName generation = GenerationName.parse(source);
     ObjectNode body = Output.MAPPER.createObjectNode();
     ArrayNode rows = body.putArray("rows");
-    for (String input : inputs) {
+    for (int index = 0; index < inputs.size(); index++) {
+      String input = inputs.get(index);
       if (input.matches("(?s)\\s*[\\[{].*")) {
-        appendRows("ROWS", input, rows);
+        appendRows("ROWS argument " + (index + 1), input, rows);
       } else {
         appendRows(input, InputFiles.readText(Path.of(input)), rows);
       }
@@ -66,24 +79,47 @@ public final class PushCommand extends GatewayCommand {
     if (revision != null) {
       body.put("revision", revision);
     }
-    JsonNode reply =
-        getGateway()
-            .post(GatewayClient.createGenerationPath("sources", generation) + "/rows", body);
+    JsonNode reply = sendRows(generation, body);
     long rowCount = reply.path("row_count").asLong();
     output.printResult(
         reply,
-        () -> "Saved %d row%s to %s.".formatted(rowCount, rowCount == 1 ? "" : "s", generation));
+        () ->
+            "%s %d row%s to %s."
+                .formatted(
+                    dryRun ? "Would save" : "Saved",
+                    rowCount,
+                    rowCount == 1 ? "" : "s",
+                    generation));
   }
 
-  private static void appendRows(String inputName, String text, ArrayNode rows) {
+  private JsonNode sendRows(GenerationName generation, ObjectNode body) {
+    try {
+      String path = GatewayClient.createGenerationPath("sources", generation) + "/rows";
+      return getGateway().post(dryRun ? path + "?dry_run=true" : path, body);
+    } catch (GenlockException error) {
+      Matcher rowError = ROW_ERROR.matcher(String.valueOf(error.getMessage()));
+      if (!rowError.matches()) {
+        throw error;
+      }
+      throw new GenlockException(error.getCode(), rowError.group(2), error)
+          .withContext(rowLocations.get(Integer.parseInt(rowError.group(1))));
+    }
+  }
+
+  private void appendRows(String inputName, String text, ArrayNode rows) {
     try (JsonParser parser = ROW_READER.createParser(text)) {
       while (parser.nextToken() != null) {
+        String location = inputName + ", line " + parser.currentTokenLocation().getLineNr();
         JsonNode value = ROW_READER.readTree(parser);
         JsonNode contents =
             value.size() == 1 && value.path("rows").isArray() ? value.path("rows") : value;
         if (contents instanceof ArrayNode array) {
           rows.addAll(array);
+          for (int index = 0; index < array.size(); index++) {
+            rowLocations.add(location + ", rows[" + index + "]");
+          }
         } else {
+          rowLocations.add(location);
           rows.add(contents);
         }
       }

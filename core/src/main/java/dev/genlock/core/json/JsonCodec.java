@@ -99,7 +99,9 @@ public final class JsonCodec {
         && exception.getCause() instanceof NullPointerException) {
       return "a required field is missing or null";
     }
-    return Objects.toString(exception.getOriginalMessage());
+    // The parser appends the location of an unclosed bracket, with the name of one of its options.
+    return Objects.toString(exception.getOriginalMessage())
+        .replaceFirst(" \\([^(]* at \\[Source: .*", "");
   }
 
   private static String describeType(Class<?> type) {
