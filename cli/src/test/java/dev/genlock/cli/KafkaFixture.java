@@ -1,0 +1,192 @@
+package dev.genlock.cli;
+
+import static dev.genlock.cli.TestCluster.formatRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.genlock.client.ClientOptions;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.FeatureVector;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.ingest.kafka.EpochUnit;
+import dev.genlock.ingest.kafka.IngestSettings;
+import dev.genlock.ingest.kafka.KafkaIngester;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.awaitility.core.ThrowingRunnable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Owns a real broker and cluster for each test class, and a topic, source and view for each test.
+ */
+abstract class KafkaFixture {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir static Path directory;
+  static TestCluster cluster;
+  static TestBroker broker;
+  static Admin admin;
+  static GenlockClient client;
+  private static int topicCount;
+
+  final String topic = "topic" + ++topicCount;
+  final TopicPartition firstPartition = new TopicPartition(topic, 0);
+  final Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  final List<KafkaIngester> ingesters = new ArrayList<>();
+  KafkaProducer<String, String> producer;
+  FeatureReader reader;
+  Path manifest;
+
+  @BeforeAll
+  static void startServers() throws IOException {
+    broker = new TestBroker(directory);
+    admin = broker.createAdmin();
+    cluster = new TestCluster();
+    client =
+        GenlockClient.connect(
+            cluster.getProcesses().getStoreAddresses(),
+            ClientOptions.DEFAULT.withWriteTimeout(KafkaIngester.WRITE_TIMEOUT));
+  }
+
+  @AfterAll
+  static void stopServers() {
+    client.close();
+    cluster.close();
+    admin.close();
+    broker.close();
+  }
+
+  @BeforeEach
+  void createSource() throws IOException {
+    Path file = cluster.writeDefinitions(topic, "s");
+    Files.writeString(file, Files.readString(file).replace("max_lag: never", "max_lag: 2s"));
+    cluster.runForJson("apply", file, "--wait");
+    manifest = directory.resolve(topic + ".json");
+    cluster.runForJson("manifest", "create", topic + "@1:*", "-o", manifest);
+    reader = client.openViewReader(topic, 1);
+    producer = broker.createProducer(Map.of());
+  }
+
+  @AfterEach
+  void stopIngesters() {
+    ingesters.forEach(KafkaIngester::close);
+    producer.close();
+    reader.close();
+  }
+
+  void createTopic(int partitionCount, Map<String, String> configuration) throws Exception {
+    admin
+        .createTopics(
+            List.of(new NewTopic(topic, partitionCount, (short) 1).configs(configuration)))
+        .all()
+        .get();
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () ->
+                admin.listOffsets(Map.of(firstPartition, OffsetSpec.latest())).all().get().size()
+                    == 1);
+  }
+
+  void sendRow(int partition, long key, double value) throws Exception {
+    sendValue(partition, formatRow(key, now, value));
+  }
+
+  void sendValue(int partition, String value) throws Exception {
+    producer.send(new ProducerRecord<>(topic, partition, null, value)).get();
+  }
+
+  void deleteRecordsBefore(long offset) throws Exception {
+    admin.deleteRecords(Map.of(firstPartition, RecordsToDelete.beforeOffset(offset))).all().get();
+  }
+
+  IngestSettings createSettings(String writerName, @Nullable EpochUnit epochUnit) {
+    return new IngestSettings(
+        new GenerationName(topic + "_stats", 1),
+        null,
+        writerName,
+        topic,
+        epochUnit,
+        IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS,
+        Map.of("bootstrap.servers", broker.getAddress()));
+  }
+
+  KafkaIngester startIngester(@Nullable EpochUnit epochUnit) {
+    ingesters.add(KafkaIngester.start(client, createSettings("kafka", epochUnit), meters));
+    return ingesters.getLast();
+  }
+
+  FeatureVector readVector(long key) {
+    return reader.getVector(Map.of("restaurant_id", key));
+  }
+
+  /** Returns the value, or the status of a missing one. */
+  Object readValue(long key) {
+    FeatureVector vector = readVector(key);
+    return Objects.requireNonNullElse(vector.getValue(0), vector.getStatus(0));
+  }
+
+  JsonNode getSourceStatus() {
+    return cluster
+        .runWhenAvailable("status", "--json")
+        .parseJson()
+        .path("sources")
+        .valueStream()
+        .filter(source -> source.path("name").asString().equals(topic + "_stats"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Instant getWatermark() {
+    JsonNode watermark = getSourceStatus().at("/writers/0/watermark");
+    return watermark.isString() ? Instant.parse(watermark.asString()) : Instant.EPOCH;
+  }
+
+  void waitUntilWatermarkPasses(Instant time) {
+    waitUntil(() -> assertThat(getWatermark()).isAfter(time));
+  }
+
+  void waitUntilCaughtUp(long expectedPositionSum) {
+    Instant startTime = Instant.now();
+    waitUntil(() -> assertThat(sumPositions(getSourceStatus())).isEqualTo(expectedPositionSum));
+    waitUntilWatermarkPasses(startTime);
+  }
+
+  void assertPromotable() {
+    assertThat(getSourceStatus().path("gaps")).isEmpty();
+    waitUntil(() -> cluster.runCommand("promote", topic, manifest).assertSuccess());
+  }
+
+  static long sumPositions(JsonNode source) {
+    return source.at("/writers/0/positions").valueStream().mapToLong(JsonNode::asLong).sum();
+  }
+
+  static void waitUntil(ThrowingRunnable assertion) {
+    await().pollInSameThread().atMost(TIMEOUT).untilAsserted(assertion);
+  }
+}
