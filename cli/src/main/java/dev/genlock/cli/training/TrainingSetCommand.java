@@ -59,7 +59,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
       required = true,
       paramLabel = "FILE",
       description =
-          "The Parquet file. For train.parquet, the manifest is written to train.manifest.json.")
+          "A Parquet or .csv file. For train.parquet, the manifest is written to train.manifest.json.")
   private Path outputFile;
 
   @Option(
@@ -82,7 +82,8 @@ public final class TrainingSetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    String stem = String.valueOf(outputFile.getFileName()).replaceFirst("\\.parquet$", "");
+    String stem =
+        String.valueOf(outputFile.getFileName()).replaceFirst("(?i)\\.(parquet|csv)$", "");
     Path manifestCopy = outputFile.resolveSibling(stem + ".manifest.json");
     TrainingSetResult result =
         TrainingSetBuilder.build(

@@ -23,6 +23,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
@@ -192,19 +193,28 @@ public final class TrainingSetBuilder {
     return "SELECT " + selectList + " FROM " + tables;
   }
 
+  private String createFormatOptions() {
+    if (request.outputFile().toString().toLowerCase(Locale.ROOT).endsWith(".csv")) {
+      return "FORMAT csv, HEADER";
+    }
+    // DuckDB's dictionary encoding would store 0.0 and -0.0 as one value.
+    return "FORMAT parquet, DICTIONARY_SIZE_LIMIT 0, KV_METADATA {'genlock.manifest': %s}"
+        .formatted(DuckDatabase.quoteText(manifest.id()));
+  }
+
   private void writeOutputs(String query, int expectedRowCount) throws SQLException, IOException {
     Path temporaryFile =
         request.outputFile().toAbsolutePath().resolveSibling(".genlock-" + UUID.randomUUID());
     try (DuckDBConnection connection = database.openConnection();
         Statement statement = connection.createStatement()) {
-      // DuckDB's dictionary encoding would store 0.0 and -0.0 as one value.
+      statement.execute("SET TimeZone = 'UTC'");
       int rowCount =
           statement.executeUpdate(
-              "COPY (%s) TO %s (FORMAT parquet, DICTIONARY_SIZE_LIMIT 0, KV_METADATA {'genlock.manifest': %s})"
+              "COPY (%s) TO %s (%s)"
                   .formatted(
                       query,
                       DuckDatabase.quoteText(temporaryFile.toString()),
-                      DuckDatabase.quoteText(manifest.id())));
+                      createFormatOptions()));
       if (rowCount != expectedRowCount) {
         throw invalidArgument(request.entityPattern() + " changed while it was read");
       }

@@ -49,6 +49,7 @@ class TrainingSetBuilderTest {
   private static final String VALUE_AND_STATUS = "\"prep:rate\", \"prep:rate:status\"";
 
   @TempDir private Path directory;
+  private String outputFileName = "output.parquet";
 
   @Test
   void eachEntityRowGetsWhatWasVisibleAtItsTime() throws Exception {
@@ -110,6 +111,19 @@ class TrainingSetBuilderTest {
   }
 
   @Test
+  void outputNamedCsvIsCsv() throws Exception {
+    outputFileName = "output.csv";
+
+    build("entities.csv", "id,event_time\n1,2020-01-01 10:00\n3,2020-01-01 10:00\n");
+
+    assertThat(Files.readAllLines(directory.resolve(outputFileName)))
+        .containsExactly(
+            "id,event_time,prep:rate,prep:rate:status",
+            "1,2020-01-01 10:00:00+00,60,PRESENT",
+            "3,2020-01-01 10:00:00+00,,NOT_FOUND");
+  }
+
+  @Test
   void invalidEntityRowNamesItsLineAndWritesNothing() {
     for (String row : List.of("1.9,2020-01-01", ",2020-01-01", "1,")) {
       assertThatThrownBy(() -> build("entities.csv", "id,event_time\n1,2020-01-01\n" + row + "\n"))
@@ -150,7 +164,7 @@ class TrainingSetBuilderTest {
                 new GenerationName("stats", 1),
                 new TrainingSetRequest.History(List.of(history.toString()), null)),
             Set.of(),
-            directory.resolve("output.parquet"),
+            directory.resolve(outputFileName),
             directory.resolve("output.json")));
   }
 
