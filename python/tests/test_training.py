@@ -7,7 +7,8 @@ import pyarrow as pa
 import pytest
 
 import genlock
-from local_cluster import TYPES_BY_COLUMN, define_source, define_view
+from genlock import _training
+from local_cluster import COMMAND, TYPES_BY_COLUMN, define_source, define_view
 
 KEY_COUNT = 60
 ROUND_COUNT = 6
@@ -140,3 +141,10 @@ def test_missing_command_is_explained(manifest, monkeypatch, tmp_path):
 
     with pytest.raises(genlock.GenlockError, match="set GENLOCK_COMMAND"):
         genlock.build_training_set(manifest, entities, {})
+
+
+def test_command_of_the_checkout_is_the_default(monkeypatch, tmp_path):
+    monkeypatch.delenv("GENLOCK_COMMAND")
+    monkeypatch.setenv("PATH", str(tmp_path))
+
+    assert COMMAND.samefile(_training._find_command())

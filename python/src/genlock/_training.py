@@ -7,8 +7,10 @@ import subprocess
 import tempfile
 import warnings
 from collections.abc import Mapping, Sequence
+from importlib import metadata
 from pathlib import Path
 from typing import TypeAlias
+from urllib.parse import unquote, urlsplit
 
 import pandas as pd
 import pyarrow as pa
@@ -83,16 +85,36 @@ def build_training_set(
     return pd.concat([entity_frame, added], axis=1)
 
 
-def _run_command(arguments: list[str], directory: Path) -> None:
+def _find_checkout() -> Path | None:
+    """Returns the checkout that this package is imported from, or that pip installed it from."""
+    project = Path(__file__).parents[2]
+    if not (project / "pyproject.toml").is_file():
+        try:
+            origin = metadata.distribution("genlock").read_text("direct_url.json")
+        except metadata.PackageNotFoundError:
+            return None
+        if origin is None or "dir_info" not in json.loads(origin):
+            return None
+        project = Path(unquote(urlsplit(json.loads(origin)["url"]).path))
+    return project.parent
+
+
+def _find_command() -> str:
     name = os.environ.get("GENLOCK_COMMAND") or "genlock"
     command = shutil.which(name)
+    if command is None and name == "genlock" and (checkout := _find_checkout()):
+        command = shutil.which(str(checkout / name))
     if command is None:
         raise GenlockError(
             "NOT_FOUND",
             f"command {name} was not found; put genlock on PATH, or set GENLOCK_COMMAND",
         )
+    return command
+
+
+def _run_command(arguments: list[str], directory: Path) -> None:
     process = subprocess.run(
-        [command, "training-set", "--json", *arguments], capture_output=True, text=True
+        [_find_command(), "training-set", "--json", *arguments], capture_output=True, text=True
     )
     if process.returncode != 0:
         try:
