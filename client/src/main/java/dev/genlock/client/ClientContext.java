@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Owns what all parts of one client share: the loop, the known epochs, the estimate of cluster time
  * and the unfinished futures, which closing the client fails. Thread-safe.
  */
+@SuppressWarnings("UndefinedEquals") // A CompletableFuture is equal only to itself.
 final class ClientContext {
   /** A wall clock that is within this of cluster time counts as correct. */
   static final long MAX_CLOCK_SKEW_MICROS = 250_000;

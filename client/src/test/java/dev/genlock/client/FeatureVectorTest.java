@@ -116,7 +116,8 @@ class FeatureVectorTest extends ClientFixture {
 
   @Test
   void readsEachDistinctKeyOnceAndKeepsTheOrderOfALargeBatch() {
-    LongStream.range(0, 5000).forEach(k -> cluster.putRow("prep@1", k, 0, r -> r.setDouble(0, k)));
+    LongStream.range(0, 5000)
+        .forEach(k -> cluster.putRow("prep@1", k, 0, r -> r.setDouble(0, (double) k)));
     FeatureReader reader = openReader();
     KeyBatch keys = reader.createKeyBatch(10_000);
     for (int i = 0; i < 10_000; i++) {

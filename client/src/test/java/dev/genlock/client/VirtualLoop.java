@@ -18,7 +18,8 @@ final class VirtualLoop implements EventLoop {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparing(Task::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private final Random random = new Random(7);
   private long elapsedNanos;
   private long nextSequence;

@@ -15,6 +15,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.Server;
 import dev.genlock.gateway.http.ErrorReplies;
 import dev.genlock.gateway.http.TransferLimit;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +27,7 @@ class TransferLimitTest {
     AtomicLong receivedBytes = new AtomicLong();
     try (Server server =
         Server.builder()
-            .http(new InetSocketAddress("127.0.0.1", 0))
+            .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .requestTimeoutMillis(0)
             .errorHandler(new ErrorReplies())
             .decorator(new TransferLimit(1 << 20))

@@ -75,34 +75,33 @@ final class PrimitiveCompiler {
       return (row, offset, writer, feature) ->
           (condition.evaluate(row, offset) ? ifTrue : ifFalse).write(row, offset, writer, feature);
     }
-    switch (type) {
+    return switch (type) {
       case BOOL -> {
         BooleanNode node = compileBoolean(expr);
-        return (row, offset, writer, feature) ->
+        yield (row, offset, writer, feature) ->
             writer.setBoolean(feature, node.evaluate(row, offset));
       }
       case INT32 -> {
         LongNode node = compileLong(expr);
-        return (row, offset, writer, feature) ->
+        yield (row, offset, writer, feature) ->
             writer.setInt(feature, Math.toIntExact(node.evaluate(row, offset)));
       }
       case INT64 -> {
         LongNode node = compileLong(expr);
-        return (row, offset, writer, feature) ->
-            writer.setLong(feature, node.evaluate(row, offset));
+        yield (row, offset, writer, feature) -> writer.setLong(feature, node.evaluate(row, offset));
       }
       case FLOAT32 -> {
         DoubleNode node = compileDouble(expr);
-        return (row, offset, writer, feature) ->
+        yield (row, offset, writer, feature) ->
             writer.setFloat(feature, toFloatExact(node.evaluate(row, offset)));
       }
       case FLOAT64 -> {
         DoubleNode node = compileDouble(expr);
-        return (row, offset, writer, feature) ->
+        yield (row, offset, writer, feature) ->
             writer.setDouble(feature, node.evaluate(row, offset));
       }
       default -> throw new UnsupportedOperationException();
-    }
+    };
   }
 
   private DoubleNode compileDouble(CelExpr expr) {

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the benchmark against real node processes. It asserts results, never speed. */
 class BenchmarkTest {
-  private static final Consumer<String> NO_PROGRESS = message -> {};
   private static final Workload WORKLOAD =
       new Workload(
           WorkloadFile.readBundled(
@@ -65,7 +63,7 @@ class BenchmarkTest {
             null,
             false,
             ClusterOptions.DEFAULT);
-    RunSummary run = new Benchmark(WORKLOAD, options, NO_PROGRESS).run().runs().getFirst();
+    RunSummary run = new Benchmark(WORKLOAD, options, _ -> {}).run().runs().getFirst();
 
     assertThat(run.examples()).isEmpty();
     assertThat(run.wrongAnswerCount()).isZero();
@@ -76,7 +74,7 @@ class BenchmarkTest {
 
   @Test
   void workersMergeIntoOneRunAtTheTotalRate(@TempDir Path directory) throws Exception {
-    ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), ClientOptions.DEFAULT, NO_PROGRESS);
+    ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), ClientOptions.DEFAULT, _ -> {});
     Instant startTime = Instant.now().plusSeconds(10);
     List<Path> files = List.of(directory.resolve("0.json"), directory.resolve("1.json"));
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -93,7 +91,7 @@ class BenchmarkTest {
                       startTime,
                       List.of(200.0),
                       files.get(share.index()),
-                      NO_PROGRESS);
+                      _ -> {});
                   return null;
                 }));
       }

@@ -45,7 +45,7 @@ final class BoundaryRequests {
     } catch (InvocationTargetException refused) {
       return null;
     } catch (ReflectiveOperationException e) {
-      throw new AssertionError(e);
+      throw new LinkageError(e.getMessage(), e);
     }
   }
 

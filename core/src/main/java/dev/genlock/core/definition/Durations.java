@@ -52,7 +52,7 @@ public final class Durations {
     if (duration != null
         && (duration.compareTo(Duration.ofMillis(1)) < 0
             || duration.compareTo(MAX_DURATION) > 0
-            || duration.getNano() % 1_000_000 != 0)) {
+            || duration.toNanosPart() % 1_000_000 != 0)) {
       throw invalidArgument(
           "%s is %s; expected whole milliseconds from 1ms to %s, or never"
               .formatted(field, format(duration), format(MAX_DURATION)));

@@ -39,6 +39,7 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
     } else {
       // As a plain Publisher, because aggregate() would otherwise collect first and count
       // afterwards.
+      @SuppressWarnings("UnnecessaryMethodReference")
       Publisher<HttpObject> body = request.peekData(transfer::addRequestData)::subscribe;
       counted = HttpRequest.of(request.headers(), body);
       context.updateRequest(counted);

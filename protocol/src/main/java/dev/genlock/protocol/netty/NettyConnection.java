@@ -246,6 +246,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void receive(ByteBuf input, FrameHandler receiver) {
     int end = incompleteLength + input.readableBytes();
     byte[] buffer = loop.getReceiveBuffer();

@@ -44,9 +44,9 @@ public interface CatalogHost {
   void runAfterBarrier(Runnable onPassed, Consumer<GenlockException> onFailure);
 
   /**
-   * Asks one store node for its status. The request id in {@code request} is ignored. {@code
-   * onReply} runs exactly once, never inline, with null if the node is not connected or does not
-   * answer within 2 s. A large cluster is asked a few nodes at a time.
+   * Asks one store node for its status. The id that the request carries is ignored. {@code onReply}
+   * runs exactly once, never inline, with null if the node is not connected or does not answer
+   * within 2 s. A large cluster is asked a few nodes at a time.
    */
   void requestStatus(
       String nodeId, RegistryMessage.StatusRequest request, Consumer<@Nullable NodeStatus> onReply);

@@ -149,7 +149,7 @@ class RatisLogTest {
 
       group.waitUntilAllApplied("with the new voter");
       assertThat(replacement.values).contains("entry 0", "entry 59");
-      assertThat(replacement.restoreCount).isPositive();
+      assertThat(replacement.snapshotRestored).isTrue();
       assertThat(Files.readAllBytes(group.getDirectory(replaced).resolve("identity")))
           .isNotEqualTo(oldIdentity);
     }
@@ -205,7 +205,7 @@ class RatisLogTest {
       TestGroup.Node restarted = group.start(follower, false);
 
       group.waitUntilAllApplied("entry 119");
-      assertThat(restarted.restoreCount).isPositive();
+      assertThat(restarted.snapshotRestored).isTrue();
       assertThat(restarted.values).contains("entry 0");
 
       group.stop(follower);

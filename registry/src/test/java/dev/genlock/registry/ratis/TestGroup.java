@@ -123,7 +123,7 @@ final class TestGroup implements AutoCloseable {
     final List<String> values = new CopyOnWriteArrayList<>();
     final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     final RatisLog log;
-    volatile int restoreCount;
+    volatile boolean snapshotRestored;
     private final int index;
     private final Address address;
     private final NettyNetwork network = new NettyNetwork();
@@ -186,7 +186,7 @@ final class TestGroup implements AutoCloseable {
     public void restoreSnapshot(byte[] snapshot) {
       values.clear();
       values.addAll(List.of(MessageCodec.decode(snapshot, String[].class)));
-      restoreCount = restoreCount + 1;
+      snapshotRestored = true;
     }
 
     @Override

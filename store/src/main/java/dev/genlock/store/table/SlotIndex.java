@@ -276,7 +276,7 @@ final class SlotIndex {
   }
 
   private static int getDirectoryIndex(long[] segments, int position) {
-    return (int) ((long) position * segments.length >>> POSITION_BITS);
+    return (int) (((long) position * segments.length) >>> POSITION_BITS);
   }
 
   private int getFirstIndex(long segment, int position) {

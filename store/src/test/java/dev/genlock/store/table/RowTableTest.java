@@ -56,7 +56,12 @@ class RowTableTest {
         memory.reclaim();
       }
     }
-    expected.forEach((key, row) -> assertThat(getRow(key.array())).isEqualTo(row));
+    expected.forEach(
+        (key, row) -> {
+          byte[] keyBytes = new byte[key.capacity()];
+          key.get(0, keyBytes);
+          assertThat(getRow(keyBytes)).isEqualTo(row);
+        });
     assertThat(getRow(encodeKey(-1))).isNull();
     assertThat(table.getRowCount()).isEqualTo(expected.size());
     assertThat(table.getByteCount())

@@ -22,6 +22,8 @@ import java.util.Set;
  */
 final class LabelColumns {
   private static final String TABLE = "labels";
+
+  @SuppressWarnings("InlineFormatString")
   private static final String INFER_TYPE =
       """
       CASE
