@@ -1,5 +1,7 @@
 package dev.genlock.cli;
 
+import dev.genlock.cli.backup.BackupCommand;
+import dev.genlock.cli.backup.RestoreCommand;
 import dev.genlock.cli.bench.BenchCommand;
 import dev.genlock.cli.bench.DemoCommand;
 import dev.genlock.cli.cluster.ClusterCommand;
@@ -83,6 +85,8 @@ import tools.jackson.databind.node.ObjectNode;
       GarbageCollectionCommand.class,
       NodeCommand.class,
       ShardCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
       DemoCommand.class,

@@ -25,12 +25,13 @@ public final class TestCluster implements AutoCloseable {
   private final LocalCluster processes;
 
   public TestCluster() {
+    this(ClusterOptions.DEFAULT.withFreeBasePort());
+  }
+
+  public TestCluster(ClusterOptions options) {
     // The first-tier compiler alone lets seven JVMs start quickly on two cores.
     processes =
-        LocalCluster.startTemporary(
-            ClusterOptions.DEFAULT
-                .withFreeBasePort()
-                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+        LocalCluster.startTemporary(options.withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
   }
 
   public LocalCluster getProcesses() {

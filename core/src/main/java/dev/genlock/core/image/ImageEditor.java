@@ -13,6 +13,7 @@ import org.pcollections.PSortedMap;
 /** Collects the changes of one registry command. Discarding the editor discards them. */
 public final class ImageEditor {
   private final long fromEpoch;
+  private long nextEpoch;
   private boolean newEpochRequired;
   public final Table<Integer, Keyspace> keyspaces;
   public final Table<Integer, SourceGeneration> sources;
@@ -23,6 +24,7 @@ public final class ImageEditor {
 
   public ImageEditor(ClusterImage image) {
     fromEpoch = image.epoch();
+    nextEpoch = fromEpoch + 1;
     keyspaces = new Table<>(image.keyspaces(), Keyspace::id);
     sources = new Table<>(image.sources(), SourceGeneration::id);
     views = new Table<>(image.views(), ViewGeneration::id);
@@ -33,7 +35,18 @@ public final class ImageEditor {
 
   /** Returns the epoch that the changes will have. */
   public long getNextEpoch() {
-    return fromEpoch + 1;
+    return nextEpoch;
+  }
+
+  /** Returns the epoch of the image before the changes. */
+  public long getFromEpoch() {
+    return fromEpoch;
+  }
+
+  /** Gives the changes an epoch of at least {@code minimumEpoch}. Call it before any change. */
+  public void skipToEpoch(long minimumEpoch) {
+    nextEpoch = Math.max(nextEpoch, minimumEpoch);
+    requireNewEpoch();
   }
 
   /** Makes the command raise the epoch even if it changes no table. */

@@ -323,6 +323,32 @@ public sealed interface AdminRequest<R> {
   record CloseWriter(String source, int generation, String writer, long token)
       implements Change, SourceWrite {}
 
+  /** Returns the catalog for a backup. */
+  record ExportCatalog() implements Query<CatalogReply> {
+    @Override
+    public Class<CatalogReply> getReplyType() {
+      return CatalogReply.class;
+    }
+  }
+
+  /**
+   * Installs an exported catalog in an empty cluster, with no view readable. It changes nothing if
+   * the restore of {@code backupId} has begun and not finished.
+   *
+   * @param skippedGenerationCount how many source generation numbers to leave unused
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record BeginRestore(String backupId, byte[] catalog, int skippedGenerationCount)
+      implements Change {}
+
+  /**
+   * Records that all rows of a backup are saved, and makes its views readable in one epoch. Refused
+   * with GENERATION_NOT_READY until every shard has computed them.
+   *
+   * @param recordGap false if no write was made after the backup began
+   */
+  record FinishRestore(String backupId, boolean recordGap) implements Change {}
+
   /** Moves every replica off a store node, or with {@code cancel} lets it hold replicas again. */
   record DrainNode(String nodeId, boolean cancel) implements MembershipChange {}
 

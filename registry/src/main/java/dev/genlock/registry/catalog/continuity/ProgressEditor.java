@@ -279,6 +279,11 @@ public final class ProgressEditor {
     }
   }
 
+  /** Removes the gap with {@code reason}, whose updates are being written again. */
+  public void removeGap(String reason) {
+    reportedGaps.removeIf(gap -> gap.reason().equals(reason));
+  }
+
   private void proveEventTime(long eventMicros, long clusterMicros) {
     if (eventMicros > (provenEventTime == null ? NONE : provenEventTime.dataMicros())) {
       provenEventTime = new Arrival(eventMicros, clusterMicros);

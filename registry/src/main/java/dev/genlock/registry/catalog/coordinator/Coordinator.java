@@ -6,12 +6,14 @@ import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
@@ -126,6 +128,12 @@ public final class Coordinator {
           encodeReply(ManifestManager.expandManifest(editor, editor.getManifest(get.manifestId())));
       case AdminRequest.GetHistory get -> encodeReply(leader.stateMachine.getHistory(get));
       case AdminRequest.GetNodes _ -> encodeReply(leader.host.describeNodes());
+      case AdminRequest.ExportCatalog _ -> {
+        String clusterId = leader.host.describeNodes().clusterId();
+        List<HistoryReply.Entry> history = leader.stateMachine.getAllHistory();
+        yield leader.runInBackground(
+            () -> AdminCodec.encodeReply(CatalogExport.exportCatalog(editor, clusterId, history)));
+      }
       case AdminRequest.GetStatus get -> reportStatus(get);
       case AdminRequest.BeginLoad begin -> beginLoad(begin);
       case AdminRequest.Plan plan -> {

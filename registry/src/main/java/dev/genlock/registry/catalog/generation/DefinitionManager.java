@@ -97,7 +97,7 @@ public final class DefinitionManager {
       source =
           new SourceGeneration(
               editor.allocateTableId(),
-              editor.sources.getLastNumber(name) + 1,
+              RestoreManager.getNextSourceNumber(editor, name),
               fingerprint,
               definition,
               getOrCreateKeyspace(definition.entities()),

@@ -45,8 +45,11 @@ public final class GenerationManager {
     markWaitingViewsReady(editor);
   }
 
-  /** Marks the backfilled generations READY whose sources are complete. */
+  /** Marks the backfilled generations READY whose sources are complete and restored. */
   static void markWaitingViewsReady(CatalogEditor editor) {
+    if (editor.isRestoring()) {
+      return;
+    }
     List<String> names = new ArrayList<>();
     for (int viewId : editor.backfilledEpochs.keySet()) {
       ViewGeneration view = Objects.requireNonNull(editor.image.views.find(viewId));

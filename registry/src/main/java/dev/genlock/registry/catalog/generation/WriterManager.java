@@ -16,6 +16,7 @@ import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +62,9 @@ public final class WriterManager {
         source.id(), progress -> proofs.add(progress.addCheckpoint(writer, request)));
     for (int projectionId : source.projectionIds()) {
       editor.editProgress(projectionId, progress -> progress.addProof(proofs.getFirst()));
+    }
+    if (!Collections.disjoint(writer.getPositions().keySet(), request.positions().keySet())) {
+      RestoreManager.recordResumedWriter(editor, source.id(), writer.name());
     }
     for (Gap gap : proofs.getFirst().gaps()) {
       String name = editor.getSourceName(source.id());

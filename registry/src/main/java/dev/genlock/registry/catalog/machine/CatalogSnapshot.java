@@ -6,6 +6,7 @@ import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.GenerationRecord;
+import dev.genlock.registry.catalog.state.RestoreState;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -28,7 +30,8 @@ record CatalogSnapshot(
     List<RouteHistory> routeHistories,
     List<ReplyCache.Entry> replies,
     List<HistoryReply.Entry> history,
-    List<RecentCommand> recentCommands) {
+    List<RecentCommand> recentCommands,
+    @Nullable RestoreState restore) {
 
   static final byte FORMAT_VERSION = 1;
 
@@ -79,7 +82,8 @@ record CatalogSnapshot(
         List.copyOf(state.routeHistories().values()),
         replies,
         history,
-        recentCommands);
+        recentCommands,
+        state.restore());
   }
 
   CatalogState toState() {
@@ -91,7 +95,8 @@ record CatalogSnapshot(
         TreePMap.from(progress),
         TreePMap.from(backfilledEpochs),
         indexValues(manifests, StoredManifest::id),
-        indexValues(routeHistories, RouteHistory::deployment));
+        indexValues(routeHistories, RouteHistory::deployment),
+        restore);
   }
 
   private static <V> PSortedMap<String, V> indexValues(List<V> values, Function<V, String> getKey) {

@@ -15,6 +15,7 @@ import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
 import dev.genlock.registry.catalog.generation.ManifestManager;
+import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.WriterManager;
 import dev.genlock.registry.catalog.machine.CatalogSnapshot.RecentCommand;
@@ -52,6 +53,10 @@ public final class CatalogStateMachine {
     return auditLog.findEntries(request);
   }
 
+  public List<HistoryReply.Entry> getAllHistory() {
+    return auditLog.getEntries();
+  }
+
   /** Applies a committed command and returns the encoded reply. */
   public byte[] applyCommand(Command command, ImageEditor image, long nowMicros) {
     checkFirstAndTimely(command, nowMicros);
@@ -78,6 +83,7 @@ public final class CatalogStateMachine {
     if (key != null) {
       replies.add(new ReplyCache.Entry(key, command.requestHash(), nowMicros, reply, null));
     }
+    editor.restoredHistory.forEach(auditLog::add);
     for (CatalogEditor.Change change : editor.getChanges()) {
       auditLog.add(
           new HistoryReply.Entry(
@@ -152,6 +158,9 @@ public final class CatalogStateMachine {
           "expected epoch %d, but the registry is at epoch %d"
               .formatted(expectedEpoch, editor.getEpoch()));
     }
+    if (!isAllowedDuringRestore(command.operation())) {
+      RestoreManager.checkNotRestoring(editor);
+    }
     SourceManager.recordObservations(editor, command.evidence().sources());
     switch (command.operation()) {
       case Command.Execute execute -> {
@@ -171,6 +180,17 @@ public final class CatalogStateMachine {
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
+  }
+
+  private static boolean isAllowedDuringRestore(Command.Operation operation) {
+    return switch (operation) {
+      case Command.CompleteBackfills _, Command.RecordEvidence _ -> true;
+      case Command.Execute(AdminRequest<?> request) ->
+          request instanceof AdminRequest.BeginRestore
+              || request instanceof AdminRequest.FinishRestore
+              || request instanceof AdminRequest.MembershipChange;
+      default -> false;
+    };
   }
 
   private Object executeRequest(AdminRequest<?> request, CatalogEditor editor, Evidence evidence) {
@@ -198,6 +218,13 @@ public final class CatalogStateMachine {
       case AdminRequest.CheckpointWriter checkpoint ->
           WriterManager.checkpointWriter(editor, checkpoint);
       case AdminRequest.CloseWriter close -> WriterManager.closeWriter(editor, close);
+      case AdminRequest.BeginRestore begin ->
+          RestoreManager.beginRestore(
+              editor,
+              begin,
+              CatalogExport::decodeCatalog,
+              id -> host.createShards(editor.image, id));
+      case AdminRequest.FinishRestore finish -> RestoreManager.finishRestore(editor, finish);
       case AdminRequest.DrainNode drain -> {
         host.setDraining(editor.image, drain.nodeId(), !drain.cancel());
         editor.recordChange(

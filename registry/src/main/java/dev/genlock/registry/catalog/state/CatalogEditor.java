@@ -11,6 +11,7 @@ import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
@@ -37,6 +38,11 @@ public final class CatalogEditor {
   public PSortedMap<Integer, Long> backfilledEpochs;
   public PSortedMap<String, StoredManifest> manifests;
   public PSortedMap<String, RouteHistory> routeHistories;
+  public @Nullable RestoreState restore;
+
+  /** History entries from a backup, which precede {@link #getChanges}. */
+  public List<HistoryReply.Entry> restoredHistory = List.of();
+
   private final boolean dryRun;
   private int lastTableId;
   private final List<Change> changes = new ArrayList<>();
@@ -55,7 +61,12 @@ public final class CatalogEditor {
     this.image = image;
     this.nowMicros = nowMicros;
     this.rollbackWindowMicros = rollbackWindowMicros;
+    replaceState(state);
+  }
+
+  public void replaceState(CatalogState state) {
     lastTableId = state.lastTableId();
+    restore = state.restore();
     entities = state.entities();
     sources = state.sources();
     views = state.views();
@@ -74,12 +85,18 @@ public final class CatalogEditor {
         progress,
         backfilledEpochs,
         manifests,
-        routeHistories);
+        routeHistories,
+        restore);
+  }
+
+  /** Returns whether the rows of a backup are still being written. */
+  public boolean isRestoring() {
+    return restore != null && !restore.finished();
   }
 
   /** Returns the epoch that the registry has if the changes so far are committed. */
   public long getEpoch() {
-    return image.getNextEpoch() - (image.hasChanges() && !dryRun ? 0 : 1);
+    return image.hasChanges() && !dryRun ? image.getNextEpoch() : image.getFromEpoch();
   }
 
   public int allocateTableId() {

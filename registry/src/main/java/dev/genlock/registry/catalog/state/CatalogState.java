@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.state;
 
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -13,6 +14,7 @@ import org.pcollections.TreePMap;
  * @param progress by the id of each unretired source generation
  * @param backfilledEpochs for each BACKFILLING view generation that only waits for its source's
  *     initial load, the backfill that every shard has committed
+ * @param restore null unless the catalog came from a backup
  */
 public record CatalogState(
     int lastTableId,
@@ -22,7 +24,8 @@ public record CatalogState(
     PSortedMap<Integer, SourceProgress> progress,
     PSortedMap<Integer, Long> backfilledEpochs,
     PSortedMap<String, StoredManifest> manifests,
-    PSortedMap<String, RouteHistory> routeHistories) {
+    PSortedMap<String, RouteHistory> routeHistories,
+    @Nullable RestoreState restore) {
 
   public static final CatalogState EMPTY =
       new CatalogState(
@@ -33,5 +36,6 @@ public record CatalogState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
-          TreePMap.empty());
+          TreePMap.empty(),
+          null);
 }

@@ -1,0 +1,104 @@
+package dev.genlock.cli.backup;
+
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.GatewayOptions;
+import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.RowProgressBar;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.protocol.admin.StatusReply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Copies the catalog and then the source rows. In that order, the saved writer positions never
+ * claim a row that the backup lacks.
+ */
+@Command(
+    name = "backup",
+    description = "Save the catalog and all source rows of a serving cluster in a directory.")
+public final class BackupCommand implements Callable<Integer> {
+  @Mixin private GatewayOptions gatewayOptions;
+  @Mixin private Output output;
+
+  @Option(
+      names = {"-o", "--output"},
+      required = true,
+      paramLabel = "DIR",
+      description = "A new or empty directory.")
+  private Path outputDirectory;
+
+  @Override
+  public Integer call() throws IOException {
+    BackupIndex index;
+    try (GenlockClient client =
+            GenlockClient.connect(
+                gatewayOptions.fetchStoreAddresses(), gatewayOptions.getClientOptions());
+        RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
+      index = writeBackup(client, bar);
+    }
+    output.printResult(
+        index,
+        () ->
+            "Saved backup %s in %s: the catalog and %d rows, with every write before %s."
+                .formatted(index.id(), outputDirectory, index.countRows(), index.time()));
+    return ExitCodes.SUCCESS;
+  }
+
+  private BackupIndex writeBackup(GenlockClient client, RowProgressBar bar) throws IOException {
+    CatalogReply catalog = client.callAdmin(new AdminRequest.ExportCatalog());
+    BackupDirectory directory = BackupDirectory.create(outputDirectory);
+    StatusReply status = client.callAdmin(new AdminRequest.GetStatus(null, List.of(), List.of()));
+    bar.startPhase(
+        "Copying", status.sources().stream().mapToLong(StatusReply.Source::rowCount).sum());
+    List<BackupIndex.Source> sources = new ArrayList<>();
+    for (CatalogReply.SourceTable table : catalog.sources()) {
+      AtomicLong rowCount = new AtomicLong();
+      directory.writeRows(
+          table,
+          writeBlock ->
+              client.scan(
+                  table.keyspaceId(),
+                  table.tableId(),
+                  block -> {
+                    writeBlock.accept(block);
+                    int blockRowCount = BackupDirectory.countRows(block);
+                    rowCount.addAndGet(blockRowCount);
+                    bar.addRows(blockRowCount);
+                  }));
+      checkUnretired(client, GenerationName.parse(table.name()));
+      sources.add(new BackupIndex.Source(table, rowCount.get()));
+    }
+    BackupIndex index =
+        new BackupIndex(
+            BackupIndex.FORMAT_VERSION,
+            UUID.randomUUID().toString(),
+            catalog.clusterId(),
+            catalog.epoch(),
+            catalog.time(),
+            sources);
+    directory.writeCatalog(catalog.catalog(), index);
+    return index;
+  }
+
+  /** The scan of a dropped table ends early without an error. */
+  private static void checkUnretired(GenlockClient client, GenerationName source) {
+    if (client.callAdmin(new AdminRequest.GetSource(source.name(), source.number())).retired()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "source " + source + " was retired during the backup; start a new backup");
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.genlock.cli.backup;
+
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.GatewayOptions;
+import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.RowProgressBar;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Verifies a backup, installs its catalog, writes its rows, and then makes its views readable. */
+@Command(
+    name = "restore",
+    description =
+        "Restore a backup into a new, empty cluster of any size. After an interruption, run it again.")
+public final class RestoreCommand implements Callable<Integer> {
+  /** Half of the client's write buffer, above which it refuses writes. */
+  private static final long MAX_UNSAVED_BYTES = 32 << 20;
+
+  private static final Duration BACKFILL_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private record UnsavedBlock(CompletableFuture<Void> saved, int byteCount) {}
+
+  @Mixin private GatewayOptions gatewayOptions;
+  @Mixin private Output output;
+
+  @Parameters(paramLabel = "DIR", description = "The directory that genlock backup wrote.")
+  private Path backupDirectory;
+
+  @Option(
+      names = "--no-gap",
+      description =
+          "Record no gap in the sources. Use it only if every writer was stopped before the backup began.")
+  private boolean noGap;
+
+  @Option(
+      names = "--skip-generations",
+      paramLabel = "N",
+      defaultValue = "100",
+      description =
+          "Leave N source generation numbers unused, because the old cluster may have issued them after the backup. Default: ${DEFAULT-VALUE}.")
+  private int skippedGenerationCount;
+
+  private final ArrayDeque<UnsavedBlock> unsavedBlocks = new ArrayDeque<>();
+  private long unsavedBytes;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    BackupDirectory directory = BackupDirectory.open(backupDirectory);
+    BackupIndex index = directory.readIndex();
+    byte[] catalog = directory.readCatalog();
+    try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
+      bar.startPhase("Verifying", index.countRows());
+      for (BackupIndex.Source source : index.sources()) {
+        directory.readRows(source.table(), _ -> {});
+        bar.addRows(source.rowCount());
+      }
+      try (GenlockClient client =
+          GenlockClient.connect(
+              gatewayOptions.fetchStoreAddresses(), gatewayOptions.getClientOptions())) {
+        client.callAdmin(
+            new AdminRequest.BeginRestore(index.id(), catalog, skippedGenerationCount));
+        bar.startPhase("Writing", index.countRows());
+        for (BackupIndex.Source source : index.sources()) {
+          directory.readRows(
+              source.table(), block -> writeBlock(client, source.table().keyspaceId(), block, bar));
+        }
+        unsavedBlocks.forEach(block -> block.saved().join());
+        finishRestore(client, index.id());
+      }
+    }
+    output.printResult(index, () -> formatResult(index));
+    return ExitCodes.SUCCESS;
+  }
+
+  private void writeBlock(GenlockClient client, int keyspaceId, byte[] block, RowProgressBar bar) {
+    while (!unsavedBlocks.isEmpty() && unsavedBytes + block.length > MAX_UNSAVED_BYTES) {
+      UnsavedBlock oldest = unsavedBlocks.removeFirst();
+      oldest.saved().join();
+      unsavedBytes -= oldest.byteCount();
+    }
+    int rowCount = BackupDirectory.countRows(block);
+    CompletableFuture<Void> saved =
+        client
+            .writeBlockAsync(keyspaceId, block, ClientRequest.WriteKind.LOAD, null)
+            .thenRun(() -> bar.addRows(rowCount));
+    unsavedBlocks.add(new UnsavedBlock(saved, block.length));
+    unsavedBytes += block.length;
+  }
+
+  private void finishRestore(GenlockClient client, String backupId) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + BACKFILL_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        client.callAdmin(new AdminRequest.FinishRestore(backupId, !noGap));
+        return;
+      } catch (GenlockException e) {
+        if (e.getCode() != ErrorCode.GENERATION_NOT_READY
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private String formatResult(BackupIndex index) {
+    String text =
+        "Restored backup %s: the catalog and %d rows. Restart the clients of the old cluster."
+            .formatted(index.id(), index.countRows());
+    return noGap
+        ? text
+        : "%s%nEach source has a gap from %s, until its writers resume or a snapshot is loaded with --mode replace."
+            .formatted(text, index.time());
+  }
+}

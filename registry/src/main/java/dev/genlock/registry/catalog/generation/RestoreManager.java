@@ -1,0 +1,230 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.RestoreState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * Owns the restore of a backup. Between its beginning and its finish every maintained view is
+ * BACKFILLING and the catalog accepts no other change, so missing rows are never served.
+ */
+public final class RestoreManager {
+  /** The old cluster went on issuing epochs, which name promotions and fence writers. */
+  private static final long SKIPPED_EPOCH_COUNT = 1_000_000;
+
+  private static final int MAX_SKIPPED_GENERATION_COUNT = 10_000;
+
+  /** The decoded catalog of a backup that began at {@code timeMicros}. */
+  public record BackupCatalog(
+      long timeMicros, ClusterImage image, CatalogState state, List<HistoryReply.Entry> history) {}
+
+  private RestoreManager() {}
+
+  public static void checkNotRestoring(CatalogEditor editor) {
+    if (editor.isRestoring()) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_NOT_READY,
+          "the restore of backup %s has not finished; if it was interrupted, run it again"
+              .formatted(Objects.requireNonNull(editor.restore).backupId()));
+    }
+  }
+
+  /** Installs the catalog. {@code createShards} adds the shards of a keyspace, given its id. */
+  public static void beginRestore(
+      CatalogEditor editor,
+      AdminRequest.BeginRestore request,
+      Function<byte[], BackupCatalog> decodeCatalog,
+      IntFunction<List<Integer>> createShards) {
+    int skippedCount = request.skippedGenerationCount();
+    if (skippedCount < 0 || skippedCount > MAX_SKIPPED_GENERATION_COUNT) {
+      throw GenlockException.invalidArgument(
+          "the number of generations to skip is %d; expected 0 to %d"
+              .formatted(skippedCount, MAX_SKIPPED_GENERATION_COUNT));
+    }
+    if (isRestoring(editor, request.backupId())) {
+      return;
+    }
+    checkEmpty(editor);
+    BackupCatalog backup = decodeCatalog.apply(request.catalog());
+    editor.image.skipToEpoch(backup.image().epoch() + SKIPPED_EPOCH_COUNT);
+    editor.replaceState(backup.state());
+    editor.backfilledEpochs = CatalogState.EMPTY.backfilledEpochs();
+    editor.restoredHistory = backup.history();
+    editor.restore =
+        new RestoreState(
+            request.backupId(),
+            backup.timeMicros(),
+            false,
+            computeSourceNumberFloor(editor, skippedCount),
+            List.of());
+    for (Keyspace keyspace : backup.image().keyspaces().values()) {
+      editor.image.keyspaces.put(keyspace.withShards(createShards.apply(keyspace.id()), null));
+    }
+    for (SourceGeneration source : backup.image().sources().values()) {
+      editor.image.sources.put(source);
+      fenceWriters(editor, source);
+    }
+    for (ViewGeneration view : backup.image().views().values()) {
+      editor.image.views.put(
+          view.state().isMaintained()
+              ? view.withState(GenerationState.BACKFILLING, editor.image.getNextEpoch())
+              : view);
+    }
+    backup.image().deployments().values().forEach(editor.image.deployments::put);
+    editor.recordChange("begin restore", "backup " + request.backupId(), List.of());
+  }
+
+  public static void finishRestore(CatalogEditor editor, AdminRequest.FinishRestore request) {
+    if (!isRestoring(editor, request.backupId())) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "no restore of backup "
+              + GenlockException.formatValue(request.backupId())
+              + " is in progress");
+    }
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      if (view.state().isMaintained() && !editor.backfilledEpochs.containsKey(view.id())) {
+        throw new GenlockException(
+            ErrorCode.GENERATION_NOT_READY,
+            "the backfill of "
+                + editor.getViewName(view.id())
+                + " has not finished on every shard");
+      }
+    }
+    RestoreState restore = Objects.requireNonNull(editor.restore);
+    List<RestoreState.PendingWriter> pendingWriters = new ArrayList<>();
+    if (request.recordGap()) {
+      Gap gap =
+          new Gap(
+              Math.min(restore.backupMicros(), editor.nowMicros),
+              editor.nowMicros,
+              describeGap(restore));
+      for (SourceGeneration source : editor.image.sources.getAll().values()) {
+        editor.editProgress(source.id(), progress -> progress.addGap(gap));
+        pendingWriters.addAll(listResumableWriters(editor, source));
+      }
+    }
+    editor.restore = restore.withFinished(pendingWriters);
+    editor.recordChange(
+        "finish restore",
+        "backup " + restore.backupId() + (request.recordGap() ? "" : " (no gap)"),
+        List.of());
+    GenerationManager.markWaitingViewsReady(editor);
+  }
+
+  /** Ends the restore's gap in each generation whose last pending writer has now resumed. */
+  static void recordResumedWriter(CatalogEditor editor, int sourceId, String writerName) {
+    RestoreState restore = editor.restore;
+    if (restore == null) {
+      return;
+    }
+    List<RestoreState.PendingWriter> remaining = new ArrayList<>(restore.pendingWriters());
+    for (RestoreState.PendingWriter writer : restore.pendingWriters()) {
+      if (writer.sourceId() == sourceId && writer.name().equals(writerName)) {
+        remaining.remove(writer);
+        if (editor.progress.containsKey(writer.fedId())
+            && remaining.stream().noneMatch(other -> other.fedId() == writer.fedId())) {
+          editor.editProgress(writer.fedId(), progress -> progress.removeGap(describeGap(restore)));
+        }
+      }
+    }
+    editor.restore = restore.withFinished(remaining);
+  }
+
+  /** Returns the number of a new generation of the source {@code name}. */
+  static int getNextSourceNumber(CatalogEditor editor, String name) {
+    return Math.max(editor.sources.getLastNumber(name), getSourceNumberFloor(editor)) + 1;
+  }
+
+  private static int getSourceNumberFloor(CatalogEditor editor) {
+    return editor.restore == null ? 0 : editor.restore.sourceNumberFloor();
+  }
+
+  /** A producer names {@code source@N}, so an N issued after the backup must not change meaning. */
+  private static int computeSourceNumberFloor(CatalogEditor editor, int skippedCount) {
+    int floor = getSourceNumberFloor(editor);
+    return skippedCount == 0
+        ? floor
+        : skippedCount
+            + editor.sources.allIds().keySet().stream()
+                .mapToInt(GenerationName::number)
+                .reduce(floor, Math::max);
+  }
+
+  private static boolean isRestoring(CatalogEditor editor, String backupId) {
+    return editor.isRestoring()
+        && Objects.requireNonNull(editor.restore).backupId().equals(backupId);
+  }
+
+  private static void checkEmpty(CatalogEditor editor) {
+    RestoreState restore = editor.restore;
+    if (restore != null || !editor.entities.isEmpty() || !editor.sources.byId().isEmpty()) {
+      String content =
+          restore == null
+              ? "has definitions"
+              : (restore.finished()
+                      ? "is already restored from backup "
+                      : "is being restored from backup ")
+                  + restore.backupId();
+      throw new GenlockException(
+          ErrorCode.CONFLICT, "a restore needs a new, empty cluster, but this one " + content);
+    }
+  }
+
+  /** A session of the old cluster is ahead of its restored positions, so it must open again. */
+  private static void fenceWriters(CatalogEditor editor, SourceGeneration source) {
+    long token = editor.image.getNextEpoch();
+    Map<String, Long> tokens = new TreeMap<>();
+    for (WriterState writer : editor.getProgress(source.id()).writers().values()) {
+      editor.editProgress(
+          source.id(),
+          progress ->
+              progress.putWriter(writer.withSession(token, writer.open(), editor.nowMicros)));
+      tokens.put(writer.name(), token);
+    }
+    editor.image.sources.put(source.withWriterTokens(tokens));
+  }
+
+  /** Returns the open writers that feed {@code fed}, or none if one of them has no positions. */
+  private static List<RestoreState.PendingWriter> listResumableWriters(
+      CatalogEditor editor, SourceGeneration fed) {
+    List<SourceGeneration> feeders = new ArrayList<>(editor.getSuccessors(fed));
+    feeders.removeIf(successor -> !successor.projectionIds().contains(fed.id()));
+    feeders.add(fed);
+    List<RestoreState.PendingWriter> writers = new ArrayList<>();
+    for (SourceGeneration feeder : feeders) {
+      for (WriterState writer : editor.getProgress(feeder.id()).writers().values()) {
+        if (writer.open()) {
+          if (writer.getPositions().isEmpty()) {
+            return List.of();
+          }
+          writers.add(new RestoreState.PendingWriter(feeder.id(), writer.name(), fed.id()));
+        }
+      }
+    }
+    return writers;
+  }
+
+  private static String describeGap(RestoreState restore) {
+    return "the writes after backup " + restore.backupId() + " were not restored";
+  }
+}

@@ -1,0 +1,69 @@
+package dev.genlock.registry.catalog.machine;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.catalog.generation.RestoreManager;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.PackedValue;
+import dev.genlock.registry.consensus.ConsensusLog;
+import java.util.List;
+
+/** The catalog as a backup holds it: the snapshot, and the image without nodes and rosters. */
+public final class CatalogExport {
+  private static final byte FORMAT_VERSION = 1;
+
+  /** A restore commits the catalog as one log entry, of which the rest is far below 64 KiB. */
+  private static final int MAX_BYTE_COUNT = ConsensusLog.MAX_ENTRY_BYTES - (64 << 10);
+
+  record Content(long timeMicros, ImageDelta image, CatalogSnapshot snapshot) {}
+
+  private CatalogExport() {}
+
+  /** Encodes the state of {@code editor}, a private copy, on any thread. */
+  public static CatalogReply exportCatalog(
+      CatalogEditor editor, String clusterId, List<HistoryReply.Entry> history) {
+    RestoreManager.checkNotRestoring(editor);
+    ImageEditor image = new ImageEditor(ClusterImage.EMPTY);
+    image.skipToEpoch(editor.getEpoch());
+    editor.image.keyspaces.getAll().values().forEach(image.keyspaces::put);
+    editor.image.sources.getAll().values().forEach(image.sources::put);
+    editor.image.views.getAll().values().forEach(image.views::put);
+    editor.image.deployments.getAll().values().forEach(image.deployments::put);
+    CatalogSnapshot snapshot = CatalogSnapshot.of(editor.toState(), List.of(), history, List.of());
+    byte[] bytes =
+        MessageCodec.encodeVersioned(
+            FORMAT_VERSION,
+            PackedValue.pack(new Content(editor.nowMicros, image.toDelta(), snapshot)));
+    if (bytes.length > MAX_BYTE_COUNT) {
+      throw GenlockException.limitExceeded(
+          "the compressed catalog has %d bytes; the limit for a backup is %d"
+              .formatted(bytes.length, MAX_BYTE_COUNT));
+    }
+    List<CatalogReply.SourceTable> sources =
+        editor.image.sources.getAll().values().stream()
+            .map(
+                source ->
+                    new CatalogReply.SourceTable(
+                        editor.getSourceName(source.id()), source.keyspaceId(), source.id()))
+            .toList();
+    return new CatalogReply(
+        clusterId, editor.getEpoch(), Timestamps.toInstant(editor.nowMicros), sources, bytes);
+  }
+
+  static RestoreManager.BackupCatalog decodeCatalog(byte[] bytes) {
+    Content content =
+        MessageCodec.decodeVersioned(FORMAT_VERSION, bytes, PackedValue.class)
+            .unpack(Content.class);
+    return new RestoreManager.BackupCatalog(
+        content.timeMicros(),
+        ClusterImage.EMPTY.apply(content.image()),
+        content.snapshot().toState(),
+        content.snapshot().history());
+  }
+}

@@ -1,0 +1,153 @@
+package dev.genlock.registry.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.admin.WriterReply;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Exports this fixture's catalog, and restores it in {@code target}. */
+class RestoreTest extends CatalogFixture {
+  private static final String SETTINGS = "initial_load: none, max_lag: never";
+  private static final AdminRequest.FinishRestore FINISH =
+      new AdminRequest.FinishRestore("backup", true);
+
+  private final CatalogFixture target = new CatalogFixture() {};
+  private String oldManifest;
+  private String newManifest;
+  private long promotionEpoch;
+
+  @BeforeEach
+  void promoteTwice() {
+    for (int divisor = 1; divisor <= 4; divisor++) {
+      applyAndBackfill(formatSource(SETTINGS) + formatView("prep", divisor, "2h"));
+    }
+    call(new AdminRequest.RetireView("prep", 3, false));
+    call(new AdminRequest.StopView("prep", 4, false));
+    oldManifest = createManifest("prep@1:*");
+    newManifest = createManifest("prep@2:*");
+    promote("eta", oldManifest);
+    promotionEpoch = promote("eta", newManifest);
+  }
+
+  @Test
+  void viewsBecomeReadableOnlyWhenTheRestoreFinishes() {
+    AdminRequest.BeginRestore begin = createBegin(100);
+    target.call(begin);
+    target.assertRefused(ErrorCode.GENERATION_NOT_READY, FINISH).contains("prep@1");
+    target.completeBackfills();
+
+    assertThat(target.getState("prep", 2)).isEqualTo(GenerationState.BACKFILLING);
+    for (AdminRequest<?> request :
+        List.of(
+            createRollback("eta"),
+            createApply(formatSource(SETTINGS)),
+            new AdminRequest.OpenWriter("stats", 1, "kafka"),
+            new AdminRequest.ExportCatalog())) {
+      target.assertRefused(ErrorCode.GENERATION_NOT_READY, request).contains("restore of backup");
+    }
+    target.assertRefused(
+        ErrorCode.CONFLICT, new AdminRequest.BeginRestore("other", begin.catalog(), 0));
+    target.call(begin);
+    target.call(new AdminRequest.FinishRestore("backup", false));
+
+    assertThat(IntStream.rangeClosed(1, 4).mapToObj(number -> target.getState("prep", number)))
+        .containsExactly(
+            GenerationState.READY,
+            GenerationState.READY,
+            GenerationState.RETIRED,
+            GenerationState.LAPSED);
+    assertThat(target.call(new AdminRequest.GetHistory(null, 0)).entries())
+        .endsWith(
+            call(new AdminRequest.GetHistory(null, 0))
+                .entries()
+                .toArray(HistoryReply.Entry[]::new));
+    assertThat(target.getActiveManifest("eta")).isEqualTo(newManifest);
+    target.call(new AdminRequest.Rollback(null, promotionEpoch, null, false));
+    assertThat(target.getActiveManifest("eta")).isEqualTo(oldManifest);
+    target.assertRefused(ErrorCode.CONFLICT, begin).contains("already restored");
+  }
+
+  @Test
+  void clusterWithDefinitionsRefusesARestore() {
+    assertRefused(ErrorCode.CONFLICT, createBegin(100)).contains("empty cluster");
+  }
+
+  @Test
+  void sourceNumbersAndEpochsIssuedAfterTheBackupAreNotReused() {
+    AdminRequest.BeginRestore begin = createBegin(100);
+    DefinitionsReply lost = apply(formatSource(SETTINGS, "lost"));
+    restore(begin);
+
+    DefinitionsReply reply = target.apply(formatSource(SETTINGS, "other"));
+
+    assertThat(lost.sources().getFirst().generation()).isEqualTo(2);
+    assertThat(reply.sources().getFirst().generation()).isEqualTo(102);
+    assertThat(reply.epoch()).isGreaterThan(lost.epoch() + 900_000);
+    target.assertRefused(ErrorCode.NOT_FOUND, new AdminRequest.OpenWriter("stats", 2, "kafka"));
+  }
+
+  @Test
+  void gapRefusesARollbackUntilASnapshotIsLoaded() {
+    restore(createBegin(100));
+    target
+        .assertRefused(ErrorCode.GENERATION_NOT_MAINTAINED, createRollback("eta"))
+        .contains("were not restored");
+
+    target.load(1, target.getNow(), target.getNow(), true);
+
+    assertThat(target.rollBack("eta")).isEqualTo(oldManifest);
+  }
+
+  @Test
+  void gapEndsWhenEveryWriterHasResumedFromItsPositions() {
+    applyAndBackfill(formatSource(SETTINGS, "wider"));
+    long oldToken = call(new AdminRequest.OpenWriter("stats", 2, "first")).token();
+    call(createCheckpoint("first", oldToken, "p0"));
+    call(
+        createCheckpoint(
+            "second", call(new AdminRequest.OpenWriter("stats", 2, "second")).token(), "p1"));
+    restore(createBegin(100));
+
+    target.assertRefused(ErrorCode.WRITER_FENCED, createCheckpoint("first", oldToken, "p0"));
+    WriterReply first = target.call(new AdminRequest.OpenWriter("stats", 2, "first"));
+    assertThat(first.positions()).isEqualTo(Map.of("p0", 7L));
+    target.call(createCheckpoint("first", first.token(), "p0"));
+    assertThat(target.getStatus().sources())
+        .hasSize(2)
+        .allMatch(source -> source.gaps().size() == 1);
+    target.call(
+        createCheckpoint(
+            "second",
+            target.call(new AdminRequest.OpenWriter("stats", 2, "second")).token(),
+            "p1"));
+
+    assertThat(target.getStatus().sources()).allMatch(source -> source.gaps().isEmpty());
+    assertThat(target.rollBack("eta")).isEqualTo(oldManifest);
+  }
+
+  private AdminRequest.BeginRestore createBegin(int skippedGenerationCount) {
+    return new AdminRequest.BeginRestore(
+        "backup", call(new AdminRequest.ExportCatalog()).catalog(), skippedGenerationCount);
+  }
+
+  private void restore(AdminRequest.BeginRestore begin) {
+    target.call(begin);
+    target.completeBackfills();
+    target.call(FINISH);
+  }
+
+  private static AdminRequest.CheckpointWriter createCheckpoint(
+      String writer, long token, String partition) {
+    return new AdminRequest.CheckpointWriter(
+        "stats", 2, writer, token, Map.of(partition, 7L), null, List.of(), 0, null);
+  }
+}
