@@ -1,5 +1,6 @@
 package dev.genlock.cli.cluster;
 
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
@@ -15,6 +16,8 @@ public final class ServerJvmOptions {
       // The command itself reports the error, or shows the help.
       return;
     }
-    System.out.println(String.join(" ", options.getResources().createJvmOptions()));
+    List<String> overrides =
+        List.of(System.getenv().getOrDefault("GENLOCK_JAVA_OPTS", "").split("\\s+", -1));
+    System.out.println(String.join(" ", options.getResources().createJvmOptions(overrides)));
   }
 }

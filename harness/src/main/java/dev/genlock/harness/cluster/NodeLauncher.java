@@ -65,11 +65,7 @@ final class NodeLauncher {
         NodeResources.computeShare(
             node.role(), options, NodeResources.getUsableMemoryBytes(), processorCount);
     List<String> jvmOptions = new ArrayList<>(List.of(marker));
-    jvmOptions.addAll(resources.createJvmOptions());
-    if (options.jvmOptions().stream().anyMatch(option -> option.startsWith("-Xmx"))) {
-      // The JVM refuses to start if the soft limit is above the overriding maximum.
-      jvmOptions.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize="));
-    }
+    jvmOptions.addAll(resources.createJvmOptions(options.jvmOptions()));
     jvmOptions.addAll(options.jvmOptions());
     command.addAll(node.hosts().getCommandPrefix(node.getId()));
     command.addAll(JavaCommand.createCommand(jvmOptions));

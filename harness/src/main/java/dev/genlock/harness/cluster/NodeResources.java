@@ -58,7 +58,8 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
     return Math.max(memoryBytes / 2, memoryBytes - 2 * getHeapBytes());
   }
 
-  public List<String> createJvmOptions() {
+  /** Returns the options that precede the user's {@code overrides} on the command line. */
+  public List<String> createJvmOptions(List<String> overrides) {
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -88,6 +89,11 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
               "-Xmn32m",
               "-XX:+AlwaysPreTouch",
               "-XX:+UseTransparentHugePages"));
+    }
+    if (overrides.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+      // The JVM refuses to start if one of these is above the overriding maximum.
+      options.removeIf(
+          option -> option.startsWith("-XX:SoftMaxHeapSize=") || option.startsWith("-Xms"));
     }
     return options;
   }

@@ -2,6 +2,7 @@ package dev.genlock.harness.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,5 +35,17 @@ class NodeResourcesTest {
 
     assertThat(store.getHeapBytes() + store.getTableMemoryBytes())
         .isLessThanOrEqualTo(store.memoryBytes() - GIB / 4);
+  }
+
+  @Test
+  void overridingTheMaximumHeapDropsTheSizesDerivedFromIt() {
+    for (int processorCount : new int[] {1, 8}) {
+      NodeResources resources = new NodeResources(NodeRole.STORE, 16L << 30, processorCount);
+      String derivedSize = "-Xms.*|-XX:SoftMaxHeapSize.*";
+      assertThat(resources.createJvmOptions(List.of()))
+          .anyMatch(option -> option.matches(derivedSize));
+      assertThat(resources.createJvmOptions(List.of("-Xmx256m")))
+          .noneMatch(option -> option.matches(derivedSize));
+    }
   }
 }
