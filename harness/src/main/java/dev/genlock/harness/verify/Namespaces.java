@@ -53,14 +53,24 @@ public final class Namespaces {
         ip link set eth0 up; ip route add default via $3"
       """;
 
+  /** The connection is refused at once, unless this machine drops forwarded packets. */
+  private static final String PROBE =
+      """
+      add_host first 10.213.0.2 $1
+      add_host second 10.213.0.3 $1
+      nsenter --net=/run/netns/first timeout 5 bash -c '</dev/tcp/10.213.0.3/9' 2>/dev/null ||
+        [ $? = 1 ] || { echo no packet passes between two namespaces; exit 1; }
+      ip rule add from 10.213.0.2 blackhole
+      """;
+
   private final Map<String, String> hosts = new LinkedHashMap<>();
   private int nextRulePriority = 1;
 
   /** Returns why this machine cannot run a process under {@link #UNSHARE_COMMAND}, if it cannot. */
   public static Optional<String> findObstacle() {
     List<String> command = new ArrayList<>(UNSHARE_COMMAND);
-    String script = SET_UP_ROUTER + "\n" + ADD_HOST + "ip rule add from $2 blackhole";
-    command.addAll(createShellCommand(script, "probe", "10.213.0.2", ROUTER_HOST));
+    String script = SET_UP_ROUTER + "\nadd_host() {\n" + ADD_HOST + "}\n" + PROBE;
+    command.addAll(createShellCommand(script, ROUTER_HOST));
     try {
       Commands.run(command.toArray(String[]::new));
       return Optional.empty();

@@ -1,0 +1,102 @@
+# Fault testing on real processes
+
+The simulator runs the protocol classes, but not Ratis, Netty, the disk files, real threads or the gateway. The question was whether the
+promises hold with those. The check was made independently of the code's authors: by `genlock verify`, by a run on 14 machines, and by
+reading the replication, lease, witness, resharding, catalog and client code for counterexamples.
+
+## How faults are injected
+
+| Option | Verdict |
+|---|---|
+| A TCP proxy per link | Not built. A node advertises the address that it listens on, and on loopback a proxy cannot tell which node is connecting. |
+| Network namespaces made as root | Needs privilege, and leaves interfaces behind after a crash. |
+| The whole run inside one user, network, mount and pid namespace | Chosen. A routing rule drops one direction of one pair, a tmpfs can be filled, and the kernel removes everything when the run ends. |
+
+The cost is that disks are in memory, so local runs say nothing about `fsync`. Wall clocks are stepped with libfaketime.
+
+## Findings
+
+No recorded history broke P1 to P7. Findings 1 and 2 are wrong answers that were found by reading; the runs never hit them.
+
+| | Finding | Found by | Fix | Test that failed before |
+|---|---|---|---|---|
+| 1 | A node waited 2 s for a renewal and then answered from its old image, on which its 3 s lease still held. Cut off from the registry, it called an acknowledged generation `NOT_FOUND`, and could refuse an admitted route. | Reading | It answers `UNAVAILABLE`. | `ScenarioTest.nodeWithoutTheRegistry...` |
+| 2 | A primary applied an entry with none of its rows pending. A read loop could return a write from one generation, and a later read the previous row from another. The simulator interleaves threads only at clock reads, so it cannot see this. | Reading | The rows are pending during the apply. This adds one hash pass per entry on the primary, whose cost was not measured. | `PrimaryApplyTest` |
+| 3 | A registry node with a damaged file exited with a stack trace and needed an operator. It had no code for a full disk, and its identity file had no checksum. | Run 3 | `RegistrySupervisor` | Run 3; now `RegistrySupervisorTest` |
+| 4 | That fix missed Ratis's list of voters, which has no checksum. | Run 5 | The file is validated, and a contradiction with the log counts as damage. | Run 5; now `RegistrySupervisorTest` |
+| 5 | A primary that had been removed from `readers` kept proposing. Each rejection was a new epoch, which triggered the next proposal. | The simulator's log: about 1,600 lines in 100 seeds, nearly all rejections | It does not propose. The same seeds log no rejection. | None of its own |
+| 6 | Killing the registry leader 4 s after a wiped voter had rejoined failed 655 of 9,686 reads. The new voter reported ready before it had applied the log, and such a node cannot witness. That it was still behind is an inference: nothing logs it. | Run 6 | A node is ready only once it has caught up. | `RatisLogTest.restartedMember...` |
+| 7 | In the same round, reads that began during a lapse of about 1 s timed out after it had ended, because the retry budget covers a tenth of the calls. | Run 6 | One retry outside the budget, once another read has succeeded | `ReadRoutingTest.completesTheWaitingReads...` |
+
+Three statements in the docs were out of date: refusals are kept under their idempotency key, a gateway read has 2 s, and a corrupt
+registry disk needs no operator.
+
+Left as they are:
+
+- A client that takes its updates from an isolated node learns of the new primaries only when that node's 3 s lease ends, so its writes
+  stalled for 3.1 to 3.5 s instead of 1.4 s. Failing pings after the 1.2 s reader lease would shorten that, but would make every client
+  resubscribe during any short lapse.
+- A flipped bit in the disk id of a voter in `raft-meta.conf` is unnoticed once the log no longer holds that entry. That node then cannot
+  reach that voter, which costs availability but no majority.
+
+Wrong guesses and faults of the harness:
+
+- 127 failed reads seemed to follow a leader's death in run 2. They had begun during the previous round's partition. Calls now count for
+  the round in which they began, which moves the artifact: reads just before a `kill_all` count against the round before it.
+- `full_registry_disk` tested nothing in runs 4 to 6, because Ratis preallocates its segment. It now lasts until the node reports it, which took 140 s.
+- Some corruptions in run 4 hit quarantined files.
+- The first test for finding 1 passed without the fix: closing the registry took so long that the lease ended first.
+
+## Local runs
+
+3 registry and 4 store nodes on a shared 32-core machine whose load average was 15 to 56. `small.yaml` is 1,000 reads/s and 500 writes/s.
+
+| Run | Seed, workload | Faults | Calls | Result |
+|---|---|---|---|---|
+| 1 | 1, small | All; ended in round 2 | 25,772 | Failed in the harness: it took a node that was still starting for one that had exited. |
+| 2 | 1, small | 22 kinds, once each | 508,565 | Passed |
+| 3 | 1, tiny | `corrupt_registry_file` | 5,750 | Failed: finding 3 |
+| 4 | 1, tiny | Full and corrupt disks, 16 rounds | 109,346 | Passed |
+| 5 | 2, small | All; ended in round 19 | 414,038 | Failed: finding 4 |
+| 6 | 2, small | All, then overlapping; 15 minutes | 1,428,095 | No violation, but findings 6 and 7 |
+| 7 | 1, small | Both full disks, until reported | 336,351 | Passed with no failed read |
+
+In these runs one store node that was killed, paused, isolated, wiped, restored, full or corrupt failed no read, and the slowest write took
+1.1 to 2.0 s. A store node that stayed down was rebuilt elsewhere within about 45 s, 30 s of which is the replacement delay. A restart
+of all nodes, which were down for up to 8 s, stalled writes for 18 to 30 s; in two such rounds of run 6, 32 writes reached their 30 s timeout.
+
+The short run in `VerifyEndToEndTest` took 85 s as a command and 100 s as a test, on two cores that other jobs also used.
+
+## Fourteen machines
+
+Commit 8ba270b, which has the fixes for findings 1, 2, 3 and 5. There were 5 registry and 6 store nodes on 2-core virtual machines, with
+round trips of about 2 ms. One machine ran the scenario (about 2,700 reads/s and 750 writes/s) and the operator. One ran a gateway and two
+more readers, and was itself paused and cut off. One ran `genlock bench` at 20,000 vectors/s and 5,000 rows/s, which checks its own answers.
+
+Faults were drawn at random for 30 minutes, one at a time, about 8 s apart and without waiting for recovery. A power loss dropped all unsynced writes.
+
+| Fault | Times |
+|---|---|
+| Power loss of one node; two; three registry nodes; all eleven | 13; 18; 2; 7 |
+| Of those seven: with a wiped store disk; with an old registry disk and an old store disk | 2; 1 |
+| Also | Two-way and one-way partitions, pauses, wiped, old, corrupt and full disks, clock steps of up to a day, 15% packet loss, disks capped at 20 operations/s |
+
+| Check | Calls | Violations |
+|---|---|---|
+| The scenario's machine alone, with a clock uncertainty of 50 µs | 5,686,247 | 0 |
+| Merged with the second machine, 50 ms | 6,021,009 | 0 |
+| `genlock bench` | 18,790 vectors/s for 31 minutes | 0 wrong answers |
+
+All 1,016,663 valid writes were acknowledged within their 30 s, and 1.5% of the scenario's reads were unavailable. Of the benchmark's reads,
+which have a 1 s timeout, 93.9% succeeded, and 120 of its 186 windows reached 99.9%. A power loss of all nodes stalled writes for 15 to 20 s.
+The registry leader alone was paused, cut off, restored or wiped six times, and none of those windows had a failed read in the scenario.
+
+Not every fault of one store node was free of failed reads. With one node cut off from all servers but one, and still reachable by clients, up
+to 1% of the scenario's reads failed in a window, and writes stalled for up to 3.5 s. A fifth of the scenario's reads are of revoked or stopped routes, whose
+refusal needs the registry; that these were the failed ones was not confirmed. The target of 99.9% at 60% of capacity was not measured here.
+
+A check of the first 10 minutes, cut from the open history file, reported three P2 violations. All were reads within 12 ms of each other at the very end of the cut, whose
+write had not completed yet, and the whole history has none. That is why `HistoryFile` refuses a file that was not closed.
+
+A local `genlock verify` on one of those machines never formed its cluster, because that machine drops packets that are forwarded between
+namespaces. The command now probes for that, and reports the faults that need namespaces as not injected.
