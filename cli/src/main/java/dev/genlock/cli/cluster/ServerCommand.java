@@ -115,7 +115,7 @@ public final class ServerCommand implements Callable<Integer> {
             requireOption(options.dataDirectory, "--data-dir"),
             options.host,
             Objects.requireNonNullElse(
-                options.threadCount, Math.max(1, resources.processorCount() / 2)),
+                options.threadCount, Math.ceilDiv(3 * resources.processorCount(), 4)),
             credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     StoreServer server = StoreServer.start(settings, meters);
