@@ -100,3 +100,16 @@ write had not completed yet, and the whole history has none. That is why `Histor
 
 A local `genlock verify` on one of those machines never formed its cluster, because that machine drops packets that are forwarded between
 namespaces. The command now probes for that, and reports the faults that need namespaces as not injected.
+
+## After the last fixes
+
+Commit 9899120, `genlock verify --secure --set seed=3 --duration 600`, with a load average of up to 68 on the machine. All 25 faults ran once,
+and 13 more rounds followed. **1,067,717 calls, no violation**, and every round ended with all replicas rebuilt.
+
+- The registry leader was killed, paused or cut off in 7 rounds, twice during a promotion. No read failed.
+- In the two rounds that isolated a store node, 186 and 193 of about 8,700 reads were unavailable. Each of the Java clients' failed reads around those
+  rounds was of a stopped or revoked route, and timed out instead of being refused. That is what a client does whose updates come from the isolated node.
+- A restart of all nodes stalled writes for 28 to 30 s at that load.
+
+Two more things went wrong on the way. Commit 6f31043 set a soft heap limit above the heap that `verify` gives its nodes, so that none started until
+9a10471. The short test took 115 s on two cores at a load average of 68; it was not timed on a quiet machine.
