@@ -10,6 +10,18 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 60;
 
+  /**
+   * Without the commit index check in {@code Primary.proposeRoster}, both seeds read stale rows.
+   */
+  @Test
+  void replicaThatIsReplacedWhileJoiningCatchesUpBeforeItReads() {
+    List<String> failures = new ArrayList<>();
+    for (long seed : new long[] {5407, 31191}) {
+      SeedRunner.runSeeds(seed, 1, 1, 1, result -> failures.addAll(result.failures()));
+    }
+    assertThat(failures).isEmpty();
+  }
+
   @Test
   void keepsEveryPromiseUnderFaults() {
     List<String> failures = new ArrayList<>();

@@ -10,9 +10,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatusWindowTest {
-  private static final int NODE_COUNT = 500;
+  private static final int STORE_COUNT = 500;
 
-  private final TestRegistry registry = new TestRegistry(NODE_COUNT);
+  private final TestRegistry registry = new TestRegistry(STORE_COUNT);
   private final List<String> answeredIds = new ArrayList<>();
 
   @Test
@@ -33,7 +33,7 @@ class StatusWindowTest {
     requestAllStatuses();
     registry.loop.runForMillis(250);
 
-    assertThat(answeredIds).hasSize(NODE_COUNT - silentStores.size()).doesNotHaveDuplicates();
+    assertThat(answeredIds).hasSize(STORE_COUNT - silentStores.size()).doesNotHaveDuplicates();
   }
 
   private void requestAllStatuses() {

@@ -314,7 +314,8 @@ public final class Primary {
           PeerStream stream = getStream(nodeId);
           // A replica is dropped or demoted only under a newer roster than it last acknowledged,
           // and that makes the compare-and-set fail.
-          if (stream.getMatchIndex() >= waitIndex
+          // One that was replaced during the wait has lost the entries committed since waitIndex.
+          if (stream.getMatchIndex() >= Math.max(waitIndex, log.getCommitIndex())
               && stream.getRosterVersion() == roster.version()) {
             NodeInfo node = Objects.requireNonNull(context.session.getImage().nodes().get(nodeId));
             readyJoiners.add(
