@@ -48,3 +48,11 @@ many rows as its source. A new primary scans again and skips the rows that exist
 
 A primary that resumes after a pause would see every follower as overdue and report them all. Counting 50 ms ticks, which a pause does
 not advance, avoids that. It also blames nobody while its own disk is behind.
+
+## A race that the paper review missed
+
+Seeds 5407 and 31191 of the first 100,000 returned a stale row. The primary proposed a joiner once it held the entries from before the wait began.
+That assumes that it also holds everything committed since, which is false if the joiner replaces its replica during the wait, as a cache does when it becomes a
+voter. The new replica passed the old wait index while still two entries behind the commit index (44 against 46, and 32 against 34), and became a reader.
+I had considered a replaced replica and concluded, wrongly, that the old wait index still held. The proposal now also requires the commit index (5746fd3).
+3,000 seeds and 30 minutes on real machines had not hit it.
