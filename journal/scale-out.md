@@ -54,3 +54,39 @@ not find the cause.
 
 A joining node runs cold code on its only core, which is the likely cause of the two misses. A run that doubled 12 stores to 24 moved half of the shards in
 about 5 s, but its load processes had started before the set-up ended, so it has no latency figures.
+
+## Before 1,000 machines
+
+Reading the code with 480 nodes in mind found these costs. The sizes are calculated, and no change was measured by itself.
+
+| Cost | Change |
+|---|---|
+| A poll made 288,000 source reports arrive at once on the loop that grants leases | At most 48 status requests in flight; the interval grows with the size |
+| Every status call and rollout fetched all routes, and status also all tables | Ask only for what the call names |
+| Each node repeated 600 completed backfills every second until the loads were sealed | At most 50,000 reports a second in all, with jitter |
+| A large delta was sent again for each lease request made while it was in transit | Omit it for 2 s |
+| Hot shards all put their caches on the nodes with the least memory in use; a scripted-node test showed it | Choose by read rate |
+
+## 1,000 machines
+
+`docs/capacity.md` has the figures. The run missed its target by far. I expected the registry to break, and it did not: it registered 480 stores in
+under 15 s, kept its leader until that was killed, and had a longest collection pause of 247 ms. Sealing 600 loads took 87 s, since each asks every node.
+
+I took 30,000 vectors/s, 62 per store, for a low rate. It already failed 15% of the reads. All phases were scheduled in advance in one set of processes, so
+the faults were injected into an overloaded cluster, and say little about a healthy one. There was time for one more run, at 6,000 vectors/s from 500
+processes. Nothing lower, and no other split of stores and clients, was tried. The checker's operator also changed a definition or route up to
+once in 0.7 s, far more often than the workload does.
+
+The zone cut took effect over about 10 s. The registry marked its nodes failed from 16:59:12 and saw most return at 16:59:43. Open questions:
+
+- Which shards stayed without a reader, and why. A guess: false failures had shrunk `durable` to two nodes, of which one was then killed. The rosters
+  were not saved.
+- Why one zone's loss failed 92% of the reads in one window. The survivors were already saturated, and had to accept new connections.
+- `genlock bench merge` refused at least one result file: it could not construct a `CallStatistics` for the last rate. The table's histograms were
+  added with a separate program, which read all of them.
+
+## 100,000 simulator seeds
+
+The idle machines ran seeds 1 to 100,000, and two failed with a stale read. In seed 5407 commits began to wait for a joining cache at index 44. The
+node then replaced that replica with an empty one to become a voter. The primary kept the old wait index, and proposed it as a reader at index 44 of 46.
+A joiner must now also hold the commit index. Seed 31191 passes with the same change; I did not trace it to the end.
