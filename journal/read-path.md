@@ -36,6 +36,10 @@ writes. Three times Valkey would also need a load generator with more than these
 It costs 3 more CPUs, and write latency. The runs with one loop lost 97 s to the host and the others 16 s, but the medians with one loop
 were as high in every other run.
 
+Alternated three times on the full data set at 250,000 vectors/s for 60 s, on an idle machine, the second loop gains nothing: worst-window p99 was
+5.1, 4.5 and 3.1 ms with one loop and 5.1, 3.6 and 6.1 ms with two. Write p99 rose from 70 to 81 ms to 117 to 132 ms, and server CPU per vector from 38 µs
+to 39 to 42 µs. It is kept for the higher rates; `--threads 1` restores one loop.
+
 **Opening readers without stalling the loop** (`ab391e6`). The window of the mass promotion failed at 600,000 vectors/s. A client hashed
 8 definitions per new reader on its loop, for up to 1,024 readers in one task. The opening thread now does that, and routes are resolved
 32 at a time. That window's p99 went from 23.3, 20.7 and 24.7 ms to 14.8 and 6.9 ms. Those runs also had `6f31043` and 5 s more warm-up,
