@@ -16,7 +16,9 @@ import dev.genlock.registry.server.RegistrySupervisor;
 import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.server.StoreServer;
 import dev.genlock.store.server.StoreSettings;
+import dev.genlock.store.server.WarmupSettings;
 import dev.genlock.store.state.BatchLimits;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -118,7 +120,15 @@ public final class ServerCommand implements Callable<Integer> {
                 options.threadCount, Math.ceilDiv(3 * resources.processorCount(), 4)),
             credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
-    StoreServer server = StoreServer.start(settings, meters);
+    Duration warmupLimit = options.getWarmupLimit();
+    StoreServer server =
+        StoreServer.start(
+            settings,
+            meters,
+            warmupLimit.isZero()
+                ? null
+                : new WarmupSettings(
+                    warmupLimit, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
     MetricsEndpoint.start(options.getMetricsAddress(), credentials, meters, server::isReady);
     return new RunningNode(server::close, server.getTermination());
   }

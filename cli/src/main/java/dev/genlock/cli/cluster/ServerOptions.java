@@ -125,6 +125,13 @@ final class ServerOptions {
   @Nullable Integer threadCount;
 
   @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description =
+          "Store: the time limit for compiling the read path before the node joins; 0 to skip it. Default: ${DEFAULT-VALUE}.")
+  int warmupSeconds = 3;
+
+  @Option(
       names = "--format",
       description =
           "Registry: permit formatting an empty --data-dir, for a new cluster or to replace a lost disk.")
@@ -159,6 +166,14 @@ final class ServerOptions {
   NodeResources getResources() {
     long bytes = memoryBytes == null ? NodeResources.getUsableMemoryBytes() : memoryBytes;
     return new NodeResources(role, bytes, Runtime.getRuntime().availableProcessors());
+  }
+
+  Duration getWarmupLimit() {
+    if (warmupSeconds < 0) {
+      throw GenlockException.invalidArgument(
+          "--warmup must not be negative, but is " + warmupSeconds);
+    }
+    return Duration.ofSeconds(warmupSeconds);
   }
 
   Address getAddress() {

@@ -85,6 +85,10 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
     return listener;
   }
 
+  int getPort() {
+    return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel channel = NettyNetwork.configureChannel((Channel) message);

@@ -26,6 +26,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -221,6 +222,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
         PortBudget.createForClients(Runtime.getRuntime().maxMemory()),
         loops,
         createHandler);
+  }
+
+  /** As {@link #listen}, on a free loopback port until this network closes. Returns its address. */
+  public Address listenOnLoopback(
+      EventLoop loop, Function<Connection, FrameHandler> createHandler) {
+    String host = InetAddress.getLoopbackAddress().getHostAddress();
+    Listener listener = listen(new Address(host, 0), List.of(loop), createHandler);
+    return new Address(host, ((NettyListener) listener).getPort());
   }
 
   Listener bindPort(

@@ -115,9 +115,21 @@ public final class StoreNode {
 
   /** Loads the disk, which blocks, and then registers. Must be called on the protocol loop. */
   public void start() {
+    start(() -> {});
+  }
+
+  /**
+   * As {@link #start()}. {@code beforeRegistration} runs after the disk is loaded, and may block.
+   */
+  public void start(Runnable beforeRegistration) {
     replicas.recover();
+    beforeRegistration.run();
     session.start();
     tick();
+  }
+
+  public ClientService getClientService() {
+    return clients;
   }
 
   /** Returns the handler of a connection to the client port, which may belong to any loop. */

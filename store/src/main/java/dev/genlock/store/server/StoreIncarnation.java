@@ -9,6 +9,7 @@ import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.node.StoreNode;
+import dev.genlock.store.serving.JitWarmup;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.transform.ViewTransform;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,9 +21,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The threads, sockets, disk and memory of one {@link StoreNode}. */
 final class StoreIncarnation implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreIncarnation.class);
   private static final long STOP_MESSAGE_DELAY_NANOS = 20_000_000;
 
   private final NettyNetwork network;
@@ -41,7 +45,7 @@ final class StoreIncarnation implements AutoCloseable {
   }
 
   /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
-  void start(StoreSettings settings, MeterRegistry meterRegistry) {
+  void start(StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
     network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
@@ -70,7 +74,36 @@ final class StoreIncarnation implements AutoCloseable {
         readLoops,
         created::acceptClient);
     node = created;
-    loop.execute(created::start);
+    CompletableFuture<Void> warmedUp =
+        warmup == null
+            ? CompletableFuture.completedFuture(null)
+            : CompletableFuture.runAsync(
+                () -> runWarmup(settings, warmup, storage),
+                Thread.ofPlatform().name("genlock-warmup-start").daemon()::start);
+    loop.execute(() -> created.start(warmedUp::join));
+  }
+
+  /** The warm-up's node is never started, so it reads only the ids of {@code storage}. */
+  private void runWarmup(StoreSettings settings, WarmupSettings warmup, DiskStorage storage) {
+    try {
+      JitWarmup.run(
+          warmup.timeLimit(),
+          settings.credentials(),
+          (warmupLoop, warmupNetwork, warmupMemory) ->
+              new StoreNode(
+                      settings.node(),
+                      new StoreNode.Host(
+                          warmupLoop,
+                          warmupNetwork,
+                          storage,
+                          warmupMemory,
+                          this::compileTransform,
+                          warmup.meterRegistry(),
+                          _ -> {}))
+                  .getClientService());
+    } catch (RuntimeException error) {
+      LOG.warn("the warm-up failed, so the first reads will be slow", error);
+    }
   }
 
   /** Completes with the first error after which this incarnation must not continue. */

@@ -23,12 +23,15 @@ public final class StoreServer implements AutoCloseable {
 
   private final StoreSettings settings;
   private final MeterRegistry meterRegistry;
+  private final @Nullable WarmupSettings warmup;
   private final Counter diskFailures;
   private final Supervisor supervisor;
   private volatile @Nullable StoreIncarnation incarnation;
   private boolean hasStarted;
 
-  private StoreServer(StoreSettings settings, MeterRegistry meterRegistry) {
+  private StoreServer(
+      StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
+    this.warmup = warmup;
     this.settings = settings;
     supervisor = new Supervisor(settings.dataDirectory(), MIN_FREE_DISK_BYTES);
     this.meterRegistry = meterRegistry;
@@ -37,7 +40,13 @@ public final class StoreServer implements AutoCloseable {
 
   /** Returns at once. {@link #getTermination} reports a failure to start. */
   public static StoreServer start(StoreSettings settings, MeterRegistry meterRegistry) {
-    StoreServer server = new StoreServer(settings, meterRegistry);
+    return start(settings, meterRegistry, null);
+  }
+
+  /** Starts a server that runs {@code warmup}, if any, while it loads its disk. */
+  public static StoreServer start(
+      StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
+    StoreServer server = new StoreServer(settings, meterRegistry, warmup);
     server.registerGauge("lease.remaining.seconds", node -> node.getLeaseRemainingNanos() / 1e9);
     server.registerGauge("epoch", StoreIncarnation::getEpoch);
     server.registerGauge("table.bytes", StoreIncarnation::getTableBytes);
@@ -83,7 +92,7 @@ public final class StoreServer implements AutoCloseable {
 
   private void runIncarnation() throws Throwable {
     try (StoreIncarnation current = new StoreIncarnation(settings.credentials())) {
-      current.start(settings, meterRegistry);
+      current.start(settings, meterRegistry, hasStarted ? null : warmup);
       incarnation = current;
       hasStarted = true;
       supervisor.awaitUnlessClosed(current.getFailure());

@@ -80,6 +80,11 @@ public final class ClientService {
     return view;
   }
 
+  /** Gives the service of a {@link JitWarmup}, which has no lease, something to answer. */
+  void setView(ServingView warmupView) {
+    view = warmupView;
+  }
+
   /** Follows a renewal, after the replicas have. */
   public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
     view = view.update(previous, session, replicas, loop.getNanoTime());

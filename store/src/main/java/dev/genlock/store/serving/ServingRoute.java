@@ -24,10 +24,24 @@ final class ServingRoute {
 
   ServingRoute(
       List<ViewGeneration> views, Principal.@Nullable RouteRoles roles, AtomicLong lastReadMicros) {
+    this(
+        views.stream().mapToInt(ViewGeneration::id).toArray(),
+        views.stream().mapToInt(ViewGeneration::keyspaceId).toArray(),
+        views.stream().mapToLong(ViewGeneration::backfillEpoch).toArray(),
+        roles,
+        lastReadMicros);
+  }
+
+  ServingRoute(
+      int[] viewIds,
+      int[] keyspaceIds,
+      long[] backfillEpochs,
+      Principal.@Nullable RouteRoles roles,
+      AtomicLong lastReadMicros) {
+    this.viewIds = viewIds;
+    this.keyspaceIds = keyspaceIds;
+    this.backfillEpochs = backfillEpochs;
     this.roles = roles;
-    viewIds = views.stream().mapToInt(ViewGeneration::id).toArray();
-    keyspaceIds = views.stream().mapToInt(ViewGeneration::keyspaceId).toArray();
-    backfillEpochs = views.stream().mapToLong(ViewGeneration::backfillEpoch).toArray();
     lastLease = null;
     this.lastReadMicros = lastReadMicros;
   }

@@ -39,7 +39,7 @@ public final class ServingView {
     this(lease, new LongObjectHashMap<>(), new ShardState[0][]);
   }
 
-  private ServingView(
+  ServingView(
       Lease lease, LongObjectMap<ServingRoute> routes, @Nullable ShardState[][] shardsByKeyspace) {
     this.lease = lease;
     this.routes = routes;

@@ -1,0 +1,166 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.protocol.security.Principal;
+import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.store.lease.Lease;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.TableCommand;
+import dev.genlock.store.state.TableCommand.Kind;
+import dev.genlock.store.table.TableMemory;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The generated shards, route and requests of a {@link JitWarmup}. They take each common branch of
+ * the read path, because compiled code is discarded when it meets a branch that its profile lacks:
+ * large, small and empty tables, absent and pending rows, and short and long requests.
+ */
+final class WarmupData {
+  private static final long ROUTE_ID = -1;
+  private static final int SHARD_COUNT = 2;
+  private static final int SOURCE_ID = 0;
+  private static final int BACKFILL_EPOCH = 1;
+
+  /** The keys of each view. The first has several index segments, and the last has no row. */
+  private static final int[] KEY_COUNTS = {16_000, 1_000, 300, 0};
+
+  private static final int HOT_KEY_COUNT = 400;
+  private static final int ROWS_PER_ENTRY = 16;
+  private static final int MAX_ROW_BYTES = 400;
+  private static final long LEASE_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final ShardState[] shards = new ShardState[SHARD_COUNT];
+  private final LogEntry[] pendingEntries = new LogEntry[SHARD_COUNT];
+  private final byte[] key = new byte[Long.BYTES];
+  private final byte[] row = new byte[MAX_ROW_BYTES];
+
+  WarmupData(TableMemory memory) {
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      LogEntry.Content content = createContent();
+      shards[shardIndex] = new ShardState(shardIndex, memory, random, true);
+      for (int viewIndex = 0; viewIndex < KEY_COUNTS.length; viewIndex++) {
+        int viewId = getViewId(viewIndex);
+        for (Kind kind : List.of(Kind.START_VIEW, Kind.COMPLETE_VIEW)) {
+          content.commands().add(new TableCommand(kind, viewId, SOURCE_ID, BACKFILL_EPOCH));
+        }
+      }
+      shards[shardIndex].apply(createEntry(content));
+      content = createContent();
+      for (int viewIndex = 0; viewIndex < KEY_COUNTS.length; viewIndex++) {
+        for (int keyIndex = 0; keyIndex < KEY_COUNTS[viewIndex]; keyIndex++) {
+          if (selectKey(keyIndex) == shardIndex) {
+            appendRow(content.backfillRows(), getViewId(viewIndex));
+          }
+        }
+      }
+      shards[shardIndex].apply(createEntry(content));
+      pendingEntries[shardIndex] = createEntry(createContent());
+    }
+  }
+
+  ServingView createView(long nowNanos) {
+    int viewCount = KEY_COUNTS.length;
+    long[] backfillEpochs = new long[viewCount];
+    Arrays.fill(backfillEpochs, BACKFILL_EPOCH);
+    LongObjectMap<ServingRoute> routes = new LongObjectHashMap<>();
+    routes.put(
+        ROUTE_ID,
+        new ServingRoute(
+            IntStream.range(0, viewCount).map(WarmupData::getViewId).toArray(),
+            new int[viewCount],
+            backfillEpochs,
+            Principal.RouteRoles.of("warmup", "warmup"),
+            new AtomicLong()));
+    long deadlineNanos = nowNanos + LEASE_NANOS;
+    return new ServingView(
+        new Lease(1, deadlineNanos, deadlineNanos, nowNanos, 0),
+        routes,
+        new ShardState[][] {shards});
+  }
+
+  /** Applies one shard's pending entry and makes another pending, as a follower does. */
+  void advanceLog() {
+    int shardIndex = random.nextInt(SHARD_COUNT);
+    shards[shardIndex].apply(pendingEntries[shardIndex]);
+    LogEntry.Content content = createContent();
+    for (int i = random.nextInt(SHARD_COUNT * ROWS_PER_ENTRY); i > 0; i--) {
+      if (selectKey(random.nextInt(HOT_KEY_COUNT)) == shardIndex) {
+        appendRow(content.viewRows(), getViewId(random.nextInt(KEY_COUNTS.length - 1)));
+        appendRow(content.sourceRows(), SOURCE_ID);
+      }
+    }
+    pendingEntries[shardIndex] = createEntry(content);
+    shards[shardIndex].setPendingKeys(PendingKeys.collect(List.of(pendingEntries[shardIndex])));
+  }
+
+  byte[] createRequest() {
+    ByteBuffer frame = ByteBuffer.allocate(4096).order(ByteOrder.LITTLE_ENDIAN);
+    frame.put(FrameType.READ_REQUEST);
+    frame.putLong(ReadFrames.REQUEST_ROUTE_OFFSET, ROUTE_ID);
+    frame.put(ReadFrames.REQUEST_FLAGS_OFFSET, ReadFrames.FLAG_SKIP_PENDING);
+    frame.position(ReadFrames.REQUEST_HEADER_BYTES);
+    for (int groupIndex = random.nextInt(4); groupIndex >= 0; groupIndex--) {
+      int viewCount = 1 + random.nextInt(3);
+      int keyCount = random.nextInt(64) == 0 ? 50 : 1;
+      frame.putShort((short) viewCount).putShort((short) keyCount);
+      for (int i = 0; i < viewCount; i++) {
+        frame.putShort((short) random.nextInt(KEY_COUNTS.length));
+      }
+      for (int i = 0; i < keyCount; i++) {
+        selectKey(random.nextInt(random.nextBoolean() ? HOT_KEY_COUNT : KEY_COUNTS[0]));
+        frame.putShort((short) key.length).put(key);
+      }
+    }
+    return Arrays.copyOf(frame.array(), frame.position());
+  }
+
+  /** Sets {@link #key}, and returns the index of its shard. */
+  private int selectKey(int keyIndex) {
+    LittleEndian.putLong(key, 0, keyIndex);
+    return Keyspace.getSlotIndex(KeyHash.compute(key, 0, key.length), SHARD_COUNT);
+  }
+
+  private void appendRow(RowBlockWriter block, int tableId) {
+    int maxLength = random.nextInt(32) == 0 ? MAX_ROW_BYTES : MAX_ROW_BYTES / 4;
+    block.append(
+        tableId,
+        key,
+        0,
+        key.length,
+        row,
+        0,
+        random.nextInt(RowHeader.SOURCE_HEADER_SIZE, maxLength));
+  }
+
+  private static int getViewId(int viewIndex) {
+    return SOURCE_ID + 1 + viewIndex;
+  }
+
+  private static LogEntry.Content createContent() {
+    return new LogEntry.Content(
+        0, new ArrayList<>(), new RowBlockWriter(), new RowBlockWriter(), new RowBlockWriter());
+  }
+
+  private static LogEntry createEntry(LogEntry.Content content) {
+    return LogEntry.create(1, 1, 1, 0, content);
+  }
+}
