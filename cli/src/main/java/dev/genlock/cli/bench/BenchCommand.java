@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
     name = "bench",
     description = {
       "Measure latency and capacity under a workload, and check every answer.",
-      "Exits with 1 if an answer was wrong."
+      "Exits with 1 if an answer was wrong or the history breaks a promise."
     },
     sortOptions = false,
     subcommands = {BenchCommand.Setup.class, BenchCommand.Worker.class, BenchCommand.Merge.class})
@@ -42,6 +42,11 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--find-capacity",
       description = "Search for the highest rate at which every window meets the limits.")
   private boolean findCapacity;
+
+  @Option(
+      names = "--check-history",
+      description = "Run the callers of 'verify' beside the load, and check their history.")
+  private boolean checkHistory;
 
   @Option(
       names = "--stores",
@@ -78,6 +83,7 @@ public final class BenchCommand implements Callable<Integer> {
             stores,
             workloadOptions.getRates(workload),
             findCapacity,
+            checkHistory,
             fault,
             peerOptions.createPeer(),
             peerOptions.isPeerOnly(),
@@ -90,7 +96,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private static int printReport(BenchReport report, Output output) {
     output.printResult(report, report::format);
-    return report.wrongAnswerCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.REFUSED;
+    return report.isCorrect() ? ExitCodes.SUCCESS : ExitCodes.REFUSED;
   }
 
   @Command(name = "setup", description = "Register, load and promote a workload for 'worker'.")

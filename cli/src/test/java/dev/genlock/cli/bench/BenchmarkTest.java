@@ -9,6 +9,7 @@ import dev.genlock.harness.bench.BenchReport;
 import dev.genlock.harness.bench.Benchmark;
 import dev.genlock.harness.bench.ClusterSetup;
 import dev.genlock.harness.bench.DistributedBench;
+import dev.genlock.harness.bench.HistoryCheck;
 import dev.genlock.harness.bench.RunRecord;
 import dev.genlock.harness.bench.RunSummary;
 import dev.genlock.harness.bench.WorkerShare;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -53,23 +55,28 @@ class BenchmarkTest {
   }
 
   @Test
-  void runWithWritesAndRolloutsHasNoWrongAnswer() {
+  void runWithWritesAndRolloutsHasNoWrongAnswerAndAValidHistory() {
     BenchOptions options =
         new BenchOptions(
             cluster.getStoreAddresses(),
             List.of(200.0),
             false,
+            true,
             null,
             null,
             false,
             ClusterOptions.DEFAULT);
-    RunSummary run = new Benchmark(WORKLOAD, options, _ -> {}).run().runs().getFirst();
+    BenchReport report = new Benchmark(WORKLOAD, options, _ -> {}).run();
+    RunSummary run = report.runs().getFirst();
 
     assertThat(run.examples()).isEmpty();
     assertThat(run.wrongAnswerCount()).isZero();
     assertThat(run.vectorsPerSecond()).isBetween(150.0, 250.0);
     assertThat(run.writes().rowsPerSecond()).isPositive();
     assertThat(run.events()).isNotEmpty().allMatch(RunRecord.Event::succeeded);
+    HistoryCheck.Result history = Objects.requireNonNull(report.history());
+    assertThat(history.callCount()).isPositive();
+    assertThat(history.violations()).isEmpty();
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param addresses the store nodes of a running cluster; empty to start a local one
  * @param rates the vectors per second of each run; the capacity search starts at the first
+ * @param checkHistory whether the scenario and its history checker run beside the load
  * @param peer a system to measure afterwards on the same CPUs
  * @param clusterOptions the ports and JVM options of the local cluster
  */
@@ -18,6 +19,7 @@ public record BenchOptions(
     List<Address> addresses,
     List<Double> rates,
     boolean findCapacity,
+    boolean checkHistory,
     @Nullable StoreFault fault,
     @Nullable Peer peer,
     boolean peerOnly,

@@ -1,5 +1,6 @@
 package dev.genlock.harness.bench;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wrongAnswerCount over all runs of both systems, probes and warm-ups included
  * @param runs the full runs, in order
+ * @param history null unless a history was checked
  */
 public record BenchReport(
     @Nullable Double capacityVectorsPerSecond,
@@ -22,11 +24,21 @@ public record BenchReport(
     List<RunSummary> runs,
     List<RunSummary> probes,
     List<RunSummary> peerRuns,
-    List<RunSummary> peerProbes) {
+    List<RunSummary> peerProbes,
+    HistoryCheck.@Nullable Result history) {
 
   /** The runs of one system. */
-  record Series(List<RunSummary> runs, List<RunSummary> probes) {
+  record Series(
+      List<RunSummary> runs, List<RunSummary> probes, HistoryCheck.@Nullable Result history) {
     static final Series EMPTY = new Series(List.of(), List.of());
+
+    Series(List<RunSummary> runs, List<RunSummary> probes) {
+      this(runs, probes, null);
+    }
+
+    Series withHistory(HistoryCheck.Result result) {
+      return new Series(runs, probes, result);
+    }
   }
 
   static BenchReport of(Series genlock, Series peer) {
@@ -40,7 +52,14 @@ public record BenchReport(
         genlock.runs,
         genlock.probes,
         peer.runs,
-        peer.probes);
+        peer.probes,
+        genlock.history);
+  }
+
+  /** Returns whether no answer was wrong, and the history, if any, breaks no promise. */
+  @JsonIgnore
+  public boolean isCorrect() {
+    return wrongAnswerCount == 0 && (history == null || history.violations().isEmpty());
   }
 
   /** Returns a line for each full run, and a last line with the headline figures. */
@@ -48,6 +67,12 @@ public record BenchReport(
     List<String> lines = new ArrayList<>();
     runs.forEach(run -> lines.add("genlock: " + run.format()));
     peerRuns.forEach(run -> lines.add("peer:    " + run.format()));
+    if (history != null) {
+      history.violations().forEach(violation -> lines.add("VIOLATION " + violation));
+      lines.add(
+          "history: %d calls checked, %d violations"
+              .formatted(history.callCount(), history.violations().size()));
+    }
     StringBuilder headline = new StringBuilder();
     if (capacityVectorsPerSecond != null) {
       headline.append(formatHeadline("held", capacityVectorsPerSecond, runs));

@@ -11,6 +11,7 @@ import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.netty.NettyNetwork;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the benchmark from one process: on Genlock, and then on the peer, never on both at once. */
@@ -65,22 +66,38 @@ public final class Benchmark {
     ClusterSetup.run(workload, addresses, clientOptions, progress);
     List<LocalNode> nodes = cluster == null ? List.of() : cluster.getNodes();
     CpuMeter serverCpu =
-        new CpuMeter(() -> nodes.stream().flatMap(node -> node.findProcess().stream()).toList());
+        new CpuMeter(
+            () -> listProcesses(nodes, role -> role == NodeRole.STORE),
+            () -> listProcesses(nodes, role -> role != NodeRole.STORE));
     EventLog events = new EventLog(progress);
     try (NettyNetwork network = new NettyNetwork();
         GenlockTarget target =
             new GenlockTarget(workload, addresses, clientOptions, network, events)) {
       LoadRunner runner = createRunner(target, network, serverCpu, events);
-      try (RolloutDriver rollouts = target.createRolloutDriver()) {
+      try (RolloutDriver rollouts = target.createRolloutDriver();
+          HistoryCheck history =
+              options.checkHistory()
+                  ? new HistoryCheck(addresses, clientOptions, progress)
+                  : null) {
         rollouts.start();
         StoreFault fault = options.fault();
-        return measure(
-            runner,
-            fault == null || cluster == null
-                ? rollouts
-                : new FaultInjector(fault, cluster, rollouts, serverCpu, events));
+        BenchReport.Series series =
+            measure(
+                runner,
+                fault == null || cluster == null
+                    ? rollouts
+                    : new FaultInjector(fault, cluster, rollouts, serverCpu, events));
+        return history == null ? series : series.withHistory(history.finish());
       }
     }
+  }
+
+  private static List<ProcessHandle> listProcesses(
+      List<LocalNode> nodes, Predicate<NodeRole> isSelected) {
+    return nodes.stream()
+        .filter(node -> isSelected.test(node.role()))
+        .flatMap(node -> node.findProcess().stream())
+        .toList();
   }
 
   private BenchReport.Series measurePeer(Peer peer, CpuPinning pinning) {

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * 0 also makes the rollouts. Each writes a result file, and {@link #merge} combines them.
  */
 public final class DistributedBench {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private DistributedBench() {}
 

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The clients of one load process on one target, and the runs that they make. */
 final class LoadRunner {
@@ -71,15 +72,27 @@ final class LoadRunner {
         readLoads.stream().map(load -> load.start(schedule, vectorsPerSecond)).toList();
     List<PoissonDriver> writers = writeLoads.stream().map(load -> load.start(schedule)).toList();
     List<CompletableFuture<RunRecord.Counters>> samples = new ArrayList<>();
+    List<CompletableFuture<Long>> storeCpuSamples = new ArrayList<>();
+    List<Double> storeCpuCounts = new ArrayList<>();
     List<CallStatistics> readWindows = new ArrayList<>();
     for (int index = 0; index <= schedule.getWindowCount(); index++) {
-      samples.add(scheduleSample(schedule.getWindowEndNanos(index)));
+      samples.add(scheduleSample(this::sampleCounters, schedule.getWindowEndNanos(index)));
+      storeCpuSamples.add(
+          scheduleSample(serverCpu::sampleStoreCpuNanos, schedule.getWindowEndNanos(index)));
     }
     for (int index = 0; index <= schedule.getWindowCount(); index++) {
       RunSchedule.sleepUntil(schedule.getWindowEndNanos(index));
       CallStatistics reads = PoissonDriver.collectWindow(readers, index);
       readWindows.add(reads);
-      RunSummary.Window window = RunSummary.Window.of(reads, workload.getSpec().measurement());
+      Double storeCpuCount = null;
+      if (index > 0 && storeCpuSamples.get(index).join() > 0) {
+        double cpuNanos = storeCpuSamples.get(index).join() - storeCpuSamples.get(index - 1).join();
+        storeCpuCount =
+            cpuNanos / (schedule.getWindowEndNanos(index) - schedule.getWindowEndNanos(index - 1));
+        storeCpuCounts.add(storeCpuCount);
+      }
+      RunSummary.Window window =
+          RunSummary.Window.of(reads, storeCpuCount, workload.getSpec().measurement());
       if (index > 0 && schedule.getWindowCount() > 1) {
         progress.accept("  window " + index + ": " + window.format());
       }
@@ -105,20 +118,24 @@ final class LoadRunner {
         vectorsPerSecond,
         (schedule.getWindowEndNanos(lastIndex) - originNanos) / 1e9,
         readWindows,
+        storeCpuCounts,
         writes,
         counters,
         events.takeEvents(originNanos),
         events.takeNotices(originNanos));
   }
 
-  private CompletableFuture<RunRecord.Counters> scheduleSample(long timeNanos) {
+  private RunRecord.Counters sampleCounters() {
+    return new RunRecord.Counters(
+        target.getReadMessageCount(),
+        writeLoads.stream().mapToLong(WriteLoad::getAcknowledgedRowCount).sum(),
+        clientCpu.sampleCpuNanos(),
+        serverCpu.sampleCpuNanos());
+  }
+
+  private static <T> CompletableFuture<T> scheduleSample(Supplier<T> sample, long timeNanos) {
     return CompletableFuture.supplyAsync(
-        () ->
-            new RunRecord.Counters(
-                target.getReadMessageCount(),
-                writeLoads.stream().mapToLong(WriteLoad::getAcknowledgedRowCount).sum(),
-                clientCpu.sampleCpuNanos(),
-                serverCpu.sampleCpuNanos()),
+        sample,
         CompletableFuture.delayedExecutor(timeNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
   }
 }

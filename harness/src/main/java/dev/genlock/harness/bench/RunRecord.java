@@ -12,11 +12,14 @@ import java.util.function.ToLongFunction;
  * @param offeredVectorsPerSecond the rate of all load processes together
  * @param measuredSeconds less than planned if the run was ended at a failed window
  * @param readWindows the warm-up, then each measured window
+ * @param storeCpuCounts the CPUs that the store nodes used in each measured window; empty if they
+ *     are not processes of this machine
  */
 public record RunRecord(
     double offeredVectorsPerSecond,
     double measuredSeconds,
     List<CallStatistics> readWindows,
+    List<Double> storeCpuCounts,
     CallStatistics writes,
     Counters counters,
     List<Event> events,
@@ -53,6 +56,7 @@ public record RunRecord(
         first.offeredVectorsPerSecond,
         first.measuredSeconds,
         windows,
+        first.storeCpuCounts,
         CallStatistics.sum(records.stream().map(RunRecord::writes).toList()),
         new Counters(
             sum(records, Counters::readMessageCount),

@@ -2,6 +2,7 @@ package dev.genlock.harness.bench;
 
 import dev.genlock.harness.load.CallStatistics;
 import dev.genlock.harness.workload.WorkloadSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,31 +36,41 @@ public record RunSummary(
     List<RunRecord.Event> events,
     List<String> examples) {
 
-  /** The reads that were scheduled in one window. */
+  /**
+   * The reads that were scheduled in one window.
+   *
+   * @param storeCpuCount the CPUs that the store nodes used; null if they are not local processes
+   */
   public record Window(
       boolean passed,
       @Nullable Double p50Millis,
       @Nullable Double p99Millis,
       @Nullable Double p999Millis,
-      double successFraction) {
-    static Window of(CallStatistics reads, WorkloadSpec.Measurement limits) {
+      double successFraction,
+      @Nullable Double storeCpuCount) {
+    static Window of(
+        CallStatistics reads, @Nullable Double storeCpuCount, WorkloadSpec.Measurement limits) {
       return new Window(
           reads.getPercentileMillis(99) < limits.maxP99Millis()
               && reads.getSuccessFraction() >= limits.minSuccessFraction(),
           getFiniteMillis(reads, 50),
           getFiniteMillis(reads, 99),
           getFiniteMillis(reads, 99.9),
-          reads.getSuccessFraction());
+          reads.getSuccessFraction(),
+          storeCpuCount);
     }
 
     String format() {
       return String.format(
           Locale.ROOT,
-          "p50 %s, p99 %s, p99.9 %s, success %.4f%%",
+          "p50 %s, p99 %s, p99.9 %s, success %.4f%%%s",
           formatMillis(p50Millis),
           formatMillis(p99Millis),
           formatMillis(p999Millis),
-          100 * successFraction);
+          100 * successFraction,
+          storeCpuCount == null
+              ? ""
+              : String.format(Locale.ROOT, ", %.2f store CPUs", storeCpuCount));
     }
   }
 
@@ -76,7 +87,12 @@ public record RunSummary(
     List<CallStatistics> measured = run.readWindows().subList(1, run.readWindows().size());
     CallStatistics reads = CallStatistics.sum(measured);
     CallStatistics allReads = CallStatistics.sum(run.readWindows());
-    List<Window> windows = measured.stream().map(w -> Window.of(w, spec.measurement())).toList();
+    List<Window> windows = new ArrayList<>();
+    for (int index = 0; index < measured.size(); index++) {
+      Double storeCpuCount =
+          run.storeCpuCounts().isEmpty() ? null : run.storeCpuCounts().get(index);
+      windows.add(Window.of(measured.get(index), storeCpuCount, spec.measurement()));
+    }
     double worstP99Millis =
         measured.stream().mapToDouble(w -> w.getPercentileMillis(99)).max().orElseThrow();
     double vectorCount = (double) reads.getSuccessCount() * spec.reads().vectorsPerCall();
