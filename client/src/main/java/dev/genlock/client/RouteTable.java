@@ -65,6 +65,7 @@ final class RouteTable {
   private final Map<RouteKey, Entry> entries = new LinkedHashMap<>();
   private final Set<Entry> unresolvedEntries = new LinkedHashSet<>();
   private final List<Waiter> waiters = new ArrayList<>();
+  private final Set<RouteKey> releasedKeys = new LinkedHashSet<>();
 
   /** True while a request is scheduled or in flight. */
   private boolean busy;
@@ -76,6 +77,7 @@ final class RouteTable {
   }
 
   Entry acquire(RouteKey key) {
+    releasedKeys.remove(key);
     Entry entry =
         entries.computeIfAbsent(
             key, unused -> new Entry(new RouteState(key, -1, null, 0, List.of(), null), false));
@@ -90,11 +92,22 @@ final class RouteTable {
     entries.remove(entry.key);
     unresolvedEntries.remove(entry);
     waiters.removeIf(waiter -> waiter.entry == entry);
-    NodeLink link = home.findLink();
-    if (link != null) {
-      link.sendRequest(
-          new ClientRequest.ReleaseRoutes(List.of(entry.key)), REQUEST_TIMEOUT_NANOS, reply -> {});
+    if (releasedKeys.isEmpty()) {
+      context.loop.schedule(0, this::sendRelease);
     }
+    releasedKeys.add(entry.key);
+  }
+
+  /** After a mass rollout many readers close together, and share this one request. */
+  private void sendRelease() {
+    NodeLink link = home.findLink();
+    if (link != null && !releasedKeys.isEmpty() && !context.isClosed()) {
+      link.sendRequest(
+          new ClientRequest.ReleaseRoutes(List.copyOf(releasedKeys)),
+          REQUEST_TIMEOUT_NANOS,
+          reply -> {});
+    }
+    releasedKeys.clear();
   }
 
   /** Asks for the route at {@code minimumEpoch} or later, and returns the request's ticket. */

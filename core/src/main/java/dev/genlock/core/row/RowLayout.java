@@ -79,8 +79,13 @@ public final class RowLayout {
 
   /** Returns the layout of generation rows. Column indexes are those of {@code view.features()}. */
   public static RowLayout of(ViewDefinition view) {
+    return of(view, Fingerprints.compute(view));
+  }
+
+  /** Like {@link #of(ViewDefinition)}, for a caller that knows the view's {@code fingerprint}. */
+  public static RowLayout of(ViewDefinition view, String fingerprint) {
     return new RowLayout(
-        Fingerprints.compute(view),
+        fingerprint,
         false,
         view.features().stream().map(FeatureDefinition::name).toList(),
         view.features().stream().map(FeatureDefinition::type).toList());

@@ -62,7 +62,7 @@ public final class RegistrySession {
 
     NodeMessage.LeaseRequest createLeaseRequest(long requestId);
 
-    NodeStatus collectStatus(RegistryMessage.StatusRequest request);
+    void collectStatus(RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback);
   }
 
   private record RenewalWaiter(
@@ -231,9 +231,11 @@ public final class RegistrySession {
         }
       }
       case RegistryMessage.StatusRequest request ->
-          connections.sendTo(
-              sender,
-              new NodeMessage.StatusReply(request.requestId(), listener.collectStatus(request)));
+          listener.collectStatus(
+              request,
+              status ->
+                  connections.sendTo(
+                      sender, new NodeMessage.StatusReply(request.requestId(), status)));
       case RegistryMessage.AdminResult result -> {
         AdminCall call = adminCalls.remove(result.requestId());
         if (call != null) {

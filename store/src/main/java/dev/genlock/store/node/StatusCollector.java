@@ -1,19 +1,12 @@
 package dev.genlock.store.node;
 
-import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
-import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowHeader;
-import dev.genlock.core.row.RowLayout;
-import dev.genlock.core.row.Staleness;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
-import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
@@ -24,28 +17,23 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the state of a node's replicas for the registry. */
 final class StatusCollector {
-  private static final int SAMPLE_ROWS_PER_SHARD = 512;
 
   private final ClusterImage image;
   private final RegistryMessage.StatusRequest request;
-  private final RandomGenerator random;
-  private final long clusterTimeMicros;
+  private final CoverageSampler sampler;
   private final List<NodeStatus.Shard> shards = new ArrayList<>();
   private final Map<Integer, NodeStatus.Source> sources = new TreeMap<>();
   private final Map<Integer, NodeStatus.View> views = new TreeMap<>();
-  private final RowBlockWriter sample = new RowBlockWriter();
 
   StatusCollector(
-      RegistrySession session, RegistryMessage.StatusRequest request, RandomGenerator random) {
+      ClusterImage image, RegistryMessage.StatusRequest request, CoverageSampler sampler) {
+    this.image = image;
     this.request = request;
-    this.random = random;
-    image = session.getImage();
-    clusterTimeMicros = session.getClusterTimeMicros();
+    this.sampler = sampler;
   }
 
   NodeStatus collect(ReplicaSet replicas, List<NodeStatus.RouteUse> routes) {
@@ -83,7 +71,7 @@ final class StatusCollector {
     return keyspace != null && keyspace.shardIds().contains(shardId);
   }
 
-  private static <T extends ShardTable> Collection<T> select(
+  static <T extends ShardTable> Collection<T> select(
       ShardState state, Collection<T> all, @Nullable List<Integer> tableIds, Class<T> type) {
     return tableIds == null
         ? all
@@ -96,7 +84,11 @@ final class StatusCollector {
   }
 
   private static long sumBytes(Collection<? extends ShardTable> tables) {
-    return tables.stream().mapToLong(table -> table.getRows().getByteCount()).sum();
+    long byteCount = 0;
+    for (ShardTable table : tables) {
+      byteCount += table.getRows().getByteCount();
+    }
+    return byteCount;
   }
 
   private void addSource(ShardTable.Source table, boolean inUse) {
@@ -130,7 +122,7 @@ final class StatusCollector {
       return;
     }
     RowTable rows = table.getRows();
-    long freshRowCount = request.sampleCoverage() ? estimateFreshRows(rows, view.definition()) : -1;
+    long freshRowCount = request.sampleCoverage() ? sampler.estimateFreshRows(rows, view) : -1;
     views.merge(
         table.getId(),
         new NodeStatus.View(table.getId(), rows.getRowCount(), rows.getByteCount(), freshRowCount),
@@ -140,29 +132,5 @@ final class StatusCollector {
                 first.rowCount() + second.rowCount(),
                 first.byteCount() + second.byteCount(),
                 Math.max(-1, first.freshRowCount() + second.freshRowCount())));
-  }
-
-  /** A row with a failed expression does not count, so a broken transform cannot be promoted. */
-  private long estimateFreshRows(RowTable table, ViewDefinition view) {
-    sample.clear();
-    table.sample(random, SAMPLE_ROWS_PER_SHARD, 0, sample);
-    RowLayout layout = RowLayout.of(view);
-    long maxStalenessMicros = Staleness.getMaxStalenessMicros(view);
-    byte[] block = sample.getBuffer();
-    long freshCount = 0;
-    for (RowBlockReader rows = new RowBlockReader(block, 0, sample.size()); rows.next(); ) {
-      int offset = rows.getRowOffset();
-      boolean fresh =
-          !RowHeader.isTombstone(block, offset)
-              && !Staleness.isStale(
-                  RowHeader.getEventTimeMicros(block, offset),
-                  maxStalenessMicros,
-                  clusterTimeMicros);
-      for (int column = 0; fresh && column < layout.getColumnCount(); column++) {
-        fresh = !layout.isError(block, offset, column);
-      }
-      freshCount += fresh ? 1 : 0;
-    }
-    return freshCount == 0 ? 0 : table.getRowCount() * freshCount / sample.getRowCount();
   }
 }

@@ -208,13 +208,21 @@ public final class StoreNode {
     }
 
     @Override
-    public NodeStatus collectStatus(RegistryMessage.StatusRequest request) {
-      return new StatusCollector(session, request, host.loop.getRandom())
-          .collect(
-              replicas,
-              request.includeRoutes()
-                  ? clients.listRouteUse(request.lastReadDeployments())
-                  : List.of());
+    public void collectStatus(
+        RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
+      CoverageSampler sampler = new CoverageSampler(host.loop, session);
+      sampler.sampleViews(
+          replicas,
+          request,
+          () -> {
+            List<NodeStatus.RouteUse> routes =
+                request.includeRoutes()
+                    ? clients.listRouteUse(request.lastReadDeployments())
+                    : List.of();
+            callback.accept(
+                new StatusCollector(session.getImage(), request, sampler)
+                    .collect(replicas, routes));
+          });
     }
   }
 }

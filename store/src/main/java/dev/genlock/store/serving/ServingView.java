@@ -13,6 +13,8 @@ import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.util.Arrays;
@@ -87,18 +89,22 @@ public final class ServingView {
             : buildShards(image, session.getSelf(), replicas));
   }
 
+  /** Keeps the object of each unchanged route, which the read loops have in their caches. */
   private LongObjectMap<ServingRoute> buildRoutes(ClusterImage image, long nowNanos) {
     LongObjectMap<ServingRoute> next = new LongObjectHashMap<>(4 * routes.size() + 8);
-    Map<Integer, ViewGeneration> readyViews = new HashMap<>();
+    IntObjectMap<ViewGeneration> readyViews = new IntObjectHashMap<>(2 * image.views().size() + 8);
     for (ViewGeneration view : image.views().values()) {
       if (view.state() == GenerationState.READY) {
         readyViews.put(view.id(), view);
-        addRoute(next, view.id(), List.of(view), null);
+        if (!keepRoute(next, view.id(), readyViews)) {
+          addRoute(next, view.id(), List.of(view), null);
+        }
       }
     }
     for (Deployment deployment : image.deployments().values()) {
       for (Route route : deployment.routes()) {
-        if (readyViews.keySet().containsAll(route.viewIds())) {
+        if (!keepRoute(next, route.id(), readyViews)
+            && readyViews.keySet().containsAll(route.viewIds())) {
           addRoute(
               next,
               route.id(),
@@ -117,6 +123,23 @@ public final class ServingView {
       }
     }
     return next;
+  }
+
+  /** Copies the route to {@code next} if it is unchanged. Its id determines its views and roles. */
+  private boolean keepRoute(
+      LongObjectMap<ServingRoute> next, long routeId, IntObjectMap<ViewGeneration> readyViews) {
+    ServingRoute route = routes.get(routeId);
+    if (route == null || route.lastLease != null) {
+      return false;
+    }
+    for (int index = 0; index < route.viewIds.length; index++) {
+      ViewGeneration view = readyViews.get(route.viewIds[index]);
+      if (view == null || view.backfillEpoch() != route.backfillEpochs[index]) {
+        return false;
+      }
+    }
+    next.put(routeId, route);
+    return true;
   }
 
   private void addRoute(

@@ -19,6 +19,7 @@ import dev.genlock.protocol.serving.ShardLocation;
 import dev.genlock.store.lease.RegistrySession;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -119,28 +120,36 @@ final class Subscriptions {
 
   List<NodeStatus.RouteUse> listRouteUse(
       ServingView view, @Nullable List<String> lastReadDeployments) {
-    Set<String> selectedNames =
-        lastReadDeployments == null
-            ? session.getImage().deployments().keySet()
-            : new TreeSet<>(lastReadDeployments);
-    Map<RouteKey, Integer> processCounts = new HashMap<>();
-    for (ClientConnection client : clients) {
-      client.subscription.routes.keySet().forEach(key -> processCounts.merge(key, 1, Integer::sum));
-    }
-    List<NodeStatus.RouteUse> uses = new ArrayList<>();
-    for (Deployment deployment : session.getImage().deployments().values()) {
-      for (Route route : deployment.routes()) {
-        int processCount =
-            processCounts.getOrDefault(new RouteKey(deployment.name(), route.manifestId()), 0);
+    Map<String, Deployment> deployments = session.getImage().deployments();
+    Map<RouteKey, NodeStatus.RouteUse> uses = new LinkedHashMap<>();
+    for (String name : lastReadDeployments == null ? deployments.keySet() : lastReadDeployments) {
+      Deployment deployment = deployments.get(name);
+      for (Route route : deployment == null ? List.<Route>of() : deployment.routes()) {
         long lastReadMicros = view.getLastReadMicros(route.id());
-        if (processCount > 0 || (lastReadMicros > 0 && selectedNames.contains(deployment.name()))) {
-          uses.add(
-              new NodeStatus.RouteUse(
-                  deployment.name(), route.manifestId(), processCount, lastReadMicros));
+        if (lastReadMicros > 0) {
+          uses.put(
+              new RouteKey(name, route.manifestId()),
+              new NodeStatus.RouteUse(name, route.manifestId(), 0, lastReadMicros));
         }
       }
     }
-    return uses;
+    for (ClientConnection client : clients) {
+      for (RouteKey key : client.subscription.routes.keySet()) {
+        Deployment deployment = deployments.get(key.deployment());
+        Route route = deployment == null ? null : deployment.findRoute(key.manifestId());
+        if (route != null) {
+          NodeStatus.RouteUse use = uses.get(key);
+          uses.put(
+              key,
+              new NodeStatus.RouteUse(
+                  key.deployment(),
+                  key.manifestId(),
+                  use == null ? 1 : use.processCount() + 1,
+                  view.getLastReadMicros(route.id())));
+        }
+      }
+    }
+    return List.copyOf(uses.values());
   }
 
   void publish(ClusterImage previous, List<ImageDelta> deltas) {

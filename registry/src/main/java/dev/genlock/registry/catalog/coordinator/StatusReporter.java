@@ -89,7 +89,9 @@ final class StatusReporter {
   }
 
   StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes) {
-    Map<Integer, Set<String>> pins = Pins.compute(editor);
+    Set<Integer> viewIds = new LinkedHashSet<>(selectIds(editor.views, request.views()));
+    Map<Integer, Set<String>> pins =
+        viewIds.isEmpty() ? Map.of() : Pins.compute(editor, viewIds::contains);
     Collection<Deployment> deployments =
         request.deployments() == null
             ? editor.image.deployments.getAll().values()
@@ -98,9 +100,7 @@ final class StatusReporter {
         editor.getEpoch(),
         Timestamps.toInstant(editor.nowMicros),
         selectIds(editor.sources, request.sources()).stream().map(this::describeSource).toList(),
-        selectIds(editor.views, request.views()).stream()
-            .map(id -> describeView(id, pins.getOrDefault(id, Set.of())))
-            .toList(),
+        viewIds.stream().map(id -> describeView(id, pins.getOrDefault(id, Set.of()))).toList(),
         deployments.stream().map(this::describeDeployment).toList(),
         nodes,
         evidence.uncoveredShardIds().isEmpty()

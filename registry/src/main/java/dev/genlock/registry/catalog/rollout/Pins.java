@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Finds the view generations that must stay maintained. */
 public final class Pins {
@@ -20,15 +21,24 @@ public final class Pins {
    * manifest accepts, and those of each deployment's rollback target within the rollback window.
    */
   public static Map<Integer, Set<String>> compute(CatalogEditor editor) {
+    return compute(editor, _ -> true);
+  }
+
+  /** Like {@link #compute(CatalogEditor)}, but may omit the generations that are not selected. */
+  public static Map<Integer, Set<String>> compute(CatalogEditor editor, IntPredicate isSelected) {
     Map<Integer, Set<String>> pins = new HashMap<>();
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
       for (Route route : deployment.routes()) {
-        StoredManifest manifest = editor.getManifest(route.manifestId());
-        String reason = "deployment " + deployment.name() + " admits manifest " + manifest.id();
-        manifest.views().forEach(binding -> addPins(editor, pins, binding.viewIds(), reason));
+        for (StoredManifest.Binding binding : editor.getManifest(route.manifestId()).views()) {
+          if (containsSelected(editor, binding.viewIds(), isSelected)) {
+            String reason =
+                "deployment " + deployment.name() + " admits manifest " + route.manifestId();
+            addPins(editor, pins, binding.viewIds(), reason);
+          }
+        }
       }
       Rewinder rewinder = new Rewinder(editor, deployment);
-      if (rewinder.rewindToPreviousRoute()) {
+      if (rewinder.remembersRevokedManifest() && rewinder.rewindToPreviousRoute()) {
         long endMicros = rewinder.getReplacedMicros() + editor.rollbackWindowMicros;
         Route target = rewinder.getDeployment(false).findActiveRoute();
         if (target != null
@@ -44,11 +54,21 @@ public final class Pins {
     return pins;
   }
 
+  private static boolean containsSelected(
+      CatalogEditor editor, List<Integer> viewIds, IntPredicate isSelected) {
+    for (int viewId : viewIds) {
+      if (isSelected.test(editor.resolveViewId(viewId))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Pins {@code viewIds}, or the generations that replaced them with the same fingerprints. */
   public static void addPins(
       CatalogEditor editor, Map<Integer, Set<String>> pins, List<Integer> viewIds, String reason) {
     for (int viewId : viewIds) {
-      pins.computeIfAbsent(editor.views.resolveId(viewId), id -> new LinkedHashSet<>()).add(reason);
+      pins.computeIfAbsent(editor.resolveViewId(viewId), id -> new LinkedHashSet<>()).add(reason);
     }
   }
 }

@@ -42,6 +42,17 @@ final class Rewinder {
     return false;
   }
 
+  /** Returns whether a manifest that was active before a promotion is no longer admitted. */
+  boolean remembersRevokedManifest() {
+    for (Step step : history.steps()) {
+      Route route = step.activeRoute();
+      if (route != null && initial.findRoute(route.manifestId()) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void undoPromotion(long epoch) {
     if (history.steps().stream().noneMatch(step -> step.epoch() == epoch)) {
       throw createConflict("has no promotion at epoch " + epoch + " to undo");

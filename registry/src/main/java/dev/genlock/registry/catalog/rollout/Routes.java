@@ -16,11 +16,17 @@ final class Routes {
    */
   static Deployment putRoute(
       CatalogEditor editor, Deployment deployment, String manifestId, List<Integer> viewIds) {
-    Route route =
-        Route.create(
-            deployment.name(), manifestId, viewIds.stream().map(editor.views::resolveId).toList());
+    List<Integer> resolvedIds = new ArrayList<>(viewIds.size());
+    for (int viewId : viewIds) {
+      resolvedIds.add(editor.resolveViewId(viewId));
+    }
+    Route existing = deployment.findRoute(manifestId);
+    if (existing != null && existing.viewIds().equals(resolvedIds)) {
+      return deployment;
+    }
+    Route route = Route.create(deployment.name(), manifestId, resolvedIds);
     List<Route> routes = new ArrayList<>(deployment.routes());
-    int index = routes.indexOf(deployment.findRoute(manifestId));
+    int index = routes.indexOf(existing);
     if (index < 0) {
       routes.add(route);
     } else {

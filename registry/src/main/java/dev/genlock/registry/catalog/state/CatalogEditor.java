@@ -17,7 +17,9 @@ import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ public final class CatalogEditor {
 
   private final boolean dryRun;
   private int lastTableId;
+  private final Map<Integer, Integer> resolvedViewIds = new HashMap<>();
+  private @Nullable GenerationIndex resolvedViews;
   private final List<Change> changes = new ArrayList<>();
 
   /** What the history records of a command. */
@@ -125,6 +129,16 @@ public final class CatalogEditor {
   public ViewGeneration getView(String name, int number) {
     int id = views.getUnretired(new GenerationName(name, number)).id();
     return Objects.requireNonNull(image.views.find(id));
+  }
+
+  /** Caches {@link GenerationIndex#resolveId}, which a mass rollout calls for each routed view. */
+  @SuppressWarnings("ReferenceEquality") // The index is immutable.
+  public int resolveViewId(int id) {
+    if (resolvedViews != views) {
+      resolvedViews = views;
+      resolvedViewIds.clear();
+    }
+    return resolvedViewIds.computeIfAbsent(id, views::resolveId);
   }
 
   public GenerationState getViewState(int id) {

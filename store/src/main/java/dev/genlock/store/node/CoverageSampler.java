@@ -1,0 +1,107 @@
+package dev.genlock.store.node;
+
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.Staleness;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.replication.ShardReplica;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.table.RowTable;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.Map;
+
+/**
+ * Estimates the fresh rows of view tables for one status request.
+ *
+ * <p>A mass promotion asks for hundreds of views. They are sampled in short tasks before the status
+ * is collected, so that the protocol loop keeps committing writes and renewing its lease.
+ */
+final class CoverageSampler {
+  private static final int SAMPLE_ROWS_PER_SHARD = 512;
+  private static final int SAMPLE_ROWS_PER_TASK = 1024;
+
+  private final EventLoop loop;
+  private final RegistrySession session;
+  private final RowBlockWriter sampledRows = new RowBlockWriter();
+  private final ArrayDeque<ShardTable.View> unsampledTables = new ArrayDeque<>();
+  private final Map<RowTable, Sample> samples = new IdentityHashMap<>();
+
+  private record Sample(int rowCount, int freshRowCount) {}
+
+  CoverageSampler(EventLoop loop, RegistrySession session) {
+    this.loop = loop;
+    this.session = session;
+  }
+
+  /** Samples the requested views of the shards that the node leads, then runs {@code onDone}. */
+  void sampleViews(ReplicaSet replicas, RegistryMessage.StatusRequest request, Runnable onDone) {
+    for (ShardReplica replica : replicas.getAll()) {
+      if (request.sampleCoverage() && replica.isLeading()) {
+        ShardState state = replica.getState();
+        unsampledTables.addAll(
+            StatusCollector.select(
+                state, state.getViews(), request.viewIds(), ShardTable.View.class));
+      }
+    }
+    sampleNextTables(onDone);
+  }
+
+  /** Uses the table's sample, or takes one if the node has begun to lead its shard since. */
+  long estimateFreshRows(RowTable table, ViewGeneration view) {
+    Sample sample = samples.computeIfAbsent(table, _ -> takeSample(table, view));
+    return sample.freshRowCount == 0
+        ? 0
+        : table.getRowCount() * sample.freshRowCount / sample.rowCount;
+  }
+
+  private void sampleNextTables(Runnable onDone) {
+    int rowCount = 0;
+    while (!unsampledTables.isEmpty()) {
+      if (rowCount >= SAMPLE_ROWS_PER_TASK) {
+        loop.schedule(0, () -> sampleNextTables(onDone));
+        return;
+      }
+      ShardTable.View table = unsampledTables.removeFirst();
+      ViewGeneration view = session.getImage().views().get(table.getId());
+      if (view != null) {
+        Sample sample = takeSample(table.getRows(), view);
+        samples.put(table.getRows(), sample);
+        rowCount += sample.rowCount;
+      }
+    }
+    onDone.run();
+  }
+
+  /** A row with a failed expression does not count, so a broken transform cannot be promoted. */
+  private Sample takeSample(RowTable table, ViewGeneration view) {
+    sampledRows.clear();
+    table.sample(loop.getRandom(), SAMPLE_ROWS_PER_SHARD, 0, sampledRows);
+    RowLayout layout = RowLayout.of(view.definition(), view.fingerprint());
+    long maxStalenessMicros = Staleness.getMaxStalenessMicros(view.definition());
+    long clusterTimeMicros = session.getClusterTimeMicros();
+    byte[] block = sampledRows.getBuffer();
+    int freshCount = 0;
+    for (RowBlockReader rows = new RowBlockReader(block, 0, sampledRows.size()); rows.next(); ) {
+      int offset = rows.getRowOffset();
+      boolean fresh =
+          !RowHeader.isTombstone(block, offset)
+              && !Staleness.isStale(
+                  RowHeader.getEventTimeMicros(block, offset),
+                  maxStalenessMicros,
+                  clusterTimeMicros);
+      for (int column = 0; fresh && column < layout.getColumnCount(); column++) {
+        fresh = !layout.isError(block, offset, column);
+      }
+      freshCount += fresh ? 1 : 0;
+    }
+    return new Sample(sampledRows.getRowCount(), freshCount);
+  }
+}
