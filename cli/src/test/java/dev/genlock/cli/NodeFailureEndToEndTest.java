@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.harness.cluster.LocalCluster;
-import dev.genlock.harness.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +47,7 @@ class NodeFailureEndToEndTest {
 
   @Test
   void readsAndWritesContinueAfterOneNodeOfEachRoleIsKilled() throws IOException {
-    for (String nodeId : List.of("store-1", findRegistryLeader())) {
+    for (String nodeId : List.of("store-1", cluster.findRegistryLeader())) {
       processes.killNode(nodeId);
       pushNewRows();
       assertAllRowsAreServed();
@@ -129,24 +128,6 @@ class NodeFailureEndToEndTest {
             IntStream.range(0, acknowledgedRowCount)
                 .mapToObj(key -> Double.toString(key * valuePerKey))
                 .toList());
-  }
-
-  private String findRegistryLeader() {
-    String leaderAddress =
-        cluster
-            .runForJson("status")
-            .at("/cluster/registry_nodes")
-            .valueStream()
-            .filter(node -> node.path("leader").asBoolean())
-            .findFirst()
-            .orElseThrow()
-            .path("address")
-            .asString();
-    return processes.getNodes(NodeRole.REGISTRY).stream()
-        .filter(node -> node.getAddress().toString().equals(leaderAddress))
-        .findFirst()
-        .orElseThrow()
-        .getId();
   }
 
   private List<Long> getRunningPids() {

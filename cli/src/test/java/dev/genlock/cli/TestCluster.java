@@ -5,8 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
+import dev.genlock.client.ClientOptions;
+import dev.genlock.client.GenlockClient;
 import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.cluster.LocalCluster;
+import dev.genlock.harness.cluster.NodeHosts;
+import dev.genlock.harness.cluster.NodeRole;
 import dev.genlock.protocol.admin.NodesReply;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +26,9 @@ import tools.jackson.databind.JsonNode;
 public final class TestCluster implements AutoCloseable {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
+  /** The first-tier compiler alone lets seven JVMs start quickly on two cores. */
+  private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
   private final LocalCluster processes;
 
   public TestCluster() {
@@ -29,9 +36,20 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public TestCluster(ClusterOptions options) {
-    // The first-tier compiler alone lets seven JVMs start quickly on two cores.
-    processes =
-        LocalCluster.startTemporary(options.withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+    this(LocalCluster.startTemporary(options.withJvmOptions(JVM_OPTIONS)));
+  }
+
+  private TestCluster(LocalCluster processes) {
+    this.processes = processes;
+  }
+
+  /** Starts the existing cluster in {@code directory}, which {@link #close} deletes. */
+  static TestCluster open(Path directory) {
+    ClusterOptions options = LocalCluster.findOptions(directory).orElseThrow();
+    LocalCluster processes =
+        LocalCluster.create(directory, options.withJvmOptions(JVM_OPTIONS), NodeHosts.LOOPBACK);
+    processes.startMissingNodes();
+    return new TestCluster(processes);
   }
 
   public LocalCluster getProcesses() {
@@ -58,6 +76,31 @@ public final class TestCluster implements AutoCloseable {
         .atMost(RECOVERY_TIMEOUT)
         .until(() -> runCommand(arguments), result -> result.exitCode() != ExitCodes.UNAVAILABLE)
         .assertSuccess();
+  }
+
+  /** Returns the id of the registry node that leads now. */
+  public String findRegistryLeader() {
+    String leaderAddress =
+        this.runForJson("status")
+            .at("/cluster/registry_nodes")
+            .valueStream()
+            .filter(node -> node.path("leader").asBoolean())
+            .findFirst()
+            .orElseThrow()
+            .path("address")
+            .asString();
+    return processes.getNodes(NodeRole.REGISTRY).stream()
+        .filter(node -> node.getAddress().toString().equals(leaderAddress))
+        .findFirst()
+        .orElseThrow()
+        .getId();
+  }
+
+  /** Returns a client whose reads outlast the pauses of a machine that runs the whole cluster. */
+  public GenlockClient connectClient() {
+    return GenlockClient.connect(
+        processes.getStoreAddresses(),
+        ClientOptions.DEFAULT.withReadTimeout(Duration.ofSeconds(10)));
   }
 
   /** Waits until all store nodes are live and every shard has all its replicas. */
