@@ -20,8 +20,10 @@ import dev.genlock.gateway.feast.FeastServingService;
 import dev.genlock.gateway.feast.FeastWriteRoutes;
 import dev.genlock.gateway.grpc.FeatureService;
 import dev.genlock.gateway.grpc.GrpcCalls;
+import dev.genlock.gateway.grpc.GrpcMemoryLimit;
 import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.ErrorReplies;
+import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.OriginCheck;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.http.TransferLimit;
@@ -53,8 +55,8 @@ public final class GatewayServer implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(70);
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
-  private static final int MAX_CONNECTION_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 10), 1, 50_000);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final int MAX_CONNECTION_COUNT = Math.clamp(HEAP_BYTES / (256 << 10), 1, 50_000);
   private static final int MAX_STREAMS_PER_CONNECTION = 1024;
 
   private final NettyNetwork network;
@@ -114,7 +116,7 @@ public final class GatewayServer implements AutoCloseable {
             .idleTimeout(IDLE_TIMEOUT)
             .unloggedExceptionsReportInterval(Duration.ZERO)
             .errorHandler(new ErrorReplies())
-            .decorator(new TransferLimit(Runtime.getRuntime().maxMemory() / 4))
+            .decorator(new TransferLimit(HEAP_BYTES / 4))
             .decorator(
                 new Authentication(
                     NodeCredentials.getAuthenticator(credentials),
@@ -129,7 +131,8 @@ public final class GatewayServer implements AutoCloseable {
           .port(address, SessionProtocol.HTTP, SessionProtocol.HTTPS)
           .tls(credentials.getKeyManagers());
     }
-    Router router = new Router(builder, meters);
+    MemoryBudget budget = new MemoryBudget(HEAP_BYTES / 2, HEAP_BYTES / 4 * 3);
+    Router router = new Router(builder, meters, budget);
     ReaderCache readers = new ReaderCache(client);
     new AdminRoutes(client).register(router);
     new SourceRoutes(client).register(router);
@@ -143,7 +146,8 @@ public final class GatewayServer implements AutoCloseable {
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .addService(new FeatureService(client, readers, calls))
             .addService(new FeastServingService(feastReaders, calls))
-            .build());
+            .build(),
+        service -> service.decorate(new GrpcMemoryLimit(budget)));
     latency.register(router);
     ConsoleFiles.register(builder);
     new MonitoringRoutes(client, meters).register(builder);

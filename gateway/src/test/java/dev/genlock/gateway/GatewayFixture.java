@@ -4,6 +4,8 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.genlock.client.ClientOptions;
+import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.registry.node.RegistryNodeSettings;
@@ -48,6 +50,7 @@ final class GatewayFixture implements AutoCloseable {
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Address storeAddress;
   private final RegistryServer registry;
   private final StoreServer store;
   private final GatewayServer gateway;
@@ -57,8 +60,9 @@ final class GatewayFixture implements AutoCloseable {
 
   GatewayFixture(Path directory) throws IOException {
     List<Address> addresses = findFreeAddresses(5);
+    storeAddress = addresses.get(2);
     List<Address> registries = List.of(addresses.get(0));
-    gateway = GatewayServer.start(new GatewaySettings(addresses.get(4), List.of(addresses.get(2))));
+    gateway = GatewayServer.start(new GatewaySettings(addresses.get(4), List.of(storeAddress)));
     initialHealth = get("/health");
     registry =
         RegistryServer.start(
@@ -72,7 +76,7 @@ final class GatewayFixture implements AutoCloseable {
         new StoreNodeSettings(
             "store-1",
             "zone-1",
-            addresses.get(2),
+            storeAddress,
             addresses.get(3),
             registries,
             1L << 30,
@@ -95,6 +99,10 @@ final class GatewayFixture implements AutoCloseable {
 
   int getPort() {
     return gateway.getPort();
+  }
+
+  GenlockClient connectClient() {
+    return GenlockClient.connect(List.of(storeAddress), ClientOptions.DEFAULT);
   }
 
   Reply get(String path) {

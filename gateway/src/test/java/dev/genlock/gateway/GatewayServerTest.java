@@ -2,15 +2,23 @@ package dev.genlock.gateway;
 
 import static dev.genlock.gateway.GatewayFixture.parseLiteral;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.gateway.GatewayFixture.Reply;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.PreparedRead;
+import dev.genlock.protocol.admin.AdminRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -18,6 +26,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -90,6 +103,32 @@ class GatewayServerTest {
             .expectSuccess()
             .at("/differences/0/field")
             .asString());
+  }
+
+  @Test
+  void resultThatOutlivedItsLeaseOnTheEventLoopIsNotSent() throws InterruptedException {
+    apply("paused", DEFINITIONS);
+    push("paused", "/rows", 1, "").expectSuccess();
+    String id = promote("paused", "paused@1:time");
+    try (GenlockClient client = gateway.connectClient()) {
+      FeatureReader reader =
+          client.openReader("paused", client.callAdmin(new AdminRequest.GetManifest(id)));
+      PreparedRead read =
+          new PreparedRead(
+              reader, reader.convertKeys(List.of(Map.of("shop_id", 7))), _ -> new byte[0]);
+      assertArrayEquals(new byte[0], read.executeAsync(Runnable::run, Runnable::run).join());
+      BlockingQueue<Runnable> eventLoop = new LinkedBlockingQueue<>();
+      CompletableFuture<byte[]> reply = read.executeAsync(eventLoop::add, Runnable::run);
+      Runnable encodeResult = eventLoop.take();
+      long leaseEndNanos = System.nanoTime() + LeaseTimes.LEASE_NANOS;
+
+      gateway.post("/v1/manifests/" + id + "/revoke", "{'force':true}").expectSuccess();
+      await().until(() -> System.nanoTime() - leaseEndNanos > 0);
+      encodeResult.run();
+
+      Throwable failure = assertThrows(CompletionException.class, reply::join).getCause();
+      assertEquals(ErrorCode.MANIFEST_NOT_ADMITTED, ((GenlockException) failure).getCode());
+    }
   }
 
   @Test
@@ -320,6 +359,7 @@ class GatewayServerTest {
           /v1/rollbacks => {'revoke':'yes'} => field revoke: "yes" is invalid
           /v1/rollbacks => {'deployment':'a'} => field deployment: unknown field
           /v1/gc => {'dry_run':true} => field dry_run: unknown field
+          /v1/nodes/store-9/remove => {'dry_run':true} => field dry_run: unknown field
           /v1/gc?dryrun=true => {} => unknown parameter "dryrun"
           /v1/gc?dry_run=1 => {} => dry_run is "1"
           /v1/views/a/generations/x/stop => {} => generation is "x"

@@ -136,7 +136,7 @@ public final class AdminRoutes {
                     request.getPathParameter("id"), request.parseBody(DrainBody.class).cancel())));
     router.addChange(
         "/v1/nodes/{id}/remove",
-        call(request -> new AdminRequest.RemoveNode(request.getPathParameter("id"))));
+        callWithoutBody(request -> new AdminRequest.RemoveNode(request.getPathParameter("id"))));
     router.addChange(
         "/v1/shards/{id}/recover",
         callWithoutBody(request -> new AdminRequest.RecoverShard(request.getPathInteger("id"))));

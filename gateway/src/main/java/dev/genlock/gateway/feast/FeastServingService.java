@@ -43,15 +43,15 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
   @Override
   public void getFeastServingInfo(
       GetFeastServingInfoRequest request, StreamObserver<GetFeastServingInfoResponse> observer) {
-    observer.onNext(GetFeastServingInfoResponse.newBuilder().setVersion(FEAST_VERSION).build());
-    observer.onCompleted();
+    calls.run(
+        observer, _ -> GetFeastServingInfoResponse.newBuilder().setVersion(FEAST_VERSION).build());
   }
 
   @Override
   public void getOnlineFeatures(
       GetOnlineFeaturesRequest request, StreamObserver<GetOnlineFeaturesResponse> observer) {
     String header = ServiceRequestContext.current().request().headers().get(ROUTE_HEADER);
-    calls.run(request, observer, call -> readFeatures(call, parseRoute(header), request));
+    calls.run(observer, call -> readFeatures(call, parseRoute(header), request));
   }
 
   private static @Nullable RouteKey parseRoute(@Nullable String header) {

@@ -57,17 +57,17 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   @Override
   public void describeReader(
       DescribeReaderRequest request, StreamObserver<DescribeReaderResponse> observer) {
-    calls.run(request, observer, call -> createDescription(call, request));
+    calls.run(observer, call -> createDescription(call, request));
   }
 
   @Override
   public void getVectors(GetVectorsRequest request, StreamObserver<GetVectorsResponse> observer) {
-    calls.run(request, observer, call -> readVectors(call, request));
+    calls.run(observer, call -> readVectors(call, request));
   }
 
   @Override
   public void writeRows(WriteRowsRequest request, StreamObserver<WriteRowsResponse> observer) {
-    calls.run(request, observer, call -> saveRows(call, request));
+    calls.run(observer, call -> saveRows(call, request));
   }
 
   private FeatureReader getReader(GrpcCalls.Call call, ReaderId id) {

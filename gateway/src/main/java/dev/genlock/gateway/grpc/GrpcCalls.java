@@ -1,14 +1,13 @@
 package dev.genlock.gateway.grpc;
 
-import com.google.protobuf.MessageLite;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.http.Authentication;
+import dev.genlock.gateway.http.GrpcErrors;
 import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.protocol.security.Principal;
-import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -25,8 +24,6 @@ import org.slf4j.LoggerFactory;
  * on a virtual thread, within the same memory budget, and counted in the same timer.
  */
 public final class GrpcCalls {
-  private static final Metadata.Key<String> ERROR_CODE =
-      Metadata.Key.of("genlock-error-code", Metadata.ASCII_STRING_MARSHALLER);
   private static final Logger LOG = LoggerFactory.getLogger(GrpcCalls.class);
 
   /**
@@ -46,16 +43,17 @@ public final class GrpcCalls {
   }
 
   /** Answers a call with the result of {@code handler}, which may block. */
-  public <R> void run(MessageLite request, StreamObserver<R> observer, Function<Call, R> handler) {
+  public <R> void run(StreamObserver<R> observer, Function<Call, R> handler) {
     ServiceRequestContext context = ServiceRequestContext.current();
-    Call call =
-        new Call(
-            Authentication.getPrincipal(context), router.createReservation(), System.nanoTime());
+    MemoryBudget.Reservation memory = GrpcMemoryLimit.takeReservation(context);
+    if (memory == null) {
+      return;
+    }
+    Call call = new Call(Authentication.getPrincipal(context), memory, System.nanoTime());
     Thread.startVirtualThread(
         () -> {
           Status.Code status = Status.Code.OK;
           try {
-            call.memory().growTo(Router.estimateHeapBytes(request.getSerializedSize()));
             R response = handler.apply(call);
             context
                 .eventLoop()
@@ -70,7 +68,7 @@ public final class GrpcCalls {
             context.eventLoop().execute(() -> observer.onError(failure));
           } finally {
             // The response occupies the heap until the caller has received it.
-            context.log().whenComplete().thenRun(call.memory()::release);
+            context.log().whenComplete().thenRun(memory::release);
           }
           timers
               .computeIfAbsent(
@@ -82,28 +80,9 @@ public final class GrpcCalls {
 
   private static StatusRuntimeException convertFailure(String path, RuntimeException failure) {
     if (failure instanceof GenlockException known) {
-      return createFailure(known.getCode(), known.getMessage());
+      return GrpcErrors.createException(known.getCode(), known.getMessage());
     }
     LOG.error("the handler of {} failed", path, failure);
-    return createFailure(ErrorCode.INTERNAL, "internal error; see the gateway's log");
-  }
-
-  private static StatusRuntimeException createFailure(ErrorCode code, String message) {
-    Metadata trailers = new Metadata();
-    trailers.put(ERROR_CODE, code.name());
-    return getStatus(code).withDescription(message).asRuntimeException(trailers);
-  }
-
-  private static Status getStatus(ErrorCode code) {
-    return switch (code) {
-      case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
-      case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
-      case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
-      case NOT_FOUND -> Status.NOT_FOUND;
-      case LIMIT_EXCEEDED -> Status.RESOURCE_EXHAUSTED;
-      case INTERNAL -> Status.INTERNAL;
-      case CLOCK_SKEW -> Status.UNAVAILABLE;
-      default -> code.isRetryable() ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
-    };
+    return GrpcErrors.createException(ErrorCode.INTERNAL, "internal error; see the gateway's log");
   }
 }

@@ -1,6 +1,7 @@
 package dev.genlock.gateway.http;
 
 import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -22,6 +23,14 @@ public final class ErrorReplies implements ServerErrorHandler {
 
   public static AggregatedHttpResponse create(ErrorCode code, String message) {
     return create(getStatus(code), code, message);
+  }
+
+  /** Returns the refusal of a request that has no handler yet, in the request's protocol. */
+  static HttpResponse createRejection(HttpRequest request, GenlockException failure) {
+    MediaType type = request.contentType();
+    return type != null && type.subtype().startsWith("grpc")
+        ? GrpcErrors.createRejection(type, failure)
+        : create(failure.getCode(), failure.getMessage()).toHttpResponse();
   }
 
   private static AggregatedHttpResponse create(HttpStatus status, ErrorCode code, String message) {
@@ -49,7 +58,7 @@ public final class ErrorReplies implements ServerErrorHandler {
   @Override
   public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
     return Exceptions.peel(cause) instanceof GenlockException e
-        ? create(e.getCode(), e.getMessage()).toHttpResponse()
+        ? createRejection(context.request(), e)
         : null;
   }
 

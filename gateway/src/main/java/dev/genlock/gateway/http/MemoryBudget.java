@@ -17,7 +17,7 @@ public final class MemoryBudget {
   }
 
   /** {@code maxRequestBytes} is the estimate above which a request cannot run even alone. */
-  MemoryBudget(long capacityBytes, long maxRequestBytes) {
+  public MemoryBudget(long capacityBytes, long maxRequestBytes) {
     this.maxRequestBytes = maxRequestBytes;
     capacityUnits = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
     availableUnits = new Semaphore(capacityUnits);
@@ -51,7 +51,7 @@ public final class MemoryBudget {
     }
   }
 
-  Reservation createReservation() {
+  public Reservation createReservation() {
     return new Reservation();
   }
 }

@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * Registers JSON routes and runs their handlers. A {@link Handler} gets a virtual thread, so it may
  * wait for the cluster or parse a large body without blocking an event loop.
  *
- * <p>Requests in progress share half of the heap. Each reserves an estimate from its
- * Content-Length, and one that does not fit is rejected with OVERLOADED before its body is read.
+ * <p>Requests in progress share a memory budget. Each reserves an estimate from its Content-Length,
+ * and one that does not fit is rejected with OVERLOADED before its body is read.
  */
 public final class Router {
   public static final int MAX_BODY_SIZE = 16 << 20;
@@ -77,13 +77,8 @@ public final class Router {
   private final Executor executor = Thread::startVirtualThread;
 
   /** Creates a router whose routes need the admin role. */
-  public Router(ServerBuilder builder, MeterRegistry meters) {
-    this(
-        builder,
-        meters,
-        new MemoryBudget(
-            Runtime.getRuntime().maxMemory() / 2, Runtime.getRuntime().maxMemory() / 4 * 3),
-        true);
+  public Router(ServerBuilder builder, MeterRegistry meters, MemoryBudget budget) {
+    this(builder, meters, budget, true);
   }
 
   private Router(
@@ -131,11 +126,6 @@ public final class Router {
   /** Adds a POST route that accepts the parameters of {@link ApiRequest#getAdminOptions}. */
   public void addChange(String path, Handler handler) {
     addPost(path, CHANGE_PARAMETERS, handler);
-  }
-
-  /** Returns an empty share of the memory budget, for a request that is not served by a route. */
-  public MemoryBudget.Reservation createReservation() {
-    return budget.createReservation();
   }
 
   /** Returns the latency timer of the requests to {@code path} that end with {@code status}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.linecorp.armeria.server.Server;
+import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.Router;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class LatencyHistoryTest {
   private final MeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final Router router = new Router(Server.builder(), meters);
+  private final Router router = new Router(Server.builder(), meters, new MemoryBudget(1, 1));
   private final LatencyHistory history = new LatencyHistory(meters);
 
   @Test
