@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -27,24 +25,9 @@ import tools.jackson.databind.JsonNode;
  * Each kind of definition change on a real cluster under checked load: the old model keeps its
  * values while the new one gets its own. Each test has its own source, view and deployment.
  */
-class DefinitionChangeEndToEndTest {
+class DefinitionChangeEndToEndTest extends CheckedClusterTest {
   private static final String SECONDS_COLUMN = "{name: seconds, type: int64, unit: s}";
   private static int testCount;
-  private static TestCluster cluster;
-  private static CheckedLoad load;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = new TestCluster();
-    load = new CheckedLoad(cluster, "background", 2);
-  }
-
-  @AfterAll
-  static void checkHistoryAndStopCluster() {
-    try (TestCluster _ = cluster) {
-      load.close();
-    }
-  }
 
   private final String name = "change" + ++testCount;
   private final Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);

@@ -13,28 +13,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Rollbacks onto generations that were not maintained, on a real cluster under checked load. */
-class RollbackRefusalEndToEndTest {
-  private static TestCluster cluster;
-  private static CheckedLoad load;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = new TestCluster();
-    load = new CheckedLoad(cluster, "background", 2);
-  }
-
-  @AfterAll
-  static void checkHistoryAndStopCluster() {
-    try (TestCluster _ = cluster) {
-      load.close();
-    }
-  }
+class RollbackRefusalEndToEndTest extends CheckedClusterTest {
 
   @Test
   void stoppedGenerationIsRefusedUntilANewBackfill() throws IOException {

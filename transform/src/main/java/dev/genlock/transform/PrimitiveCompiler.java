@@ -10,6 +10,7 @@ import dev.genlock.core.row.RowWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,12 @@ final class PrimitiveCompiler {
 
   private interface BooleanNode {
     boolean evaluate(byte[] row, int offset);
+  }
+
+  private record Branches<T>(BooleanNode condition, T ifTrue, T ifFalse) {
+    T select(byte[] row, int offset) {
+      return condition.evaluate(row, offset) ? ifTrue : ifFalse;
+    }
   }
 
   private static final double MAX_CONVERTIBLE_DOUBLE = 0x1p62;
@@ -69,11 +76,10 @@ final class PrimitiveCompiler {
       return (row, offset, writer, feature) -> {};
     }
     if (getOverload(expr).equals("conditional")) {
-      BooleanNode condition = compileBoolean(getArgument(expr, 0));
-      FeatureWriter ifTrue = compileResult(getArgument(expr, 1), type);
-      FeatureWriter ifFalse = compileResult(getArgument(expr, 2), type);
+      Branches<FeatureWriter> branches =
+          compileBranches(expr, branch -> compileResult(branch, type));
       return (row, offset, writer, feature) ->
-          (condition.evaluate(row, offset) ? ifTrue : ifFalse).write(row, offset, writer, feature);
+          branches.select(row, offset).write(row, offset, writer, feature);
     }
     return switch (type) {
       case BOOL -> {
@@ -104,6 +110,13 @@ final class PrimitiveCompiler {
     };
   }
 
+  private <T> Branches<T> compileBranches(CelExpr conditional, Function<CelExpr, T> compileBranch) {
+    return new Branches<>(
+        compileBoolean(getArgument(conditional, 0)),
+        compileBranch.apply(getArgument(conditional, 1)),
+        compileBranch.apply(getArgument(conditional, 2)));
+  }
+
   private DoubleNode compileDouble(CelExpr expr) {
     requireKind(expr, CelKind.DOUBLE);
     if (expr.getKind() == Kind.CONSTANT) {
@@ -122,11 +135,8 @@ final class PrimitiveCompiler {
       return (row, offset) -> (double) operand.evaluate(row, offset);
     }
     if (overload.equals("conditional")) {
-      BooleanNode condition = compileBoolean(getArgument(expr, 0));
-      DoubleNode ifTrue = compileDouble(getArgument(expr, 1));
-      DoubleNode ifFalse = compileDouble(getArgument(expr, 2));
-      return (row, offset) ->
-          (condition.evaluate(row, offset) ? ifTrue : ifFalse).evaluate(row, offset);
+      Branches<DoubleNode> branches = compileBranches(expr, this::compileDouble);
+      return (row, offset) -> branches.select(row, offset).evaluate(row, offset);
     }
     DoubleNode a = compileDouble(getArgument(expr, 0));
     if (overload.equals("double_to_double")) {
@@ -162,11 +172,8 @@ final class PrimitiveCompiler {
       return (row, offset) -> truncateToLong(operand.evaluate(row, offset));
     }
     if (overload.equals("conditional")) {
-      BooleanNode condition = compileBoolean(getArgument(expr, 0));
-      LongNode ifTrue = compileLong(getArgument(expr, 1));
-      LongNode ifFalse = compileLong(getArgument(expr, 2));
-      return (row, offset) ->
-          (condition.evaluate(row, offset) ? ifTrue : ifFalse).evaluate(row, offset);
+      Branches<LongNode> branches = compileBranches(expr, this::compileLong);
+      return (row, offset) -> branches.select(row, offset).evaluate(row, offset);
     }
     LongNode a = compileLong(getArgument(expr, 0));
     if (overload.equals("negate_int64")) {
