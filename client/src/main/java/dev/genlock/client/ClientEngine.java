@@ -42,7 +42,7 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     home = new HomeSubscription(context, topology, this);
     routes = new RouteTable(context, home, this::resumeReads);
     reads = new ReadDispatcher(context, topology, routes);
-    writes = new WriteDispatcher(context, topology);
+    writes = new WriteDispatcher(context, topology, home::replaceIfOutdated);
     retrier = new RequestRetrier(context, home);
   }
 

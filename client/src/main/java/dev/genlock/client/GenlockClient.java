@@ -129,6 +129,12 @@ public final class GenlockClient implements AutoCloseable {
     context.requireEpoch(epoch);
   }
 
+  /** Returns the store node from which this client takes its updates, or null between two. */
+  public @Nullable Address findHomeAddress() {
+    NodeLink link = engine.home.findLink();
+    return link == null ? null : link.address;
+  }
+
   public ClientCounters getCounters() {
     ReadDispatcher reads = engine.reads;
     WriteDispatcher writes = engine.writes;

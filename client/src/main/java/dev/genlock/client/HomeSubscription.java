@@ -15,13 +15,15 @@ import org.slf4j.LoggerFactory;
  * Owns the subscription to one store node, the home, which supplies topology and route updates and
  * cluster time, and relays administrative calls. Loop only, except where noted.
  *
- * <p>The home is replaced by a random node when it fails a ping. No promise depends on it: a client
- * with outdated routes is refused by the nodes that it reads from.
+ * <p>The home is replaced by a random node when it fails a ping, and during a stall of writes by a
+ * node that has a newer image. No promise depends on it: a client with outdated routes is refused
+ * by the nodes that it reads from.
  */
 final class HomeSubscription {
   private static final Logger LOG = LoggerFactory.getLogger(HomeSubscription.class);
   private static final long PING_INTERVAL_NANOS = 500_000_000L;
   private static final long PING_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long CATCH_UP_TIMEOUT_NANOS = 100_000_000L;
   private static final long MAX_SUBSCRIBE_TIMEOUT_NANOS = 8_000_000_000L;
   private static final long MIN_BACKOFF_NANOS = 20_000_000L;
   private static final long MAX_BACKOFF_NANOS = 1_000_000_000L;
@@ -39,7 +41,7 @@ final class HomeSubscription {
   private final Topology topology;
   private final Listener listener;
 
-  private @Nullable NodeLink link;
+  private volatile @Nullable NodeLink link;
   private @Nullable String clusterId;
 
   /** Invalidates the replies and timers of earlier subscriptions. */
@@ -47,6 +49,9 @@ final class HomeSubscription {
 
   /** The epoch of the last update, or -1 before the whole one. */
   private long updateEpoch = -1;
+
+  /** The newest epoch that the home has reported. */
+  private long homeEpoch;
 
   private int failureCount;
   private volatile boolean connected;
@@ -63,7 +68,7 @@ final class HomeSubscription {
     return connected;
   }
 
-  /** Returns the link to the home, or null while there is none. */
+  /** Returns the link to the home, or null while there is none. Thread-safe. */
   @Nullable NodeLink findLink() {
     return connected ? link : null;
   }
@@ -91,6 +96,7 @@ final class HomeSubscription {
     subscriptionNumber++;
     link = target;
     updateEpoch = -1;
+    homeEpoch = 0;
     long timeoutNanos =
         Math.min(MAX_SUBSCRIBE_TIMEOUT_NANOS, PING_TIMEOUT_NANOS * (1 + failureCount / 3));
     send(
@@ -120,6 +126,7 @@ final class HomeSubscription {
         PING_TIMEOUT_NANOS,
         ClientReply.Pong.class,
         pong -> {
+          homeEpoch = Math.max(homeEpoch, pong.epoch());
           context.observeEpoch(pong.epoch());
           context.observeClusterTime(pong.clusterTimeMicros());
           if (pong.updateEpoch() > updateEpoch) {
@@ -131,6 +138,52 @@ final class HomeSubscription {
           if (first) {
             connected = true;
             listener.onSubscribed();
+          }
+        });
+  }
+
+  /**
+   * Asks another node for its epoch, and subscribes there if the home does not reach that epoch. A
+   * home that is paused or cut off from the registry would otherwise hide a change of primary until
+   * a ping fails, which takes up to the lease time.
+   */
+  void replaceIfOutdated() {
+    NodeLink home = findLink();
+    List<NodeLink> others =
+        topology.listHomeCandidates().stream()
+            .filter(other -> other != home && other.isLive() && !other.isSuspect())
+            .toList();
+    if (home == null || others.isEmpty()) {
+      return;
+    }
+    NodeLink other = others.get(context.loop.getRandom().nextInt(others.size()));
+    long number = subscriptionNumber;
+    other.sendRequest(
+        new ClientRequest.Ping(),
+        PING_TIMEOUT_NANOS,
+        reply -> {
+          if (number == subscriptionNumber
+              && reply instanceof ClientReply.Pong pong
+              && pong.epoch() > homeEpoch) {
+            awaitHomeEpoch(pong.epoch(), other);
+          }
+        });
+  }
+
+  private void awaitHomeEpoch(long epoch, NodeLink successor) {
+    send(
+        new ClientRequest.Ping(),
+        PING_TIMEOUT_NANOS,
+        ClientReply.Pong.class,
+        pong -> homeEpoch = Math.max(homeEpoch, pong.epoch()));
+    schedule(
+        CATCH_UP_TIMEOUT_NANOS,
+        () -> {
+          if (homeEpoch < epoch) {
+            leaveHome(
+                "the home is at epoch %d, but store node %s is at epoch %d"
+                    .formatted(homeEpoch, successor.address, epoch));
+            subscribe(successor);
           }
         });
   }
@@ -178,6 +231,7 @@ final class HomeSubscription {
 
   private void applyUpdate(ClientReply.Update update) {
     updateEpoch = update.epoch();
+    homeEpoch = Math.max(homeEpoch, update.epoch());
     context.observeEpoch(update.epoch());
     topology.applyUpdate(update);
     listener.onUpdateApplied(update);
@@ -190,6 +244,13 @@ final class HomeSubscription {
   }
 
   private void failOver(String reason) {
+    leaveHome(reason);
+    schedule(
+        context.computeBackoffNanos(failureCount++, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS),
+        this::start);
+  }
+
+  private void leaveHome(String reason) {
     NodeLink previous = link;
     if (connected && !context.isClosed()) {
       LOG.info("subscribing at another store node: {}", reason);
@@ -203,8 +264,5 @@ final class HomeSubscription {
       previous.close("it failed as the source of updates");
       previous.markSuspect(context.loop.getNanoTime());
     }
-    schedule(
-        context.computeBackoffNanos(failureCount++, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS),
-        this::start);
   }
 }

@@ -41,6 +41,10 @@ final class ReadCall {
   int round;
   long replyBytes;
   boolean finished;
+
+  /** Whether the call counts against the limit of {@link ReadAdmission}. */
+  boolean admitted;
+
   @Nullable RoutePlan plan;
   int missingLookupCount;
 

@@ -45,6 +45,7 @@ final class ReadDispatcher {
   private final Topology topology;
   private final RouteTable routes;
   private final HedgePolicy hedgePolicy;
+  private final ReadAdmission admission;
   private final EarliestTimer timer;
   private final long timeoutNanos;
   private final int maxCallCount;
@@ -74,6 +75,12 @@ final class ReadDispatcher {
     maxCallCount = context.options.maxReadsInFlight();
     hedgePolicy = new HedgePolicy(timeoutNanos, loop.getNanoTime());
     timer = new EarliestTimer(loop, this::handleTimer);
+    GenlockException shedError =
+        new GenlockException(
+            ErrorCode.OVERLOADED,
+            "the read was not sent, because the store nodes answer fewer reads than are requested");
+    admission =
+        new ReadAdmission(loop, timeoutNanos, this::startRound, call -> fail(call, shedError));
     overloadError =
         new GenlockException(
             ErrorCode.OVERLOADED,
@@ -94,13 +101,19 @@ final class ReadDispatcher {
     call.deadlineNanos = nowNanos + timeoutNanos;
     call.minimumEpoch = context.getRequiredEpoch();
     if (loop.isCurrentThread()) {
-      startRound(call, nowNanos);
+      startIfAdmitted(call, nowNanos);
       return;
     }
-    loop.execute(() -> startRound(call, loop.getNanoTime()));
+    loop.execute(() -> startIfAdmitted(call, loop.getNanoTime()));
     // The loop of a client that closed meanwhile may have stopped, and never run the task.
     if (context.isClosed() && call.claimCallback()) {
       throw ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private void startIfAdmitted(ReadCall call, long nowNanos) {
+    if (context.isClosed() || admission.tryAdmit(call, nowNanos)) {
+      startRound(call, nowNanos);
     }
   }
 
@@ -263,6 +276,7 @@ final class ReadDispatcher {
       restart(call, "a lease ended before all replies had arrived");
       return;
     }
+    admission.recordRoundTrip(call.maxRoundTripNanos, call.rowOffsets.length, nowNanos);
     byte[] rowStatuses;
     try {
       rowStatuses = StalenessCheck.computeRowStatuses(call, nowNanos, wallMicros);
@@ -543,6 +557,7 @@ final class ReadDispatcher {
 
   private void finish(ReadCall call) {
     call.finished = true;
+    admission.release(call);
     call.endRound();
     callCount.decrementAndGet();
   }
@@ -552,5 +567,6 @@ final class ReadDispatcher {
     GenlockException error = ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
     attempts.listMatching(unused -> true).forEach(attempt -> fail(attempt.call, error));
     waitingCalls.forEach(call -> fail(call, error));
+    admission.takeWaitingCalls().forEach(call -> fail(call, error));
   }
 }

@@ -28,6 +28,7 @@ final class WriteDispatcher {
   static final long MAX_BUFFERED_BYTES = 64 << 20;
 
   private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
+  private static final long STALL_NANOS = 500_000_000L;
 
   /** The properties that all rows of one message share. */
   record LaneKey(
@@ -80,6 +81,7 @@ final class WriteDispatcher {
 
   private final ClientContext context;
   private final Topology topology;
+  private final Runnable onStall;
   private final Map<LaneKey, WriteLane> lanes = new LinkedHashMap<>();
 
   /** In order of deadline. */
@@ -93,7 +95,9 @@ final class WriteDispatcher {
   long messageCount;
   long retryCount;
 
-  WriteDispatcher(ClientContext context, Topology topology) {
+  /** {@code onStall} runs at each sweep while a call has been unacknowledged for long. */
+  WriteDispatcher(ClientContext context, Topology topology, Runnable onStall) {
+    this.onStall = onStall;
     this.context = context;
     this.topology = topology;
   }
@@ -274,6 +278,11 @@ final class WriteDispatcher {
               ? new GenlockException(
                   ErrorCode.OUTCOME_UNKNOWN, cause + "; repeating the write is safe")
               : new GenlockException(ErrorCode.UNAVAILABLE, cause));
+    }
+    long timeoutNanos = context.options.writeTimeout().toNanos();
+    if (!calls.isEmpty()
+        && calls.iterator().next().deadlineNanos - nowNanos < timeoutNanos - STALL_NANOS) {
+      onStall.run();
     }
     lanes.values().removeIf(WriteLane::discardFinishedFragments);
     if (!lanes.isEmpty()) {

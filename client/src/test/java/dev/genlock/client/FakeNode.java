@@ -41,6 +41,15 @@ final class FakeNode {
   ErrorCode readRefusal;
   int leaseMillis = 3000;
   long epochLag;
+
+  /** The last epoch that a node without contact to the registry has seen. */
+  long isolatedAtEpoch = Long.MAX_VALUE;
+
+  /** The time that each read occupies the node, which answers them in order. */
+  long serviceNanos;
+
+  private long busyUntilNanos = Long.MIN_VALUE;
+
   long replyDelayMillis;
   int readCount;
   int keyCount;
@@ -80,7 +89,7 @@ final class FakeNode {
 
   void publish() {
     for (FakeConnection connection : connections) {
-      if (connection.updateEpoch > 0) {
+      if (connection.updateEpoch > 0 && cluster.epoch <= isolatedAtEpoch) {
         if (!dropUpdates && !silent) {
           connection.reply(0, cluster.createUpdate(connection.updateEpoch, connection.routeKeys));
         }
@@ -178,7 +187,9 @@ final class FakeNode {
         return;
       }
       if (read) {
-        deliver(answerRead(frame), replyDelayMillis);
+        long nowNanos = cluster.loop.getNanoTime();
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + serviceNanos;
+        deliver(answerRead(frame), busyUntilNanos - nowNanos + replyDelayMillis * 1_000_000);
         return;
       }
       ClientRequest request = MessageCodec.decodeFrame(frame, 0, frame.length, ClientRequest.class);
@@ -192,7 +203,8 @@ final class FakeNode {
         updateEpoch = cluster.epoch;
         return cluster.createUpdate(0, routeKeys);
       } else if (body instanceof ClientRequest.Ping) {
-        return new ClientReply.Pong(cluster.epoch, updateEpoch, getClusterTimeMicros());
+        return new ClientReply.Pong(
+            Math.min(cluster.epoch, isolatedAtEpoch), updateEpoch, getClusterTimeMicros());
       } else if (body instanceof ClientRequest.ResolveRoutes resolve) {
         routeKeys.addAll(resolve.keys());
         return new ClientReply.Routes(resolve.keys().stream().map(cluster::describeRoute).toList());
@@ -217,9 +229,9 @@ final class FakeNode {
       deliver(MessageCodec.encodeFrame(new ClientReply(requestId, body)), 0);
     }
 
-    private void deliver(byte[] frame, long delayMillis) {
+    private void deliver(byte[] frame, long delayNanos) {
       cluster.loop.schedule(
-          ONE_WAY_NANOS + delayMillis * 1_000_000,
+          ONE_WAY_NANOS + delayNanos,
           () -> {
             if (isWritable()) {
               handler.onFrame(frame, 0, frame.length);

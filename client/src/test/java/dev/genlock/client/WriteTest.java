@@ -149,6 +149,25 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
+  void learnsOfANewPrimaryThatItsIsolatedHomeCannotReport() {
+    SourceWriter writer = openWriter();
+    FakeNode home = findHome();
+    String successorId = home.id.equals("b") ? "c" : "b";
+    home.isolatedAtEpoch = cluster.epoch;
+    cluster.setReaders(1, successorId);
+    cluster.setReaders(2, successorId);
+    CompletableFuture<Void> write = writer.writeAsync(createRows(10));
+    loop.runForMillis(1000);
+    assertThat(findHome()).isSameAs(home);
+
+    cluster.publish();
+    loop.runForMillis(210);
+
+    assertThat(write).isCompleted();
+    assertThat(client.findHomeAddress()).isNotEqualTo(home.getAddress());
+  }
+
+  @Test
   void leavesAPausedPrimaryAsSoonAsItIsReplaced() {
     SourceWriter writer = openWriter();
     getNode("a").silent = true;

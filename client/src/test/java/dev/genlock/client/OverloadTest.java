@@ -1,0 +1,96 @@
+package dev.genlock.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One node, which answers 2 reads per millisecond of virtual time, is the reader of every shard.
+ */
+class OverloadTest extends ClientFixture {
+  private FeatureReader reader;
+
+  /** The latency in milliseconds of each successful read, and the error of each other one. */
+  private record Outcomes(List<Long> latencies, List<Throwable> errors) {}
+
+  @BeforeEach
+  void openReaderOfOneNode() {
+    List.copyOf(cluster.shards.keySet()).forEach(shardId -> cluster.setReaders(shardId, "a"));
+    getNode("a").serviceNanos = 500_000;
+    reader = openReader();
+  }
+
+  private Outcomes offerReads(int readsPerMilli, int millis) {
+    Outcomes outcomes = new Outcomes(new ArrayList<>(), new ArrayList<>());
+    for (int elapsed = 0; elapsed < millis; elapsed++) {
+      long startNanos = loop.getNanoTime();
+      for (int i = 0; i < readsPerMilli; i++) {
+        CompletableFuture<FeatureVector> unused =
+            reader
+                .getVectorAsync(KEYS)
+                .whenComplete(
+                    (vector, error) -> {
+                      if (error == null) {
+                        outcomes.latencies.add((loop.getNanoTime() - startNanos) / 1_000_000);
+                      } else {
+                        outcomes.errors.add(error);
+                      }
+                    });
+      }
+      loop.runForMillis(1);
+    }
+    return outcomes;
+  }
+
+  @Test
+  void shedsTheExcessOfALastingOverloadAndThenRecovers() {
+    offerReads(6, 3000);
+    Outcomes overloaded = offerReads(6, 3000);
+    offerReads(1, 1000);
+    Outcomes recovered = offerReads(1, 500);
+    loop.runForMillis(3000);
+
+    assertThat(overloaded.latencies)
+        .hasSizeGreaterThan(2 * 3000 * 95 / 100)
+        .allMatch(millis -> millis < 500);
+    assertThat(overloaded.errors)
+        .allMatch(error -> ((GenlockException) error).getCode() == ErrorCode.OVERLOADED);
+    assertThat(recovered.latencies).hasSize(500).allMatch(millis -> millis < 2);
+  }
+
+  @Test
+  void delaysABurstWithoutShedding() {
+    Outcomes outcomes = offerReads(4, 700);
+    loop.runForMillis(3000);
+
+    assertThat(outcomes.latencies).hasSize(4 * 700);
+  }
+
+  @Test
+  void adaptsToADelayThatIsNotItsOwnQueue() {
+    getNode("a").replyDelayMillis = 200;
+
+    offerReads(1, 6000);
+    Outcomes outcomes = offerReads(1, 2000);
+    loop.runForMillis(3000);
+
+    assertThat(outcomes.latencies).hasSize(2000).allMatch(millis -> millis < 210);
+  }
+
+  @Test
+  void closingFailsTheWaitingReads() {
+    offerReads(6, 500);
+    CompletableFuture<FeatureVector> waiting = reader.getVectorAsync(KEYS);
+    loop.runForMillis(1);
+
+    loop.execute(client::close);
+
+    awaitFailure(waiting, ErrorCode.UNAVAILABLE);
+  }
+}
