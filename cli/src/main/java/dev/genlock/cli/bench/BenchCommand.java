@@ -1,30 +1,39 @@
 package dev.genlock.cli.bench;
 
 import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.NamespaceLauncher;
 import dev.genlock.cli.command.Output;
 import dev.genlock.client.ClientOptions;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.bench.BenchFault;
 import dev.genlock.harness.bench.BenchOptions;
 import dev.genlock.harness.bench.BenchReport;
 import dev.genlock.harness.bench.Benchmark;
 import dev.genlock.harness.bench.ClusterSetup;
 import dev.genlock.harness.bench.DistributedBench;
-import dev.genlock.harness.bench.StoreFault;
 import dev.genlock.harness.bench.WorkerShare;
 import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.harness.cluster.Directories;
+import dev.genlock.harness.verify.Namespaces;
 import dev.genlock.harness.workload.Workload;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code genlock bench}, and the subcommands that spread it over many machines. */
 @Command(
@@ -59,9 +68,13 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--fault",
-      paramLabel = "kill|pause",
-      description = "Kill or pause one store node after a third of each run.")
-  private @Nullable StoreFault fault;
+      paramLabel = "FAULT",
+      split = ",",
+      description = "Make one run with each of these faults: ${COMPLETION-CANDIDATES}.")
+  private List<BenchFault> faults = new ArrayList<>();
+
+  @Option(names = NamespaceLauncher.OPTION, hidden = true)
+  private boolean inNamespaces;
 
   @Option(
       names = "--server-jvm-option",
@@ -72,11 +85,12 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
   private boolean secure;
 
+  @Spec private CommandSpec specification;
   @Mixin private PeerOptions peerOptions;
   @Mixin private Output output;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     Workload workload = workloadOptions.readWorkload();
     BenchOptions options =
         new BenchOptions(
@@ -84,14 +98,31 @@ public final class BenchCommand implements Callable<Integer> {
             workloadOptions.getRates(workload),
             findCapacity,
             checkHistory,
-            fault,
+            faults,
             peerOptions.createPeer(),
             peerOptions.isPeerOnly(),
             ClusterOptions.DEFAULT
                 .withFreeBasePort()
                 .withJvmOptions(serverJvmOptions)
                 .withSecure(secure));
+    if (options.needsNamespaces() && !inNamespaces) {
+      return runInNamespaces();
+    }
     return printReport(new Benchmark(workload, options, output::printMessage).run(), output);
+  }
+
+  private int runInNamespaces() throws IOException {
+    Optional<String> obstacle = Namespaces.findObstacle();
+    if (obstacle.isPresent()) {
+      throw new GenlockException(ErrorCode.UNAVAILABLE, "cannot cut off a node: " + obstacle.get());
+    }
+    // An interrupted child is killed, and cannot delete its cluster.
+    Path directory = Files.createTempDirectory("genlock-bench-");
+    List<String> jvmOptions =
+        new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    jvmOptions.add("-Djava.io.tmpdir=" + directory);
+    return NamespaceLauncher.repeatCommand(
+        specification, jvmOptions, List.of(), output, () -> Directories.deleteTree(directory));
   }
 
   private static int printReport(BenchReport report, Output output) {

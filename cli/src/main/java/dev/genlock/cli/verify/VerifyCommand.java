@@ -1,10 +1,10 @@
 package dev.genlock.cli.verify;
 
 import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.NamespaceLauncher;
 import dev.genlock.cli.command.Output;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.cluster.Directories;
-import dev.genlock.harness.cluster.JavaCommand;
 import dev.genlock.harness.verify.Fault;
 import dev.genlock.harness.verify.Namespaces;
 import dev.genlock.harness.verify.Verification;
@@ -19,9 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,7 +67,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
   boolean secure;
 
-  @Option(names = "--in-namespaces", hidden = true)
+  @Option(names = NamespaceLauncher.OPTION, hidden = true)
   boolean inNamespaces;
 
   @Mixin Output output;
@@ -113,29 +111,12 @@ public final class VerifyCommand implements Callable<Integer> {
     return Files.createDirectories(outputDirectory);
   }
 
-  /** Repeats this command in a child process, because a JVM cannot enter a user namespace. */
   private int runInNamespaces(Path directory) throws IOException {
-    CommandLine commandLine = specification.commandLine();
-    List<String> command = new ArrayList<>(Namespaces.UNSHARE_COMMAND);
     List<String> jvmOptions =
         new ArrayList<>(Verification.createJvmOptions("-XX:MaxRAMPercentage=25"));
     jvmOptions.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=error");
-    command.addAll(JavaCommand.createCommand(jvmOptions));
-    command.addAll(commandLine.getParseResult().originalArgs());
-    command.add("--in-namespaces");
-    if (outputDirectory == null) {
-      command.add("--output=" + directory);
-    }
-    Process child = new ProcessBuilder(command).start();
-    Runtime.getRuntime().addShutdownHook(new Thread(child::destroyForcibly));
-    CompletableFuture<Void> messages =
-        CompletableFuture.runAsync(
-            () -> child.errorReader().lines().forEach(output::printMessage),
-            Thread::startVirtualThread);
-    child.inputReader().transferTo(commandLine.getOut());
-    commandLine.getOut().flush();
-    messages.join();
-    return child.onExit().join().exitValue();
+    List<String> arguments = outputDirectory == null ? List.of("--output=" + directory) : List.of();
+    return NamespaceLauncher.repeatCommand(specification, jvmOptions, arguments, output, () -> {});
   }
 
   private int runVerification(WorkloadSpec spec, Path directory, @Nullable String obstacle)

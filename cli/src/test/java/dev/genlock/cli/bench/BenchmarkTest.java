@@ -62,7 +62,7 @@ class BenchmarkTest {
             List.of(200.0),
             false,
             true,
-            null,
+            List.of(),
             null,
             false,
             ClusterOptions.DEFAULT);

@@ -25,19 +25,23 @@ public record BenchReport(
     List<RunSummary> probes,
     List<RunSummary> peerRuns,
     List<RunSummary> peerProbes,
+    List<OverloadRun> overloadRuns,
     HistoryCheck.@Nullable Result history) {
 
   /** The runs of one system. */
   record Series(
-      List<RunSummary> runs, List<RunSummary> probes, HistoryCheck.@Nullable Result history) {
+      List<RunSummary> runs,
+      List<RunSummary> probes,
+      List<OverloadRun> overloadRuns,
+      HistoryCheck.@Nullable Result history) {
     static final Series EMPTY = new Series(List.of(), List.of());
 
     Series(List<RunSummary> runs, List<RunSummary> probes) {
-      this(runs, probes, null);
+      this(runs, probes, List.of(), null);
     }
 
     Series withHistory(HistoryCheck.Result result) {
-      return new Series(runs, probes, result);
+      return new Series(runs, probes, overloadRuns, result);
     }
   }
 
@@ -46,13 +50,15 @@ public record BenchReport(
         getCapacity(genlock),
         getCapacity(peer),
         Stream.of(genlock.runs, genlock.probes, peer.runs, peer.probes)
-            .flatMap(List::stream)
-            .mapToLong(RunSummary::wrongAnswerCount)
-            .sum(),
+                .flatMap(List::stream)
+                .mapToLong(RunSummary::wrongAnswerCount)
+                .sum()
+            + genlock.overloadRuns.stream().mapToLong(OverloadRun::wrongAnswerCount).sum(),
         genlock.runs,
         genlock.probes,
         peer.runs,
         peer.probes,
+        genlock.overloadRuns,
         genlock.history);
   }
 
@@ -66,6 +72,7 @@ public record BenchReport(
   public String format() {
     List<String> lines = new ArrayList<>();
     runs.forEach(run -> lines.add("genlock: " + run.format()));
+    overloadRuns.forEach(run -> lines.add("genlock: " + run.format()));
     peerRuns.forEach(run -> lines.add("peer:    " + run.format()));
     if (history != null) {
       history.violations().forEach(violation -> lines.add("VIOLATION " + violation));
@@ -74,7 +81,7 @@ public record BenchReport(
               .formatted(history.callCount(), history.violations().size()));
     }
     StringBuilder headline = new StringBuilder();
-    if (capacityVectorsPerSecond != null) {
+    if (capacityVectorsPerSecond != null && (!runs.isEmpty() || overloadRuns.isEmpty())) {
       headline.append(formatHeadline("held", capacityVectorsPerSecond, runs));
     }
     if (peerCapacityVectorsPerSecond != null) {

@@ -5,7 +5,9 @@ import dev.genlock.core.image.Address;
 import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.LocalNode;
+import dev.genlock.harness.cluster.NodeHosts;
 import dev.genlock.harness.cluster.NodeRole;
+import dev.genlock.harness.verify.Namespaces;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.netty.NettyNetwork;
@@ -28,7 +30,8 @@ public final class Benchmark {
 
   public BenchReport run() {
     if (!options.addresses().isEmpty()) {
-      return BenchReport.of(measureGenlock(options.addresses(), null), BenchReport.Series.EMPTY);
+      return BenchReport.of(
+          measureGenlock(options.addresses(), null, null), BenchReport.Series.EMPTY);
     }
     try (CpuPinning pinning = new CpuPinning(workload.getSpec().cluster().serverCoreFraction())) {
       Peer peer = options.peer();
@@ -53,14 +56,17 @@ public final class Benchmark {
     progress.accept(
         "Starting %d registry and %d store nodes; %s"
             .formatted(size.registryNodeCount(), size.storeNodeCount(), pinning.describe()));
-    try (LocalCluster cluster = LocalCluster.startTemporary(clusterOptions)) {
+    Namespaces namespaces = options.needsNamespaces() ? new Namespaces() : null;
+    try (LocalCluster cluster =
+        LocalCluster.startTemporary(
+            clusterOptions, namespaces == null ? NodeHosts.LOOPBACK : namespaces)) {
       progress.accept("  data and logs are in " + cluster.getDirectory() + " until the run ends");
-      return measureGenlock(cluster.getStoreAddresses(), cluster);
+      return measureGenlock(cluster.getStoreAddresses(), cluster, namespaces);
     }
   }
 
   private BenchReport.Series measureGenlock(
-      List<Address> addresses, @Nullable LocalCluster cluster) {
+      List<Address> addresses, @Nullable LocalCluster cluster, @Nullable Namespaces namespaces) {
     ClientOptions clientOptions =
         cluster == null ? ClientOptions.fromEnvironment() : cluster.getClientOptions();
     ClusterSetup.run(workload, addresses, clientOptions, progress);
@@ -80,13 +86,18 @@ public final class Benchmark {
                   ? new HistoryCheck(addresses, clientOptions, progress)
                   : null) {
         rollouts.start();
-        StoreFault fault = options.fault();
-        BenchReport.Series series =
-            measure(
-                runner,
-                fault == null || cluster == null
-                    ? rollouts
-                    : new FaultInjector(fault, cluster, rollouts, serverCpu, events));
+        BenchReport.Series series;
+        if (cluster == null || options.faults().isEmpty()) {
+          series = measure(runner, rollouts);
+        } else {
+          try (FaultInjector injector =
+              new FaultInjector(cluster, namespaces, target::findWriterHome, serverCpu, events)) {
+            series =
+                new RunSeries(workload.getSpec(), runner, rollouts, progress)
+                    .measureFaults(
+                        options.rates(), options.findCapacity(), options.faults(), injector);
+          }
+        }
         return history == null ? series : series.withHistory(history.finish());
       }
     }

@@ -25,4 +25,11 @@ public final class Commands {
     throw new GenlockException(
         ErrorCode.UNAVAILABLE, "'" + String.join(" ", command) + "' failed: " + output.strip());
   }
+
+  /** Stops {@code process} with SIGSTOP, until the result is run. */
+  public static Runnable pauseProcess(ProcessHandle process) {
+    // The shell's kill is there even where the procps package is not.
+    run("sh", "-c", "kill -STOP " + process.pid());
+    return () -> run("sh", "-c", "kill -CONT " + process.pid());
+  }
 }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** A Genlock cluster that {@link ClusterSetup} has prepared, reached through the Java client. */
 final class GenlockTarget implements Target {
@@ -32,6 +33,7 @@ final class GenlockTarget implements Target {
   private final GenlockClient adminClient;
   private final ManifestCache manifests;
   private final List<GenlockClient> clients = new CopyOnWriteArrayList<>();
+  private volatile @Nullable GenlockClient writingClient;
 
   GenlockTarget(
       Workload workload,
@@ -46,6 +48,12 @@ final class GenlockTarget implements Target {
     this.events = events;
     adminClient = GenlockClient.connect(addresses, clientOptions);
     manifests = new ManifestCache(adminClient);
+  }
+
+  /** Returns the store node from which one writing client takes its updates, if there is one. */
+  @Nullable Address findWriterHome() {
+    GenlockClient client = writingClient;
+    return client == null ? null : client.findHomeAddress();
   }
 
   RolloutDriver createRolloutDriver() {
@@ -88,6 +96,7 @@ final class GenlockTarget implements Target {
           view, new Source(source.keyspaceId(), new RowEncoder(view, Oracle.SOURCE, source.id())));
     }
     GenlockClient client = createClient(loop);
+    writingClient = client;
     RowBlockWriter block = new RowBlockWriter();
     WriteClient writer =
         (view, keys, eventTimesMicros) -> {

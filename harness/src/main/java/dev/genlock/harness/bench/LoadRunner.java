@@ -68,9 +68,8 @@ final class LoadRunner {
       boolean endsAtFailedWindow,
       Disturbances disturbances) {
     disturbances.schedule(schedule);
-    List<PoissonDriver> readers =
-        readLoads.stream().map(load -> load.start(schedule, vectorsPerSecond)).toList();
-    List<PoissonDriver> writers = writeLoads.stream().map(load -> load.start(schedule)).toList();
+    List<PoissonDriver> readers = startReads(schedule, vectorsPerSecond);
+    List<PoissonDriver> writers = startWrites(schedule);
     List<CompletableFuture<RunRecord.Counters>> samples = new ArrayList<>();
     List<CompletableFuture<Long>> storeCpuSamples = new ArrayList<>();
     List<Double> storeCpuCounts = new ArrayList<>();
@@ -125,10 +124,22 @@ final class LoadRunner {
         events.takeNotices(originNanos));
   }
 
+  List<PoissonDriver> startReads(RunSchedule schedule, double vectorsPerSecond) {
+    return readLoads.stream().map(load -> load.start(schedule, vectorsPerSecond)).toList();
+  }
+
+  List<PoissonDriver> startWrites(RunSchedule schedule) {
+    return writeLoads.stream().map(load -> load.start(schedule)).toList();
+  }
+
+  long getWrittenRowCount() {
+    return writeLoads.stream().mapToLong(WriteLoad::getAcknowledgedRowCount).sum();
+  }
+
   private RunRecord.Counters sampleCounters() {
     return new RunRecord.Counters(
         target.getReadMessageCount(),
-        writeLoads.stream().mapToLong(WriteLoad::getAcknowledgedRowCount).sum(),
+        getWrittenRowCount(),
         clientCpu.sampleCpuNanos(),
         serverCpu.sampleCpuNanos());
   }

@@ -3,6 +3,7 @@ package dev.genlock.harness.bench;
 import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.workload.WorkloadSpec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,39 @@ final class RunSeries {
     return new BenchReport.Series(runs, probes);
   }
 
+  /** Adds a run for each fault at each rate, or at 60% of the capacity that it searches first. */
+  BenchReport.Series measureFaults(
+      List<Double> rates, boolean findCapacity, List<BenchFault> faults, FaultInjector injector) {
+    List<Double> faultRates = rates;
+    if (findCapacity) {
+      faultRates =
+          measure(rates, true).runs().stream()
+              .filter(RunSummary::passed)
+              .map(run -> run.offeredVectorsPerSecond() * BenchFault.CAPACITY_FRACTION)
+              .max(Comparator.naturalOrder())
+              .stream()
+              .toList();
+    }
+    List<OverloadRun> overloadRuns = new ArrayList<>();
+    for (double rate : faultRates) {
+      for (BenchFault fault : faults) {
+        progress.accept(
+            String.format(Locale.ROOT, "Offering %,.0f vectors/s with the fault %s", rate, fault));
+        if (fault == BenchFault.OVERLOAD) {
+          overloadRuns.add(
+              OverloadRun.measure(
+                  spec, runner, rate, getWarmupSeconds(), injector::sampleStoreMemoryBytes));
+          progress.accept("  " + overloadRuns.getLast().format());
+        } else {
+          RunSchedule schedule = createSchedule(spec.measurement().durationSeconds());
+          RunRecord run = runner.run(rate, schedule, false, injector.addFault(fault, disturbances));
+          report("", RunSummary.of(spec, run, fault), runs);
+        }
+      }
+    }
+    return new BenchReport.Series(runs, probes, overloadRuns, null);
+  }
+
   private boolean runProbe(double rate) {
     int seconds = Math.min(PROBE_SECONDS, spec.measurement().durationSeconds());
     RunRecord run = runner.run(rate, createSchedule(seconds), false, Disturbances.NONE);
@@ -60,18 +94,27 @@ final class RunSeries {
   }
 
   private boolean report(String prefix, RunRecord run, List<RunSummary> summaries) {
-    RunSummary summary = RunSummary.of(spec, run);
+    return report(prefix, RunSummary.of(spec, run), summaries);
+  }
+
+  private boolean report(String prefix, RunSummary summary, List<RunSummary> summaries) {
     summaries.add(summary);
     progress.accept("  " + prefix + summary.format());
     summary.examples().forEach(example -> progress.accept("    " + example));
     return summary.passed();
   }
 
+  private int getWarmupSeconds() {
+    return runs.isEmpty() && probes.isEmpty()
+        ? spec.measurement().warmupSeconds()
+        : SHORT_WARMUP_SECONDS;
+  }
+
   private RunSchedule createSchedule(int durationSeconds) {
     WorkloadSpec.Measurement measurement = spec.measurement();
     return RunSchedule.ofSeconds(
         System.nanoTime() + START_DELAY_NANOS,
-        runs.isEmpty() && probes.isEmpty() ? measurement.warmupSeconds() : SHORT_WARMUP_SECONDS,
+        getWarmupSeconds(),
         durationSeconds,
         measurement.windowSeconds());
   }

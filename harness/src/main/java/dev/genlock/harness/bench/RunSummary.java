@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunSummary(
     boolean passed,
+    BenchFault fault,
     double offeredVectorsPerSecond,
     double vectorsPerSecond,
     double measuredSeconds,
@@ -84,6 +85,10 @@ public record RunSummary(
       Map<String, Long> failureCounts) {}
 
   static RunSummary of(WorkloadSpec spec, RunRecord run) {
+    return of(spec, run, BenchFault.NONE);
+  }
+
+  static RunSummary of(WorkloadSpec spec, RunRecord run, BenchFault fault) {
     List<CallStatistics> measured = run.readWindows().subList(1, run.readWindows().size());
     CallStatistics reads = CallStatistics.sum(measured);
     CallStatistics allReads = CallStatistics.sum(run.readWindows());
@@ -102,6 +107,7 @@ public record RunSummary(
         windows.stream().allMatch(Window::passed)
             && allReads.getWrongAnswerCount() == 0
             && run.events().stream().allMatch(RunRecord.Event::succeeded),
+        fault,
         run.offeredVectorsPerSecond(),
         vectorCount / run.measuredSeconds(),
         run.measuredSeconds(),
@@ -140,7 +146,7 @@ public record RunSummary(
         Locale.ROOT,
         "%s %.0f vectors/s (%.0f offered), p50 %s, worst-window p99 %s, p99.9 %s, success %.4f%%,"
             + " %d wrong, %.2f messages/vector, CPU/vector %s server and %.1f us client,"
-            + " %.0f rows/s written at p99 %s",
+            + " %.0f rows/s written at p99 %s%s",
         passed ? "PASS" : "FAIL",
         vectorsPerSecond,
         offeredVectorsPerSecond,
@@ -155,7 +161,10 @@ public record RunSummary(
             : String.format(Locale.ROOT, "%.1f us", serverCpuMicrosPerVector),
         clientCpuMicrosPerVector,
         writes.rowsPerSecond,
-        formatMillis(writes.p99Millis));
+        formatMillis(writes.p99Millis),
+        fault == BenchFault.NONE
+            ? ""
+            : ", longest write " + formatMillis(writes.maxMillis) + "; fault " + fault);
   }
 
   private static @Nullable Double getFiniteMillis(CallStatistics calls, double percentile) {

@@ -90,9 +90,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a cluster in a new directory that {@link #close}, or this process's exit, deletes. */
   public static LocalCluster startTemporary(ClusterOptions options) {
+    return startTemporary(options, NodeHosts.LOOPBACK);
+  }
+
+  public static LocalCluster startTemporary(ClusterOptions options, NodeHosts hosts) {
     LocalCluster cluster;
     try {
-      cluster = new LocalCluster(Files.createTempDirectory("genlock-cluster-"), options, true);
+      cluster =
+          new LocalCluster(Files.createTempDirectory("genlock-cluster-"), options, hosts, true);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

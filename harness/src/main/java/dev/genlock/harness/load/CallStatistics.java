@@ -98,7 +98,12 @@ public final class CallStatistics {
     double percentileOfSuccesses = percentile / getSuccessFraction();
     return percentileOfSuccesses > 100
         ? Double.POSITIVE_INFINITY
-        : latencyMicros.getValueAtPercentile(percentileOfSuccesses) / 1000.0;
+        : getSuccessPercentileMillis(percentileOfSuccesses);
+  }
+
+  /** Returns a percentile over the successful calls only. */
+  public double getSuccessPercentileMillis(double percentile) {
+    return latencyMicros.getValueAtPercentile(percentile) / 1000.0;
   }
 
   @JsonValue

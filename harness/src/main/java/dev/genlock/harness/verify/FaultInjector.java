@@ -154,9 +154,7 @@ final class FaultInjector {
   }
 
   private Injection pauseProcess(String processId) {
-    String pid = Long.toString(getProcess(processId).pid());
-    Commands.run("sh", "-c", "kill -STOP " + pid);
-    return new Injection(processId, () -> Commands.run("sh", "-c", "kill -CONT " + pid));
+    return new Injection(processId, Commands.pauseProcess(getProcess(processId)));
   }
 
   private Injection partition(List<String> senders, List<String> receivers, boolean twoWay) {

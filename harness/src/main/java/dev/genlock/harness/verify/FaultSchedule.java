@@ -153,7 +153,7 @@ final class FaultSchedule {
     List<String> leaderIds = new ArrayList<>();
     if (!Polling.waitUntil(
         TestBed.RECOVERY_TIMEOUT,
-        () -> testBed.findRegistryLeader().map(leaderIds::add).isPresent())) {
+        () -> testBed.getHealth().findRegistryLeader().map(leaderIds::add).isPresent())) {
       throw new GenlockException(ErrorCode.UNAVAILABLE, "the registry has no leader");
     }
     return leaderIds.getFirst();

@@ -2,6 +2,7 @@ package dev.genlock.harness.verify;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.bench.Commands;
+import dev.genlock.harness.cluster.NodeHosts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * own network namespace routes between one namespace for each other process, and drops packets to
  * partition them. The kernel removes all of it when this process exits.
  */
-public final class Namespaces {
+public final class Namespaces implements NodeHosts {
   /** Runs the command that follows it as process 1 of new namespaces. */
   public static final List<String> UNSHARE_COMMAND =
       List.of(
@@ -82,7 +83,7 @@ public final class Namespaces {
     }
   }
 
-  Namespaces() {
+  public Namespaces() {
     // Outside the namespaces, the scripts would change the machine's own mounts and routes.
     if (ProcessHandle.current().pid() != 1
         || !Commands.run(createShellCommand("ip -o link show up").toArray(String[]::new))
@@ -93,7 +94,8 @@ public final class Namespaces {
   }
 
   /** Returns the address of a process's network namespace, which the first call creates. */
-  synchronized String getHost(String processId) {
+  @Override
+  public synchronized String getHost(String processId) {
     return hosts.computeIfAbsent(
         processId,
         _ -> {
@@ -103,13 +105,14 @@ public final class Namespaces {
         });
   }
 
-  List<String> getCommandPrefix(String processId) {
+  @Override
+  public List<String> getCommandPrefix(String processId) {
     getHost(processId);
     return List.of("nsenter", "--net=/run/netns/" + processId);
   }
 
   /** Drops the packets from {@code senders} to {@code receivers}, until the result is run. */
-  Runnable dropPackets(List<String> senders, List<String> receivers) {
+  public Runnable dropPackets(List<String> senders, List<String> receivers) {
     int priority = nextRulePriority++;
     StringBuilder rules = new StringBuilder();
     for (String sender : senders) {
@@ -121,6 +124,20 @@ public final class Namespaces {
     }
     runScript(rules.toString(), "add");
     return () -> runScript(rules.toString(), "del");
+  }
+
+  /** Drops all packets to and from a process, this process's too, until the result is run. */
+  public Runnable dropAllPackets(String processId) {
+    // Packets for this namespace's own address are delivered before any rule, so the sender drops
+    // them.
+    String rules =
+        """
+        nsenter --net=/run/netns/$2 ip rule $1 priority 1 blackhole
+        ip rule $1 priority $4 to $3 blackhole
+        """;
+    String priority = Integer.toString(nextRulePriority++);
+    runScript(rules, "add", processId, getHost(processId), priority);
+    return () -> runScript(rules, "del", processId, getHost(processId), priority);
   }
 
   /** Mounts a file system in memory, which can be filled without harm to the machine. */

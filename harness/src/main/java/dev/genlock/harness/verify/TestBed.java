@@ -3,8 +3,8 @@ package dev.genlock.harness.verify;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.harness.cluster.ClusterHealth;
 import dev.genlock.harness.cluster.ClusterOptions;
-import dev.genlock.harness.cluster.HealthProbe;
 import dev.genlock.harness.cluster.JavaCommand;
 import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.LocalNode;
@@ -12,7 +12,6 @@ import dev.genlock.harness.cluster.NodeHosts;
 import dev.genlock.harness.cluster.NodeRole;
 import dev.genlock.harness.cluster.Polling;
 import dev.genlock.harness.workload.WorkloadSpec;
-import dev.genlock.protocol.admin.NodesReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +41,7 @@ final class TestBed implements NodeHosts, AutoCloseable {
   private final Optional<Namespaces> namespaces;
   private final Optional<WallClocks> clocks;
   private final LocalCluster cluster;
-  private final HealthProbe probe;
+  private final ClusterHealth health;
   private @Nullable Process client;
 
   TestBed(
@@ -63,7 +62,7 @@ final class TestBed implements NodeHosts, AutoCloseable {
             .withJvmOptions(Verification.createJvmOptions("-Xmx512m"));
     cluster = LocalCluster.create(directory, options, this);
     cluster.createCredentials();
-    probe = new HealthProbe(cluster.getCredentials());
+    health = new ClusterHealth(cluster);
     namespaces.ifPresent(
         mounts -> cluster.getNodes().forEach(node -> mounts.mountDisk(node.getDataDirectory())));
   }
@@ -139,44 +138,13 @@ final class TestBed implements NodeHosts, AutoCloseable {
     return client.onExit();
   }
 
-  /** Returns the id of the registry leader, if the gateway can tell. */
-  Optional<String> findRegistryLeader() {
-    return probe.fetchNodes(cluster.getUrl()).stream()
-        .flatMap(reply -> reply.registryNodes().stream())
-        .filter(NodesReply.RegistryNode::leader)
-        .flatMap(
-            leader ->
-                cluster.getNodes(NodeRole.REGISTRY).stream()
-                    .filter(node -> node.getAddress().toString().equals(leader.address())))
-        .map(LocalNode::getId)
-        .findFirst();
+  ClusterHealth getHealth() {
+    return health;
   }
 
   /**
-   * Returns what is wrong, unless every shard has all its replicas on nodes other than {@code
-   * lostNodeId}.
+   * Waits until {@link ClusterHealth#findProblem} finds none. A process that exits fails the run.
    */
-  Optional<String> findProblem(@Nullable String lostNodeId) {
-    for (LocalNode node : cluster.getNodes()) {
-      if (!node.getId().equals(lostNodeId) && !probe.isReady(node)) {
-        return Optional.of(node.getId() + " is not ready");
-      }
-    }
-    Optional<NodesReply> reply = probe.fetchNodes(cluster.getUrl());
-    if (reply.isEmpty()) {
-      return Optional.of("the registry does not answer");
-    }
-    for (NodesReply.StoreNode node : reply.get().storeNodes()) {
-      if (node.id().equals(lostNodeId) ? node.voterCount() > 0 : !node.live()) {
-        return Optional.of("the registry reports " + node);
-      }
-    }
-    return Optional.of(reply.get().shards())
-        .filter(shards -> shards.underReplicatedCount() + shards.unavailableCount() > 0)
-        .map(shards -> "the registry reports " + shards);
-  }
-
-  /** Waits until {@link #findProblem} finds none. A process that exits fails the run. */
   void waitUntilHealthy(@Nullable String lostNodeId) {
     boolean healthy =
         Polling.waitUntil(
@@ -188,7 +156,7 @@ final class TestBed implements NodeHosts, AutoCloseable {
                       ErrorCode.UNAVAILABLE, processId + " exited; see " + getLogFile(processId));
                 }
               }
-              return findProblem(lostNodeId).isEmpty();
+              return health.findProblem(lostNodeId).isEmpty();
             });
     if (!healthy) {
       throw new GenlockException(
@@ -196,13 +164,13 @@ final class TestBed implements NodeHosts, AutoCloseable {
           "the cluster did not recover within %d s: %s"
               .formatted(
                   RECOVERY_TIMEOUT.toSeconds(),
-                  findProblem(lostNodeId).orElse("it did just afterwards")));
+                  health.findProblem(lostNodeId).orElse("it did just afterwards")));
     }
   }
 
   @Override
   public void close() {
-    probe.close();
+    health.close();
     findProcess(CLIENT_ID).ifPresent(ProcessHandle::destroyForcibly);
     cluster.killAllNodes();
   }

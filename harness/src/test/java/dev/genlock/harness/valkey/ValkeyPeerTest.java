@@ -34,7 +34,7 @@ class ValkeyPeerTest {
     Peer peer = new ValkeyPeer(server.get(), 2, List.of());
     BenchOptions options =
         new BenchOptions(
-            List.of(), List.of(600.0), false, false, null, peer, true, ClusterOptions.DEFAULT);
+            List.of(), List.of(600.0), false, false, List.of(), peer, true, ClusterOptions.DEFAULT);
 
     RunSummary run = new Benchmark(workload, options, message -> {}).run().peerRuns().getFirst();
 
