@@ -41,9 +41,15 @@ public record ClientOptions(
     }
   }
 
-  /** Returns the defaults with the credentials of {@link ClientCredentials#fromEnvironment}. */
+  /**
+   * Returns the defaults with the zone in {@code GENLOCK_ZONE}, if any, and the credentials of
+   * {@link ClientCredentials#fromEnvironment}.
+   */
   public static ClientOptions fromEnvironment() {
-    return DEFAULT.withCredentials(ClientCredentials.fromEnvironment(System.getenv()));
+    String zone = System.getenv("GENLOCK_ZONE");
+    return DEFAULT
+        .withZone(zone == null || zone.isEmpty() ? null : zone)
+        .withCredentials(ClientCredentials.fromEnvironment(System.getenv()));
   }
 
   private static void checkTimeout(String name, Duration timeout) {

@@ -42,6 +42,15 @@ final class NodeLink {
   private static final int COST_PER_READ = 64;
   private static final int RANK_COUNT = 16 * COST_PER_READ;
   private static final int OTHER_ZONE_COST = 4 * RANK_COUNT;
+
+  /** Round trips below this cost nothing, so clients on a fast network keep to their ranks. */
+  private static final long FREE_ROUND_TRIP_NANOS = 1_000_000L;
+
+  private static final long ROUND_TRIP_NANOS_PER_COST = 500L;
+
+  /** Limits the effect of one stall on the mean round trip. */
+  private static final long MAX_ROUND_TRIP_NANOS = 20_000_000L;
+
   private static final long MIN_HOLD_NANOS = 5_000_000L;
   private static final long MAX_HOLD_NANOS = 2_000_000_000L;
   private static final long RELAPSE_NANOS = 100_000_000L;
@@ -89,6 +98,8 @@ final class NodeLink {
   private String closeReason = "not connected";
   private long nextRequestId = 1;
   private int baseCost;
+  private long meanRoundTripNanos;
+  private int roundTripCost;
   private boolean live = true;
   private boolean suspect;
   private long probedAtNanos;
@@ -128,10 +139,22 @@ final class NodeLink {
 
   /**
    * Orders equally fit links. The random rank keeps a lightly loaded client on the same nodes and
-   * spreads different clients; reads in flight outweigh it once the client is busy.
+   * spreads different clients; reads in flight outweigh it once the client is busy, and so does a
+   * round trip that is 0.5 ms longer.
    */
   int getCost() {
-    return baseCost + inFlightReadCount * COST_PER_READ;
+    return baseCost + roundTripCost + inFlightReadCount * COST_PER_READ;
+  }
+
+  void recordRoundTrip(long roundTripNanos) {
+    setMeanRoundTrip(
+        meanRoundTripNanos
+            + ((Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS) - meanRoundTripNanos) >> 5));
+  }
+
+  private void setMeanRoundTrip(long nanos) {
+    meanRoundTripNanos = nanos;
+    roundTripCost = (int) (Math.max(0, nanos - FREE_ROUND_TRIP_NANOS) / ROUND_TRIP_NANOS_PER_COST);
   }
 
   int getFitness(long nowNanos) {
@@ -173,6 +196,8 @@ final class NodeLink {
 
   /** Probes a suspect node and closes an idle connection. Returns whether the link is in use. */
   boolean maintain(long nowNanos) {
+    // The mean halves in about 90 s, so a node that was slow is tried again.
+    setMeanRoundTrip(meanRoundTripNanos - (meanRoundTripNanos >> 8));
     if (suspect && live) {
       sendProbe(nowNanos);
     } else if (connection != null

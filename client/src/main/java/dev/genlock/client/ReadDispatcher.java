@@ -202,6 +202,9 @@ final class ReadDispatcher {
     }
     ReadAttempt attempt =
         attempts.remove(LittleEndian.getInt(frame, offset + ReadFrames.REQUEST_ID_OFFSET), link);
+    if (attempt != null && status == ReadFrames.STATUS_OK) {
+      link.recordRoundTrip(link.getLastReceivedNanos() - attempt.sentNanos);
+    }
     if (attempt == null || !attempt.isCurrent()) {
       return;
     }

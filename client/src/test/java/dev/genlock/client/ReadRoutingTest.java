@@ -53,6 +53,22 @@ class ReadRoutingTest extends ClientFixture {
   }
 
   @Test
+  void prefersTheReaderWithTheShortestRoundTripAndFollowsAChange() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    for (String fastId : List.of("a", "b", "c")) {
+      List.of("a", "b", "c")
+          .forEach(id -> getNode(id).replyDelayMillis = id.equals(fastId) ? 2 : 4);
+      for (int i = 0; i < 1500; i++) {
+        readVector(reader);
+        loop.runForMillis(100);
+      }
+      List.of("a", "b", "c").forEach(id -> getNode(id).readCount = 0);
+      countSlowReads(reader, 1000, 1, 1);
+      assertThat(getNode(fastId).readCount).isGreaterThan(900);
+    }
+  }
+
+  @Test
   void prefersItsOwnZone() {
     for (String id : List.of("a", "b", "c")) {
       connect(ClientOptions.DEFAULT.withZone("zone-" + id));
