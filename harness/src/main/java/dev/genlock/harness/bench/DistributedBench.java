@@ -14,9 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -95,7 +95,9 @@ public final class DistributedBench {
 
   /** Combines the result files of all workers of one run, and refuses an incomplete set. */
   public static BenchReport merge(List<Path> resultFiles) throws IOException {
-    SortedMap<Integer, WorkerResult> results = new TreeMap<>();
+    Set<Integer> workerIndexes = new HashSet<>();
+    // The histograms of thousands of workers do not fit in memory together.
+    List<RunRecord> totals = new ArrayList<>();
     WorkerResult first = readResult(resultFiles.getFirst());
     for (Path file : resultFiles) {
       WorkerResult result = readResult(file);
@@ -107,14 +109,21 @@ public final class DistributedBench {
             "%s and %s differ in workload, start time, worker count or rates"
                 .formatted(resultFiles.getFirst(), file));
       }
-      if (results.put(result.worker.index(), result) != null) {
+      if (!workerIndexes.add(result.worker.index())) {
         throw GenlockException.invalidArgument(
             file + ": worker " + result.worker.index() + " appears twice");
+      }
+      for (int i = 0; i < result.runs.size(); i++) {
+        if (i == totals.size()) {
+          totals.add(result.runs.get(i));
+        } else {
+          totals.set(i, RunRecord.merge(List.of(totals.get(i), result.runs.get(i))));
+        }
       }
     }
     List<Integer> missing =
         IntStream.range(0, first.worker.count())
-            .filter(i -> !results.containsKey(i))
+            .filter(i -> !workerIndexes.contains(i))
             .boxed()
             .toList();
     if (!missing.isEmpty()) {
@@ -123,12 +132,8 @@ public final class DistributedBench {
               .formatted(
                   missing.size(), first.worker.count(), GenlockException.formatValue(missing)));
     }
-    List<RunSummary> summaries = new ArrayList<>();
-    for (int i = 0; i < first.runs.size(); i++) {
-      int index = i;
-      List<RunRecord> parts = results.values().stream().map(r -> r.runs.get(index)).toList();
-      summaries.add(RunSummary.of(first.workload, RunRecord.merge(parts)));
-    }
+    List<RunSummary> summaries =
+        totals.stream().map(total -> RunSummary.of(first.workload, total)).toList();
     return BenchReport.of(new BenchReport.Series(summaries, List.of()), BenchReport.Series.EMPTY);
   }
 
