@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
+import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.DeleteDeployment;
 import dev.genlock.protocol.admin.AdminRequest.DrainNode;
 import dev.genlock.protocol.admin.AdminRequest.GetHistory;
@@ -55,6 +57,22 @@ class CoordinatorTest extends CatalogFixture {
 
     assertThat(call(createRollback("eta"), KEYED)).isEqualTo(first);
     assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(1));
+  }
+
+  @Test
+  void concurrentLoadsShareSurveysThatBeginAfterTheirRequests() {
+    host.statusRequestCount = 0;
+    List<byte[]> replies = new ArrayList<>();
+    byte[] request =
+        AdminCodec.encodeRequest(
+            new AdminRequest.BeginLoad("stats", 1, 1, 0), AdminOptions.DEFAULT);
+    for (int i = 0; i < 100; i++) {
+      host.catalog.handleAdminRequest(request, replies::add);
+    }
+    host.loop.runForMillis(0);
+
+    assertThat(replies).hasSize(100);
+    assertThat(host.statusRequestCount).isEqualTo(2 * FakeHost.NODE_IDS.size());
   }
 
   @Test

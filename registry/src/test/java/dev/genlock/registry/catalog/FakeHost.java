@@ -51,6 +51,7 @@ final class FakeHost implements CatalogHost {
   final List<byte[]> log = new ArrayList<>();
   final ArrayDeque<Runnable> heldCommits = new ArrayDeque<>();
   final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
+  int statusRequestCount;
   boolean holdCommits;
   boolean holdBackgroundTasks;
   boolean checkReplica = true;
@@ -157,6 +158,7 @@ final class FakeHost implements CatalogHost {
   @Override
   public void requestStatus(
       String nodeId, RegistryMessage.StatusRequest request, Consumer<NodeStatus> onReply) {
+    statusRequestCount++;
     if (silentNodeIds.contains(nodeId)) {
       loop.schedule(2_000_000_000L, () -> onReply.accept(null));
     } else {

@@ -251,8 +251,7 @@ public final class Coordinator {
   }
 
   private CompletableFuture<Evidence> surveySource(String name) {
-    List<Integer> sourceIds = leader.stateMachine.getState().sources().getUnretiredIds(name);
-    return monitor.surveyWithRetries(ShardSurvey.Scope.ofSources(sourceIds));
+    return monitor.surveySources(leader.stateMachine.getState().sources().getUnretiredIds(name));
   }
 
   /** Runs {@code task} in the background, on a state that a deposed leader could not have. */

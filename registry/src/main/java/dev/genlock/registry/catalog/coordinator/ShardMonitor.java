@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.transport.EventLoop;
@@ -11,12 +12,16 @@ import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +42,15 @@ final class ShardMonitor {
   private final Leader leader;
   private final SortedMap<Integer, Long> rowCounts = new TreeMap<>();
 
+  /** The keyspaces whose sources are being surveyed, with the survey that is due afterwards. */
+  private final Map<Set<Integer>, SourceSurvey> nextSurveys = new HashMap<>();
+
+  private static final class SourceSurvey {
+    final Set<Integer> sourceIds = new TreeSet<>();
+    final CompletableFuture<Evidence> result = new CompletableFuture<>();
+    boolean requested;
+  }
+
   ShardMonitor(Leader leader) {
     this.leader = leader;
     leader.host.getLoop().execute(this::poll);
@@ -55,6 +69,46 @@ final class ShardMonitor {
   /** Asks until every shard is covered, long enough to outlast a planned change of primary. */
   CompletableFuture<Evidence> surveyWithRetries(ShardSurvey.Scope scope) {
     return surveyUntil(scope, leader.host.getLoop().getNanoTime() + RETRY_TIMEOUT_NANOS);
+  }
+
+  /**
+   * Like {@link #surveyWithRetries}. The requests that arrive while a survey of the same keyspaces
+   * is running share the next one, because each survey asks every primary.
+   */
+  CompletableFuture<Evidence> surveySources(List<Integer> sourceIds) {
+    Set<Integer> keyspaceIds =
+        sourceIds.stream()
+            .map(leader.host.getImage().sources()::get)
+            .filter(Objects::nonNull)
+            .map(SourceGeneration::keyspaceId)
+            .collect(Collectors.toSet());
+    boolean running = nextSurveys.containsKey(keyspaceIds);
+    SourceSurvey next = nextSurveys.computeIfAbsent(keyspaceIds, _ -> new SourceSurvey());
+    next.sourceIds.addAll(sourceIds);
+    next.requested = true;
+    if (!running) {
+      startNextSurvey(keyspaceIds);
+    }
+    return next.result.thenApply(evidence -> evidence.retainSources(sourceIds));
+  }
+
+  private void startNextSurvey(Set<Integer> keyspaceIds) {
+    SourceSurvey next = Objects.requireNonNull(nextSurveys.remove(keyspaceIds));
+    if (!next.requested) {
+      return;
+    }
+    nextSurveys.put(keyspaceIds, new SourceSurvey());
+    var _ =
+        surveyWithRetries(ShardSurvey.Scope.ofSources(List.copyOf(next.sourceIds)))
+            .whenComplete(
+                (evidence, failure) -> {
+                  startNextSurvey(keyspaceIds);
+                  if (failure == null) {
+                    next.result.complete(evidence);
+                  } else {
+                    next.result.completeExceptionally(failure);
+                  }
+                });
   }
 
   MemoryReport createMemoryReport() {

@@ -29,6 +29,15 @@ public record Evidence(
             .formatted(generationName, Messages.formatList(uncoveredShardIds));
   }
 
+  public Evidence retainSources(List<Integer> sourceIds) {
+    return new Evidence(
+        gatheredMicros,
+        sources.stream().filter(source -> sourceIds.contains(source.sourceId())).toList(),
+        views,
+        routes,
+        uncoveredShardIds);
+  }
+
   public Evidence withRoutes(List<NodeStatus.RouteUse> newRoutes) {
     return new Evidence(gatheredMicros, sources, views, newRoutes, uncoveredShardIds);
   }
