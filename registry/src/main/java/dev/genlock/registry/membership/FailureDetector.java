@@ -20,6 +20,9 @@ import java.util.Set;
  * third of the nodes are quiet at once, the cause is more likely shared, and the timeout rises to
  * the lease time. Nodes that fail together are reported together, so that {@code durable} does not
  * shrink onto replicas that are already dead.
+ *
+ * <p>A process that returns was only slow or cut off. While that keeps happening, the cluster is
+ * probably overloaded and each eviction adds load, so silence and stalls are tolerated for longer.
  */
 public final class FailureDetector {
 
@@ -38,6 +41,14 @@ public final class FailureDetector {
   private static final long FIRST_CONTACT_TIMEOUT_NANOS = 2_000_000_000L;
 
   private static final long GROUPING_DELAY_NANOS = 300_000_000L;
+  private static final long RETURN_HISTORY_NANOS = 60_000_000_000L;
+
+  /** This many nodes may have returned recently without raising the timeouts. */
+  private static final int FREE_RETURN_COUNT = 3;
+
+  private static final long EXTRA_TIMEOUT_PER_RETURN_NANOS = 500_000_000L;
+  private static final long MAX_EXTRA_TIMEOUT_NANOS =
+      LeaseTimes.LEASE_NANOS - SILENCE_TIMEOUT_NANOS;
   private static final long NEVER = -1;
 
   /** The processes whose liveness should change. */
@@ -49,6 +60,7 @@ public final class FailureDetector {
 
   private final Map<String, Observation> observations = new HashMap<>();
   private final Suspicions suspicions = new Suspicions();
+  private final Map<String, Long> returnNanosByNodeId = new HashMap<>();
   private long nowNanos;
   private long widespreadEndNanos;
   private long failureDueNanos = NEVER;
@@ -92,6 +104,7 @@ public final class FailureDetector {
   /** Compares the observations with {@code image}. A verdict recurs until the image reflects it. */
   public Verdict evaluate(ClusterImage image) {
     observations.keySet().retainAll(image.nodes().keySet());
+    returnNanosByNodeId.values().removeIf(nanos -> nowNanos - nanos > RETURN_HISTORY_NANOS);
     List<ProcessRef> returned = new ArrayList<>();
     List<NodeInfo> quietNodes = new ArrayList<>();
     Set<String> responsiveIds = new HashSet<>();
@@ -112,10 +125,12 @@ public final class FailureDetector {
           && observation.heardNanos >= observation.failedNanos
           && !suspicions.isExcluded(node.id(), nowNanos)) {
         returned.add(ProcessRef.of(node));
+        returnNanosByNodeId.put(node.id(), nowNanos);
       }
     }
     List<ProcessRef> failed = findTimedOut(quietNodes, responsiveIds.size(), hasOverdueNode);
-    for (String nodeId : suspicions.chooseExclusions(image, responsiveIds, nowNanos)) {
+    for (String nodeId :
+        suspicions.chooseExclusions(image, responsiveIds, getExtraTimeoutNanos(), nowNanos)) {
       failed.add(ProcessRef.of(Objects.requireNonNull(image.nodes().get(nodeId))));
     }
     return new Verdict(failed, returned);
@@ -152,6 +167,13 @@ public final class FailureDetector {
     return timedOut;
   }
 
+  private long getExtraTimeoutNanos() {
+    return Math.clamp(
+        (returnNanosByNodeId.size() - FREE_RETURN_COUNT) * EXTRA_TIMEOUT_PER_RETURN_NANOS,
+        0,
+        MAX_EXTRA_TIMEOUT_NANOS);
+  }
+
   private boolean isQuiet(Observation observation) {
     return observation.stopped
         || !observation.heard
@@ -167,7 +189,8 @@ public final class FailureDetector {
     if (widespread && !observation.hasSuccessor) {
       return silentNanos >= LeaseTimes.LEASE_NANOS;
     }
-    return silentNanos >= (observation.heard ? SILENCE_TIMEOUT_NANOS : FIRST_CONTACT_TIMEOUT_NANOS)
+    return silentNanos - getExtraTimeoutNanos()
+            >= (observation.heard ? SILENCE_TIMEOUT_NANOS : FIRST_CONTACT_TIMEOUT_NANOS)
         || (observation.disconnectedNanos != NEVER
             && nowNanos - observation.disconnectedNanos >= RECONNECT_TIMEOUT_NANOS);
   }

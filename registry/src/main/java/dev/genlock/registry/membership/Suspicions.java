@@ -80,8 +80,12 @@ final class Suspicions {
     return exclusion != null && nowNanos < exclusion.endNanos;
   }
 
-  /** Returns the members of {@code responsiveIds} that must be marked as failed. */
-  List<String> chooseExclusions(ClusterImage image, Set<String> responsiveIds, long nowNanos) {
+  /**
+   * Returns the members of {@code responsiveIds} that must be marked as failed. A report counts
+   * only once it has been repeated for {@code minAgeNanos}.
+   */
+  List<String> chooseExclusions(
+      ClusterImage image, Set<String> responsiveIds, long minAgeNanos, long nowNanos) {
     exclusions.values().removeIf(entry -> nowNanos - entry.endNanos > BACKOFF_RESET_NANOS);
     Set<String> excludedIds = new TreeSet<>(exclusions.keySet());
     excludedIds.removeIf(nodeId -> !isExcluded(nodeId, nowNanos));
@@ -90,10 +94,12 @@ final class Suspicions {
     reports.removeIf(
         report ->
             nowNanos - report.lastNanos > REPORT_LIFETIME_NANOS
+                || nowNanos - report.firstNanos < minAgeNanos
                 || !responsiveIds.contains(report.primary)
                 || !responsiveIds.contains(report.suspect)
                 || excludedIds.stream().anyMatch(report::involves));
-    if (reports.stream().anyMatch(report -> nowNanos - report.firstNanos >= GATHERING_NANOS)) {
+    if (reports.stream()
+        .anyMatch(report -> nowNanos - report.firstNanos >= minAgeNanos + GATHERING_NANOS)) {
       retainResolvable(reports, image);
       int limit = Math.max(1, image.nodes().size() / 3);
       while (excludedIds.size() < limit) {

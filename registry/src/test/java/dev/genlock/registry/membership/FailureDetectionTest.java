@@ -77,6 +77,34 @@ class FailureDetectionTest {
   }
 
   @Test
+  void timeoutsRiseForAMinuteAfterManyNodesFailedAndReturned() {
+    registry.stores.values().forEach(store -> store.followsTargets = true);
+    for (FakeStoreNode store : registry.stores.values()) {
+      String nodeId = store.getRegistration().nodeId();
+      store.silent = true;
+      registry.loop.runUntil(3500, () -> !registry.isLive(nodeId));
+      store.silent = false;
+      registry.loop.runForMillis(4000);
+    }
+    long epoch = registry.getImage().epoch();
+
+    registry.stores.get("n3").silent = true;
+    registry.stores.values().forEach(store -> store.suspects = List.of("n1"));
+    registry.loop.runForMillis(1500);
+    registry.stores.get("n3").silent = false;
+    registry.stores.values().forEach(store -> store.suspects = List.of());
+    registry.loop.runForMillis(1000);
+    assertThat(registry.getImage().epoch()).isEqualTo(epoch);
+
+    registry.stores.get("n4").kill();
+    registry.loop.runUntil(600, () -> !registry.isLive("n4"));
+
+    registry.loop.runForMillis(60_000);
+    registry.stores.get("n3").silent = true;
+    registry.loop.runUntil(1200, () -> !registry.isLive("n3"));
+  }
+
+  @Test
   void stoppedNodeFailsAtOnceAndDoesNotReturn() {
     FakeStoreNode store = registry.stores.get("n0");
 
