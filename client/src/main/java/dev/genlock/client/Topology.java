@@ -173,7 +173,7 @@ final class Topology {
     List<NodeLink> readers = new ArrayList<>();
     for (String nodeId : location == null ? List.<String>of() : location.readers()) {
       NodeInfo node = nodes.get(nodeId);
-      if (node != null) {
+      if (node != null && node.live()) {
         readers.add(getReadLink(node.clientAddress()));
       }
     }

@@ -28,6 +28,12 @@ public record ClusterImage(
           TreePMap.empty(),
           TreePMap.empty());
 
+  /** Returns whether the node exists and is not marked failed. */
+  public boolean isLive(String nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    return node != null && node.live();
+  }
+
   /** Returns the next image. {@code delta} must start at this epoch or hold a whole image. */
   public ClusterImage apply(ImageDelta delta) {
     ClusterImage base = delta.fromEpoch() == 0 ? EMPTY : this;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     finds the highest log
  * @param durable the node ids of the voters that each commit waits for on disk; at least a majority
  * @param readers the processes that each commit waits for in memory, and that may answer reads
+ *     while their nodes are live
  * @param departing removed readers that may still hold a lease; commits wait for them too
  * @param target where the placement wants the shard; the primary moves the roster towards it
  */

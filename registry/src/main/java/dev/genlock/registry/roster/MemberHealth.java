@@ -15,8 +15,13 @@ public record MemberHealth(Map<String, NodeInfo> nodes) {
 
   /** Returns true if {@code reader} is the current process of a live node. */
   public boolean isCurrent(Roster.Reader reader) {
+    return isLive(reader.nodeId()) && isNewestProcess(reader);
+  }
+
+  /** Returns true if no later process of the node has registered, whether or not it is live. */
+  boolean isNewestProcess(Roster.Reader reader) {
     NodeInfo node = nodes.get(reader.nodeId());
-    return node != null && node.live() && node.incarnation() == reader.incarnation();
+    return node != null && node.incarnation() == reader.incarnation();
   }
 
   /** Returns true if {@code voter} names the current disk of a live node. */

@@ -74,7 +74,7 @@ public final class RosterProposals {
       return "the shard has no live primary";
     }
     for (Roster.Reader reader : proposal.readers()) {
-      if (!health.isCurrent(reader)) {
+      if (!roster.readers().contains(reader) && !health.isCurrent(reader)) {
         return reader + " is not the current process of a live node";
       }
     }

@@ -18,10 +18,14 @@ import java.util.function.Predicate;
 /**
  * Brings rosters in line with the liveness of the nodes, within one command.
  *
- * <p>A failed reader always becomes departing. A failed primary is replaced by a durable reader, or
- * else cold recovery starts once a majority-sized subset of {@code durable} is live. Until then the
- * roster names a primary that is no reader, and the shard waits. {@code durable} shrinks only when
- * that lets commits resume, because a larger set gives cold recovery more disks to choose from.
+ * <p>A failed primary is replaced by a live durable reader, or else cold recovery starts once a
+ * majority-sized subset of {@code durable} is live. Until then the roster names a primary that is
+ * not live, and the shard waits. {@code durable} shrinks only when that lets commits resume,
+ * because a larger set gives cold recovery more disks to choose from.
+ *
+ * <p>A failed reader becomes departing, unless its node stays in {@code durable}. Commits wait for
+ * that node anyway, so its process still holds every committed entry, and can lead without cold
+ * recovery if it was only cut off or paused. It answers no reads while it is marked failed.
  */
 public final class RosterRepair {
   private final ImageEditor editor;
@@ -45,8 +49,7 @@ public final class RosterRepair {
 
   Roster repair(Roster roster, boolean primaryReturned) {
     RosterDraft draft = new RosterDraft(roster);
-    draft.setReaders(
-        roster.readers().stream().filter(health::isCurrent).toList(), editor.getNextEpoch());
+    List<Roster.Reader> readers = roster.readers();
     List<String> candidates = health.findPrimaryCandidates(roster);
     List<String> intact = health.findIntactDurable(roster);
     if (!candidates.isEmpty()) {
@@ -62,9 +65,18 @@ public final class RosterRepair {
       }
     } else if (!intact.isEmpty()
         && roster.durable().stream().filter(health::isLive).count() >= roster.getMajority()) {
-      draft.setReaders(List.of(), editor.getNextEpoch());
+      readers = List.of();
       draft.startTerm(choosePrimary(roster, intact), true);
     }
+    draft.setReaders(
+        readers.stream()
+            .filter(
+                reader ->
+                    health.isCurrent(reader)
+                        || (health.isNewestProcess(reader)
+                            && draft.durable.contains(reader.nodeId())))
+            .toList(),
+        editor.getNextEpoch());
     return draft.buildIfChanged();
   }
 

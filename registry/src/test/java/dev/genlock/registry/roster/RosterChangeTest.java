@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RosterChangeTest {
   private static final List<String> ALL = List.of("n0", "n1", "n2");
@@ -45,8 +47,32 @@ class RosterChangeTest {
     kill("n2");
 
     assertThat(getRoster().durable()).containsExactly("n0", "n2");
-    assertThat(getRoster().readers()).map(Roster.Reader::nodeId).containsExactly("n0");
+    assertThat(getRoster().readers()).map(Roster.Reader::nodeId).containsExactly("n0", "n2");
     assertThat(getRoster().term()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastReplicaLeadsAfterItWasCutOffAndTheOthersWereKilled(boolean cutOffFirst) {
+    kill("n0");
+    if (!cutOffFirst) {
+      kill("n1");
+    }
+    registry.stores.get("n2").silent = true;
+    registry.loop.runUntil(4000, () -> !registry.isLive("n2"));
+    kill("n1");
+
+    registry.stores.get("n2").silent = false;
+    registry.loop.runUntil(1000, () -> registry.isLive("n2"));
+
+    assertThat(getRoster().primary()).isEqualTo("n2");
+    assertThat(getRoster().recovering()).isFalse();
+    assertThat(getRoster().hasReader("n2", registry.stores.get("n2").getIncarnation())).isTrue();
+
+    List<String> members = List.of("n1", "n2", "n3");
+    propose("n2", members, members, members);
+    assertThat(getRoster().durable()).containsExactly("n2", "n3");
+    assertThat(getRoster().readers()).map(Roster.Reader::nodeId).containsExactly("n2", "n3");
   }
 
   @Test
@@ -66,12 +92,14 @@ class RosterChangeTest {
     restart("n0", "disk-n0");
     assertThat(getRoster().durable()).isEqualTo(ALL);
     assertThat(getRoster().recovering()).isFalse();
-    assertThat(getRoster().readers()).isEmpty();
+    assertThat(getRoster().readers()).map(Roster.Reader::nodeId).containsExactly("n1", "n2");
 
     restart("n1", "disk-n1");
+    assertThat(getRoster().readers()).isEmpty();
     assertThat(getRoster().recovering()).isTrue();
     assertThat(getRoster().term()).isEqualTo(2);
 
+    waitUntilFenced();
     propose("n1", ALL, ALL, List.of("n1"));
     assertThat(getRoster().recovering()).isFalse();
     assertThat(getRoster().primary()).isEqualTo("n1");
@@ -106,6 +134,7 @@ class RosterChangeTest {
     assertThat(getRoster().recovering()).isTrue();
     assertThat(getRoster().durable()).containsExactly("n2");
 
+    waitUntilFenced();
     propose("n2", List.of("n2"), List.of("n2"), List.of("n2"));
     propose("n2", List.of("n2", "n3"), List.of("n2", "n3"), List.of("n2", "n3"));
     assertThat(getRoster().durable()).containsExactly("n2", "n3");
@@ -168,6 +197,11 @@ class RosterChangeTest {
 
   private Roster getRoster() {
     return registry.getRoster(1);
+  }
+
+  /** Clearing a departing reader raises the version, which would void a concurrent proposal. */
+  private void waitUntilFenced() {
+    registry.loop.runUntil(4000, () -> getRoster().departing().isEmpty());
   }
 
   private void forceRecovery() {

@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
@@ -304,8 +305,11 @@ public final class Primary {
   }
 
   private void proposeRoster() {
-    // The registry rejects the proposals of a primary that is no reader, each in a new epoch.
-    if (proposal != null || !roster.readers().contains(context.session.getSelf())) {
+    // The registry rejects the proposals of a primary that is no live reader, each in a new epoch.
+    ClusterImage image = context.session.getImage();
+    if (proposal != null
+        || !image.isLive(selfId)
+        || !roster.readers().contains(context.session.getSelf())) {
       return;
     }
     List<RosterChange.Joiner> readyJoiners = new ArrayList<>();
@@ -317,13 +321,14 @@ public final class Primary {
           // One that was replaced during the wait has lost the entries committed since waitIndex.
           if (stream.getMatchIndex() >= Math.max(waitIndex, log.getCommitIndex())
               && stream.getRosterVersion() == roster.version()) {
-            NodeInfo node = Objects.requireNonNull(context.session.getImage().nodes().get(nodeId));
+            NodeInfo node = Objects.requireNonNull(image.nodes().get(nodeId));
             readyJoiners.add(
                 new RosterChange.Joiner(stream.getPeer(), node.diskId(), stream.hasDisk()));
           }
         });
     proposal =
-        RosterChange.propose(roster, readyJoiners, tickCount - rosterTick >= HANDOVER_DELAY_TICKS);
+        RosterChange.propose(
+            roster, image::isLive, readyJoiners, tickCount - rosterTick >= HANDOVER_DELAY_TICKS);
     if (proposal != null) {
       context.metrics.rosterProposals.increment();
       context.session.send(proposal);

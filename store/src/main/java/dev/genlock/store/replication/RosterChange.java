@@ -7,12 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the next step from a roster towards its target. */
 final class RosterChange {
   private final Roster roster;
   private final Roster.Target target;
+  private final Predicate<String> isLive;
   private final TreeMap<String, Roster.Voter> voters = new TreeMap<>();
   private final TreeMap<String, Roster.Reader> readers = new TreeMap<>();
   private final TreeSet<String> durable;
@@ -20,8 +22,9 @@ final class RosterChange {
   /** A process that holds the whole log and that commits already wait for. */
   record Joiner(Roster.Reader process, String diskId, boolean hasDisk) {}
 
-  private RosterChange(Roster roster) {
+  private RosterChange(Roster roster, Predicate<String> isLive) {
     this.roster = roster;
+    this.isLive = isLive;
     target = roster.target();
     durable = new TreeSet<>(roster.durable());
     roster.voters().forEach(voter -> voters.put(voter.nodeId(), voter));
@@ -33,8 +36,9 @@ final class RosterChange {
    *
    * @param mayHandOver whether the target's primary may take over from one that could stay
    */
-  static @Nullable ProposeRoster propose(Roster roster, List<Joiner> joiners, boolean mayHandOver) {
-    RosterChange change = new RosterChange(roster);
+  static @Nullable ProposeRoster propose(
+      Roster roster, Predicate<String> isLive, List<Joiner> joiners, boolean mayHandOver) {
+    RosterChange change = new RosterChange(roster, isLive);
     joiners.forEach(change::addJoiner);
     change.removeSurplusMembers();
     return change.toProposal(mayHandOver && joiners.isEmpty());
@@ -58,7 +62,7 @@ final class RosterChange {
         voters.keySet().stream()
             .filter(nodeId -> !target.voters().contains(nodeId))
             .sorted(
-                Comparator.<String, Boolean>comparing(readers::containsKey)
+                Comparator.<String, Boolean>comparing(this::isLiveReader)
                     .thenComparing(roster.primary()::equals))
             .limit(Math.max(0, voters.size() - target.voters().size()))
             .toList();
@@ -71,7 +75,7 @@ final class RosterChange {
   }
 
   private @Nullable ProposeRoster toProposal(boolean mayHandOver) {
-    List<String> candidates = durable.stream().filter(readers::containsKey).toList();
+    List<String> candidates = durable.stream().filter(this::isLiveReader).toList();
     if (candidates.isEmpty() || durable.size() <= voters.size() / 2) {
       return null;
     }
@@ -96,6 +100,10 @@ final class RosterChange {
             List.copyOf(voters.values()),
             List.copyOf(durable),
             List.copyOf(readers.values()));
+  }
+
+  private boolean isLiveReader(String nodeId) {
+    return readers.containsKey(nodeId) && isLive.test(nodeId);
   }
 
   private static <T> boolean hasSameElements(Collection<T> first, Collection<T> second) {

@@ -157,9 +157,11 @@ public final class ServingView {
   private static @Nullable ShardState[][] buildShards(
       ClusterImage image, Roster.Reader self, ReplicaSet replicas) {
     Map<Integer, ShardState> readable = new HashMap<>();
+    // A failed process can remain in readers, but the registry fences it as if it read nothing.
+    boolean live = image.isLive(self.nodeId());
     for (ShardReplica replica : replicas.getAll()) {
       Roster roster = image.rosters().get(replica.getState().getShardId());
-      if (roster != null && roster.readers().contains(self)) {
+      if (live && roster != null && roster.readers().contains(self)) {
         readable.put(roster.shardId(), replica.getState());
       }
     }

@@ -10,15 +10,14 @@ import org.junit.jupiter.api.Test;
 class RosterChangeTest {
   @Test
   void rosterAtItsTargetNeedsNoProposal() {
-    assertThat(RosterChange.propose(createRoster("abc", "abc", "abc", ""), List.of(), true))
-        .isNull();
+    assertThat(propose(createRoster("abc", "abc", "abc", ""), List.of(), true)).isNull();
   }
 
   @Test
   void voterIsKeptUntilItsReplacementHasJoined() {
     Roster roster = createRoster("abc", "abc", "abd", "");
-    assertThat(RosterChange.propose(roster, List.of(), true)).isNull();
-    ProposeRoster swap = RosterChange.propose(roster, List.of(createJoiner("d", true)), true);
+    assertThat(propose(roster, List.of(), true)).isNull();
+    ProposeRoster swap = propose(roster, List.of(createJoiner("d", true)), true);
     assertThat(swap.durable()).containsExactly("a", "b", "d");
     assertThat(swap.readers()).extracting(Roster.Reader::nodeId).containsExactly("a", "b", "d");
   }
@@ -26,34 +25,50 @@ class RosterChangeTest {
   @Test
   void failedVoterIsReplacedBeforeAHealthyOne() {
     ProposeRoster swap =
-        RosterChange.propose(
-            createRoster("abc", "ab", "ade", ""), List.of(createJoiner("d", true)), true);
+        propose(createRoster("abc", "ab", "ade", ""), List.of(createJoiner("d", true)), true);
     assertThat(swap.voters()).extracting(Roster.Voter::nodeId).containsExactly("a", "b", "d");
   }
 
   @Test
   void replicaWithoutDiskNeverBecomesAVoter() {
     Roster roster = createRoster("abc", "abc", "abd", "");
-    assertThat(RosterChange.propose(roster, List.of(createJoiner("d", false)), true)).isNull();
+    assertThat(propose(roster, List.of(createJoiner("d", false)), true)).isNull();
   }
 
   @Test
   void cacheThatMustBecomeAVoterLeavesFirst() {
-    ProposeRoster removal =
-        RosterChange.propose(createRoster("abc", "abcd", "abd", ""), List.of(), true);
+    ProposeRoster removal = propose(createRoster("abc", "abcd", "abd", ""), List.of(), true);
     assertThat(removal.readers()).extracting(Roster.Reader::nodeId).containsExactly("a", "b", "c");
   }
 
   @Test
   void primaryThatBecomesACacheHandsOverInTheSameProposal() {
     ProposeRoster swap =
-        RosterChange.propose(
-            createRoster("abc", "abc", "bcd", "a"), List.of(createJoiner("d", true)), false);
+        propose(createRoster("abc", "abc", "bcd", "a"), List.of(createJoiner("d", true)), false);
     assertThat(swap.primary()).isEqualTo("b");
     assertThat(swap.durable()).containsExactly("b", "c", "d");
     assertThat(swap.readers())
         .extracting(Roster.Reader::nodeId)
         .containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void failedNodeThatIsStillAReaderIsReplacedFirstAndNeverMadePrimary() {
+    List<RosterChange.Joiner> joiners = List.of(createJoiner("d", true));
+    ProposeRoster swap =
+        RosterChange.propose(
+            createRoster("abc", "abc", "ade", ""), id -> !id.equals("c"), joiners, true);
+    assertThat(swap.durable()).containsExactly("a", "b", "d");
+
+    ProposeRoster handover =
+        RosterChange.propose(
+            createRoster("abc", "abc", "bcd", ""), id -> !id.equals("b"), joiners, true);
+    assertThat(handover.primary()).isEqualTo("c");
+  }
+
+  private static ProposeRoster propose(
+      Roster roster, List<RosterChange.Joiner> joiners, boolean mayHandOver) {
+    return RosterChange.propose(roster, _ -> true, joiners, mayHandOver);
   }
 
   private static RosterChange.Joiner createJoiner(String nodeId, boolean hasDisk) {
