@@ -52,7 +52,7 @@ class BackupEndToEndTest {
     Path backup = directory.resolve("backup");
     ClusterOptions options = ClusterOptions.DEFAULT.withFreeBasePort().withRegistryNodeCount(1);
     try (TestCluster original = new TestCluster(options.withStoreNodeCount(1));
-        GenlockClient oldClient = connect(original)) {
+        GenlockClient oldClient = original.connectClient()) {
       Path secondsFile = original.applyView("prep", "s");
       Path minutesFile = original.applyView("prep", "min");
       Manifest seconds = Manifest.read(secondsFile);
@@ -71,10 +71,11 @@ class BackupEndToEndTest {
 
       // The new cluster has the old one's addresses, so the old client reaches it.
       try (TestCluster restored = new TestCluster(options.withStoreNodeCount(4));
-          GenlockClient client = connect(restored)) {
+          GenlockClient client = restored.connectClient()) {
         assertDamageIsRefused(restored, backup);
         assertPartialRestoreServesNothing(restored, client, backup, minutes);
         restored.runCommand("restore", backup).assertSuccess();
+        assertThat(restored.runCommand("status").stdout()).doesNotContain("has not finished");
 
         FeatureReader reader = client.openReader("eta", minutes);
         assertThat(reader.getActiveManifestId()).isEqualTo(minutes.id());
@@ -214,6 +215,7 @@ class BackupEndToEndTest {
             GenlockException.class,
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.GENERATION_NOT_READY));
     cluster.runCommand("rollback", "eta").assertFailure(ExitCodes.REFUSED, backupId);
+    assertThat(cluster.runCommand("status").stdout()).contains(backupId + " has not finished");
   }
 
   /** Each key has its last record before {@code minCount}, or a later one before the maximum. */
@@ -247,11 +249,5 @@ class BackupEndToEndTest {
         startTime.plusNanos(position * 1000),
         "prep_seconds",
         position * 60.0);
-  }
-
-  private static GenlockClient connect(TestCluster cluster) {
-    return GenlockClient.connect(
-        cluster.getProcesses().getStoreAddresses(),
-        ClientOptions.DEFAULT.withReadTimeout(Duration.ofSeconds(10)));
   }
 }

@@ -512,6 +512,8 @@ class SecureClusterTest {
     }
     List<RawConnection> connections = new ArrayList<>();
     byte[] read = createRead(getRouteId("eta"), 9, 1);
+    Path logFile = cluster.getNode("store-1").getLogFile();
+    int logOffset = Files.readString(logFile).length();
     try {
       for (int i = 0; i < 150; i++) {
         connections.add(connectToStore(issueCredentials("reader:eta")));
@@ -521,6 +523,10 @@ class SecureClusterTest {
           .atMost(TIMEOUT)
           .pollInSameThread()
           .until(() -> !connections.stream().allMatch(connection -> trySend(connection, read)));
+      // Another test logs the same reason, and an exhausted heap would also close a connection.
+      assertThat(Files.readString(logFile).substring(logOffset))
+          .contains("the port's limit")
+          .doesNotContain("OutOfMemoryError");
     } finally {
       connections.forEach(RawConnection::close);
     }

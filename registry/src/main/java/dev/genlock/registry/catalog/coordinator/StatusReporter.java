@@ -18,6 +18,7 @@ import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
+import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.rollout.Gates;
 import dev.genlock.registry.catalog.rollout.Pins;
@@ -103,11 +104,20 @@ final class StatusReporter {
         viewIds.stream().map(id -> describeView(id, pins.getOrDefault(id, Set.of()))).toList(),
         deployments.stream().map(this::describeDeployment).toList(),
         nodes,
-        evidence.uncoveredShardIds().isEmpty()
-            ? List.of()
-            : List.of(
-                "no primary answered for shards %s, so the counts of their keyspaces are missing"
-                    .formatted(Messages.formatList(evidence.uncoveredShardIds()))));
+        listWarnings());
+  }
+
+  private List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    if (editor.isRestoring()) {
+      warnings.add(RestoreManager.describeUnfinishedRestore(editor));
+    }
+    if (!evidence.uncoveredShardIds().isEmpty()) {
+      warnings.add(
+          "no primary answered for shards %s, so the counts of their keyspaces are missing"
+              .formatted(Messages.formatList(evidence.uncoveredShardIds())));
+    }
+    return warnings;
   }
 
   /** Fills in the byte counts and read times of a collection that ran on this state. */

@@ -41,11 +41,13 @@ public final class RestoreManager {
 
   public static void checkNotRestoring(CatalogEditor editor) {
     if (editor.isRestoring()) {
-      throw new GenlockException(
-          ErrorCode.GENERATION_NOT_READY,
-          "the restore of backup %s has not finished; if it was interrupted, run it again"
-              .formatted(Objects.requireNonNull(editor.restore).backupId()));
+      throw new GenlockException(ErrorCode.GENERATION_NOT_READY, describeUnfinishedRestore(editor));
     }
+  }
+
+  public static String describeUnfinishedRestore(CatalogEditor editor) {
+    return "the restore of backup %s has not finished; if it was interrupted, run it again"
+        .formatted(Objects.requireNonNull(editor.restore).backupId());
   }
 
   /** Installs the catalog. {@code createShards} adds the shards of a keyspace, given its id. */
