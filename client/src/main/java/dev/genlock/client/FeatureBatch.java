@@ -1,8 +1,8 @@
 package dev.genlock.client;
 
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.NumberDecoder;
 import dev.genlock.core.row.RowLayout;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -121,23 +121,24 @@ public final class FeatureBatch {
       double @Nullable [] doubles,
       float @Nullable [] floats,
       boolean[] valid) {
-    int valueCount = count * getFeatureCount();
-    if (doubles != null) {
-      Arrays.fill(doubles, 0, valueCount, Double.NaN);
-    }
-    if (floats != null) {
-      Arrays.fill(floats, 0, valueCount, Float.NaN);
-    }
-    Arrays.fill(valid, 0, valueCount, false);
-    for (int group = 0; group < plan.decoders.length; group++) {
-      for (int i = 0; i < count; i++) {
-        KeyLookup lookup = lookupsByVector[group * vectorCount + firstIndex + i];
+    int featureCount = getFeatureCount();
+    for (int i = 0; i < count; i++) {
+      NumberDecoder.initializeVector(i, featureCount, doubles, floats, valid);
+      for (int group = 0; group < plan.decoders.length; group++) {
+        int lookupIndex = group * vectorCount + firstIndex + i;
+        KeyLookup lookup = lookupsByVector[lookupIndex];
+        if (i > 0 && lookup == lookupsByVector[lookupIndex - 1]) {
+          continue;
+        }
         byte[] reply = Objects.requireNonNull(lookup.reply);
         int rowIndex = lookup.firstRowIndex;
         for (ViewDecoder decoder : plan.decoders[group]) {
+          if (i > 0) {
+            decoder.numbers.clearNumbers(doubles, floats, valid, i * featureCount);
+          }
           if (rowStatuses[rowIndex] == PRESENT) {
             decoder.numbers.copyNumbers(
-                reply, rowOffsets[rowIndex], doubles, floats, valid, i * getFeatureCount());
+                reply, rowOffsets[rowIndex], doubles, floats, valid, i * featureCount);
           }
           rowIndex++;
         }

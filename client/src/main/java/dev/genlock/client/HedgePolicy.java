@@ -8,7 +8,7 @@ package dev.genlock.client;
  * and repeated retries share a token bucket, which bounds them at a tenth of the calls.
  */
 final class HedgePolicy {
-  private static final long MIN_DELAY_NANOS = 2_000_000L;
+  private static final long MIN_DELAY_NANOS = 3_000_000L;
   private static final long NANOS_PER_ROW = 1_000L;
   private static final int CREDITS_PER_TOKEN = 10;
   private static final int MAX_CREDITS = 100 * CREDITS_PER_TOKEN;

@@ -262,7 +262,7 @@ final class HomeSubscription {
     if (previous != null) {
       // Closing ends the node's subscription, so that it does not count this process twice.
       previous.close("it failed as the source of updates");
-      previous.markSuspect(context.loop.getNanoTime());
+      previous.markRefusing(context.loop.getNanoTime());
     }
   }
 }

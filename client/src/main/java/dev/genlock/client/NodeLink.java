@@ -40,7 +40,9 @@ final class NodeLink {
   static final int UNUSABLE = 4;
 
   private static final int COST_PER_READ = 64;
+  private static final int COST_PER_BUFFERED_READ = COST_PER_READ / 4;
   private static final int RANK_COUNT = 16 * COST_PER_READ;
+  private static final int FIRST_FRAME_COST = 2 * RANK_COUNT;
   private static final int OTHER_ZONE_COST = 4 * RANK_COUNT;
 
   /** Round trips below this cost nothing, so clients on a fast network keep to their ranks. */
@@ -100,6 +102,7 @@ final class NodeLink {
   private int baseCost;
   private long meanRoundTripNanos;
   private int roundTripCost;
+  private int bufferedReadCount;
   private boolean live = true;
   private boolean suspect;
   private long probedAtNanos;
@@ -140,10 +143,14 @@ final class NodeLink {
   /**
    * Orders equally fit links. The random rank keeps a lightly loaded client on the same nodes and
    * spreads different clients; reads in flight outweigh it once the client is busy, and so does a
-   * round trip that is 0.5 ms longer.
+   * round trip that is 0.5 ms longer. A frame that joins buffered ones needs no socket write of its
+   * own.
    */
   int getCost() {
-    return baseCost + roundTripCost + inFlightReadCount * COST_PER_READ;
+    return baseCost
+        + roundTripCost
+        + (inFlightReadCount - bufferedReadCount) * COST_PER_READ
+        + (bufferedReadCount == 0 ? FIRST_FRAME_COST : bufferedReadCount * COST_PER_BUFFERED_READ);
   }
 
   void recordRoundTrip(long roundTripNanos) {
@@ -172,15 +179,21 @@ final class NodeLink {
     return lastReceivedNanos;
   }
 
-  void markSuspect(long nowNanos) {
+  /** Records that the node refused a read, and asks it when it serves again. */
+  void markRefusing(long nowNanos) {
     boolean probeDue = !suspect || nowNanos - probedAtNanos >= MIN_PROBE_INTERVAL_NANOS;
+    markSilent(nowNanos);
+    if (probeDue && connection != null) {
+      sendProbe(nowNanos);
+    }
+  }
+
+  /** Records that a read is late. Its reply serves as the probe, which spares a busy node one. */
+  void markSilent(long nowNanos) {
     if (!suspect) {
       suspect = true;
       boolean relapsed = nowNanos - heldUntilNanos < RELAPSE_NANOS;
       holdNanos = relapsed ? Math.min(MAX_HOLD_NANOS, 2 * holdNanos) : MIN_HOLD_NANOS;
-    }
-    if (probeDue && connection != null) {
-      sendProbe(nowNanos);
     }
   }
 
@@ -226,12 +239,33 @@ final class NodeLink {
   }
 
   void sendFrame(byte[] frame, int length, long nowNanos) {
+    prepareSend(nowNanos).send(frame, 0, length);
+  }
+
+  /** Adds a frame that may wait for {@link #flushReads}. */
+  void bufferRead(byte[] frame, int length, long nowNanos) {
+    bufferedReadCount++;
+    prepareSend(nowNanos).buffer(frame, 0, length);
+  }
+
+  boolean hasBufferedReads() {
+    return bufferedReadCount > 0;
+  }
+
+  void flushReads() {
+    bufferedReadCount = 0;
+    if (connection != null) {
+      connection.flush();
+    }
+  }
+
+  private Connection prepareSend(long nowNanos) {
     if (connection == null) {
       handler = new Handler();
       connection = network.connect(address, context.loop, handler);
     }
     lastSentNanos = nowNanos;
-    connection.send(frame, 0, length);
+    return connection;
   }
 
   /**

@@ -96,18 +96,30 @@ final class ReadCall {
       for (int group = 0; group < groups.length; group++) {
         Arrays.fill(table, null);
         for (int vector = 0; vector < vectorCount; vector++) {
+          int index = group * vectorCount + vector;
+          if (vector > 0 && repeatsKey(keys, vector, groups[group])) {
+            lookupsByVector[index] = lookupsByVector[index - 1];
+            continue;
+          }
           KeyLookup candidate = createLookup(keys, vector, groups, group, rowCount);
           KeyLookup lookup = internLookup(table, candidate);
           if (lookup == candidate) {
             distinct.add(lookup);
             rowCount += groups[group].bindingIndexes().length;
           }
-          lookupsByVector[group * vectorCount + vector] = lookup;
+          lookupsByVector[index] = lookup;
         }
       }
       lookups = distinct.toArray(new KeyLookup[0]);
     }
     rowOffsets = new int[rowCount];
+  }
+
+  /** Returns true for the shared keys of a ranking call, which need no hashing. */
+  private static boolean repeatsKey(KeyBatch keys, int vectorIndex, ReadPlan.KeyGroup group) {
+    return group.singleInt64()
+        && keys.getLong(vectorIndex, group.columnIndexes()[0])
+            == keys.getLong(vectorIndex - 1, group.columnIndexes()[0]);
   }
 
   private static KeyLookup createLookup(

@@ -47,6 +47,7 @@ final class ReadDispatcher {
   private final HedgePolicy hedgePolicy;
   private final ReadAdmission admission;
   private final EarliestTimer timer;
+  private final ReadBatcher batcher;
   private final long timeoutNanos;
   private final int maxCallCount;
   private final GenlockException overloadError;
@@ -81,6 +82,7 @@ final class ReadDispatcher {
             "the read was not sent, because the store nodes answer fewer reads than are requested");
     admission =
         new ReadAdmission(loop, timeoutNanos, this::startRound, call -> fail(call, shedError));
+    batcher = new ReadBatcher(loop, attempts);
     overloadError =
         new GenlockException(
             ErrorCode.OVERLOADED,
@@ -186,7 +188,7 @@ final class ReadDispatcher {
       lookup.attempt = attempt;
     }
     int length = codec.encodeRequest(attempt, context.getNewestEpoch());
-    attempt.link.sendFrame(codec.getBuffer(), length, attempt.sentNanos);
+    batcher.sendFrame(attempt.link, codec.getBuffer(), length, attempt.sentNanos);
     messageCount++;
     scheduleCheck(
         attempt, hedgePolicy.getDelayNanos(attempt.call.rowOffsets.length), attempt.sentNanos);
@@ -205,6 +207,7 @@ final class ReadDispatcher {
     if (attempt != null && status == ReadFrames.STATUS_OK) {
       link.recordRoundTrip(link.getLastReceivedNanos() - attempt.sentNanos);
     }
+    batcher.scheduleCheck();
     if (attempt == null || !attempt.isCurrent()) {
       return;
     }
@@ -320,7 +323,7 @@ final class ReadDispatcher {
       }
       case LEASE_EXPIRED, NOT_READER -> {
         call.readCountAtLeaseRefusal = readCount;
-        link.markSuspect(link.getLastReceivedNanos());
+        link.markRefusing(link.getLastReceivedNanos());
         retry(attempt, reason);
       }
       case OVERLOADED -> {
@@ -496,7 +499,7 @@ final class ReadDispatcher {
       return;
     }
     if (link.getLastReceivedNanos() - attempt.sentNanos <= 0) {
-      link.markSuspect(nowNanos);
+      link.markSilent(nowNanos);
     }
     // One token pays for all the reads that a silent node holds: it is sent no more.
     if (link.isSuspect() && !link.hedgesPrepaid && hedgePolicy.hasToken(nowNanos)) {

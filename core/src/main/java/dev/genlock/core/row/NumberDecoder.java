@@ -1,6 +1,8 @@
 package dev.genlock.core.row;
 
 import dev.genlock.core.definition.ValueType;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Copies selected numbers and bools of generation rows into primitive arrays. Immutable. */
@@ -69,6 +71,45 @@ public final class NumberDecoder {
       case BOOL -> row[offset];
       default -> Double.NaN;
     };
+  }
+
+  /**
+   * Prepares the outputs of one vector of a batch: those of the first become NaN and false, and
+   * each later one starts as a copy of its predecessor, so that rows they share are decoded once.
+   */
+  public static void initializeVector(
+      int vectorIndex,
+      int featureCount,
+      double @Nullable [] doubles,
+      float @Nullable [] floats,
+      boolean[] valid) {
+    if (vectorIndex > 0) {
+      int offset = vectorIndex * featureCount;
+      Object values = doubles != null ? doubles : Objects.requireNonNull(floats);
+      System.arraycopy(values, offset - featureCount, values, offset, featureCount);
+      System.arraycopy(valid, offset - featureCount, valid, offset, featureCount);
+      return;
+    }
+    Arrays.fill(valid, 0, featureCount, false);
+    if (doubles != null) {
+      Arrays.fill(doubles, 0, featureCount, Double.NaN);
+    } else if (floats != null) {
+      Arrays.fill(floats, 0, featureCount, Float.NaN);
+    }
+  }
+
+  /** Sets the selected features to NaN and false. */
+  public void clearNumbers(
+      double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
+    for (int i = 0; i < steps.length; i += STEP_SIZE) {
+      int outputIndex = outputOffset + steps[i];
+      valid[outputIndex] = false;
+      if (doubles != null) {
+        doubles[outputIndex] = Double.NaN;
+      } else if (floats != null) {
+        floats[outputIndex] = Float.NaN;
+      }
+    }
   }
 
   /**

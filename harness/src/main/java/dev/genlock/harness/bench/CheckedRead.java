@@ -4,13 +4,12 @@ import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.ReadCallback;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.load.PoissonDriver;
-import dev.genlock.harness.workload.ServedVector;
+import dev.genlock.harness.workload.ServedBatch;
 import dev.genlock.harness.workload.VectorChecker;
 import dev.genlock.harness.workload.WorkloadDeployment;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /** The keys of one read, and the check of its answer. Used only on the loop that created it. */
 public final class CheckedRead implements ReadCallback, VectorChecker.Request {
@@ -35,7 +34,6 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
       WorkloadDeployment deployment,
       int vectorCount,
       long[] keys,
-      AcknowledgedVersions versions,
       long startMicros) {
     this.call = call;
     this.loop = loop;
@@ -45,12 +43,19 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
     this.entityCount = keys.length / vectorCount;
     this.keys = keys;
     this.startMicros = startMicros;
+    minVersions = new long[vectorCount * deployment.views().size()];
+  }
+
+  /**
+   * Notes the acknowledged writes that the answer must reflect. Call it before the read is sent.
+   */
+  void loadMinVersions(AcknowledgedVersions versions) {
     List<WorkloadView> views = deployment.views();
-    minVersions = new long[vectorCount * views.size()];
-    for (int vectorIndex = 0, slot = 0; vectorIndex < vectorCount; vectorIndex++) {
-      for (int viewIndex = 0; viewIndex < views.size(); viewIndex++, slot++) {
-        WorkloadView view = views.get(viewIndex);
-        minVersions[slot] = versions.get(view, getKey(vectorIndex, view.getEntity().index()));
+    for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+      WorkloadView view = views.get(viewIndex);
+      for (int vectorIndex = 0; vectorIndex < vectorCount; vectorIndex++) {
+        minVersions[viewIndex * vectorCount + vectorIndex] =
+            versions.get(view, getKey(vectorIndex, view.getEntityIndex()));
       }
     }
   }
@@ -60,6 +65,7 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
     return deployment;
   }
 
+  @Override
   public int getVectorCount() {
     return vectorCount;
   }
@@ -76,7 +82,7 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
 
   @Override
   public long getMinVersion(int vectorIndex, int viewIndex) {
-    return minVersions[vectorIndex * deployment.views().size() + viewIndex];
+    return minVersions[viewIndex * vectorCount + vectorIndex];
   }
 
   @Override
@@ -90,29 +96,30 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
   }
 
   /** Checks each vector of the answer, and then completes the call. */
-  public void complete(IntFunction<ServedVector> getVector) {
-    long endMicros = loop.getWallTimeMicros();
-    for (int vectorIndex = 0; vectorIndex < vectorCount; vectorIndex++) {
-      String defect;
-      try {
-        defect = checker.findDefect(this, vectorIndex, getVector.apply(vectorIndex), endMicros);
-      } catch (RuntimeException error) {
-        defect = "the answer cannot be read: " + error;
-      }
-      if (defect != null) {
-        call.recordWrongAnswer(deployment.name() + ": " + defect);
-      }
+  public void complete(ServedBatch batch) {
+    try {
+      checker.reportDefects(this, batch, loop.getWallTimeMicros(), this::recordDefect);
+    } catch (RuntimeException error) {
+      recordDefect("the answer cannot be read: " + error);
     }
     call.recordSuccess();
   }
 
+  private void recordDefect(String defect) {
+    call.recordWrongAnswer(deployment.name() + ": " + defect);
+  }
+
   @Override
   public void onSuccess(FeatureBatch batch) {
-    complete(vectorIndex -> new ServedVector.FromClient(batch.getVector(vectorIndex)));
+    complete(new ServedBatch.FromClient(batch));
   }
 
   @Override
   public void onFailure(GenlockException error) {
+    recordFailure(error);
+  }
+
+  void recordFailure(RuntimeException error) {
     call.recordFailure(error);
   }
 }

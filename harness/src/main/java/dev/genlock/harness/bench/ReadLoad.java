@@ -20,7 +20,11 @@ import java.util.random.RandomGenerator;
  * <p>The deployments' traffic is laid out on the interval [0, 1), and each client serves an equal
  * slice of it. So a busy deployment has many clients, and a client of quiet ones reads several.
  */
-final class ReadLoad {
+final class ReadLoad implements PoissonDriver.Operation {
+  private static final int MAX_PREPARED_VECTOR_COUNT = 32;
+
+  private record PreparedRead(Target.ReadClient client, CheckedRead read) {}
+
   private final Workload workload;
   private final EventLoop loop;
   private final AcknowledgedVersions versions;
@@ -31,6 +35,7 @@ final class ReadLoad {
   private final int candidateEntityIndex;
   private final int[] clientIndexes;
   private final List<CompletableFuture<Target.ReadClient>> clients = new ArrayList<>();
+  private final List<PreparedRead> preparedReads = new ArrayList<>();
 
   ReadLoad(
       Workload workload,
@@ -73,10 +78,11 @@ final class ReadLoad {
         vectorsPerSecond * share / reads.vectorsPerCall(),
         reads.toTimeout(),
         random,
-        this::read);
+        this);
   }
 
-  private void read(PoissonDriver.Call call) {
+  @Override
+  public void start(PoissonDriver.Call call) {
     int slot = random.nextInt(clientIndexes.length);
     int deploymentIndex = getDeploymentIndex(clientIndexes[slot], random.nextDouble());
     WorkloadDeployment deployment = workload.getDeployments().get(deploymentIndex);
@@ -91,12 +97,30 @@ final class ReadLoad {
                 : keys[entity.index()];
       }
     }
-    clients
-        .get(slot)
-        .join()
-        .read(
-            new CheckedRead(
-                call, loop, checker, deployment, vectorCount, keys, versions, nowMicros));
+
+    preparedReads.add(
+        new PreparedRead(
+            clients.get(slot).join(),
+            new CheckedRead(call, loop, checker, deployment, vectorCount, keys, nowMicros)));
+    if (preparedReads.size() * vectorCount >= MAX_PREPARED_VECTOR_COUNT) {
+      finishGroup();
+    }
+  }
+
+  /** Loads the versions of several reads in one loop, so that their cache misses overlap. */
+  @Override
+  public void finishGroup() {
+    for (PreparedRead prepared : preparedReads) {
+      prepared.read.loadMinVersions(versions);
+    }
+    for (PreparedRead prepared : preparedReads) {
+      try {
+        prepared.client.read(prepared.read);
+      } catch (RuntimeException error) {
+        prepared.read.recordFailure(error);
+      }
+    }
+    preparedReads.clear();
   }
 
   private int getDeploymentIndex(int clientIndex, double fractionOfSlice) {

@@ -1,8 +1,6 @@
 package dev.genlock.harness.bench;
 
 import dev.genlock.core.error.GenlockException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,14 +20,23 @@ public record WorkerShare(int index, int count) {
 
   /**
    * Divides this worker's clients as evenly as possible among at most {@code maxLoopCount} loops.
+   * The last clients serve the most deployments and cost the most, so they are assigned first, in
+   * alternating directions.
    */
   List<int[]> assignClients(int clientCount, int maxLoopCount) {
     int[] own = IntStream.iterate(index, i -> i < clientCount, i -> i + count).toArray();
-    int clientsPerLoop = Math.ceilDiv(own.length, maxLoopCount);
-    List<int[]> groups = new ArrayList<>();
-    for (int from = 0; from < own.length; from += clientsPerLoop) {
-      groups.add(Arrays.copyOfRange(own, from, Math.min(own.length, from + clientsPerLoop)));
-    }
-    return groups;
+    int loopCount = Math.min(own.length, maxLoopCount);
+    return IntStream.range(0, loopCount)
+        .mapToObj(
+            loop ->
+                IntStream.range(0, own.length)
+                    .filter(rank -> getLoopIndex(rank, loopCount) == loop)
+                    .map(rank -> own[own.length - 1 - rank])
+                    .toArray())
+        .toList();
+  }
+
+  private static int getLoopIndex(int rank, int loopCount) {
+    return rank / loopCount % 2 == 0 ? rank % loopCount : loopCount - 1 - rank % loopCount;
   }
 }

@@ -72,6 +72,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
                 "-XX:+PerfDisableSharedMem",
                 // Loading classes must not trigger full collections.
                 "-XX:MetaspaceSize=128m",
+                "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
     if (options.contains(ZGC_OPTION)) {

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,20 +32,28 @@ public final class PoissonDriver {
   private final double meanIntervalNanos;
   private final long timeoutNanos;
   private final RandomGenerator random;
-  private final Consumer<Call> operation;
+  private final Operation operation;
   private final Window[] windows;
   private final Runnable startDueCalls = this::startDueCalls;
   private long nextNanos;
   private int windowIndex;
 
-  /** Starts the run. {@code operation} runs on {@code loop} and completes each call there, once. */
+  /** Runs on the driver's loop, and completes each call there, once. */
+  public interface Operation {
+    void start(Call call);
+
+    /** Follows each group of calls that fell due together. */
+    default void finishGroup() {}
+  }
+
+  /** Starts the run. */
   public PoissonDriver(
       EventLoop loop,
       RunSchedule schedule,
       double callsPerSecond,
       Duration timeout,
       RandomGenerator random,
-      Consumer<Call> operation) {
+      Operation operation) {
     this.loop = loop;
     this.schedule = schedule;
     this.meanIntervalNanos = 1e9 / callsPerSecond;
@@ -111,6 +118,7 @@ public final class PoissonDriver {
       }
       nowNanos = loop.getNanoTime();
     }
+    operation.finishGroup();
     if (windowIndex < windows.length) {
       loop.schedule(Math.max(1, nextNanos - nowNanos), startDueCalls);
     }
@@ -118,7 +126,7 @@ public final class PoissonDriver {
 
   private void startCall(Call call) {
     try {
-      operation.accept(call);
+      operation.start(call);
     } catch (RuntimeException error) {
       call.recordFailure(error);
     }

@@ -26,9 +26,9 @@ public final class PackedVector implements ServedVector {
   /** Where each feature of one deployment is found. Immutable. */
   public static final class Layout {
     private final RowLayout[] rowLayouts;
-    private final NumberDecoder[] decoders;
+    final NumberDecoder[] decoders;
     private final int[] viewIndexes;
-    private final int[] columns;
+    final int[] columns;
 
     public Layout(WorkloadDeployment deployment, Function<WorkloadView, RowLayout> getRowLayout) {
       List<WorkloadView> views = deployment.views();
@@ -49,26 +49,9 @@ public final class PackedVector implements ServedVector {
   }
 
   /** {@code rows} holds the row of each of the deployment's views, or null for none. */
-  public PackedVector(Layout layout, byte[][] rows) {
+  PackedVector(Layout layout, byte[][] rows) {
     this.layout = layout;
     this.rows = rows;
-  }
-
-  @Override
-  public int getFeatureCount() {
-    return layout.columns.length;
-  }
-
-  @Override
-  public void copyTo(double[] values, boolean[] valid) {
-    Arrays.fill(values, 0, getFeatureCount(), Double.NaN);
-    Arrays.fill(valid, 0, getFeatureCount(), false);
-    for (int viewIndex = 0; viewIndex < rows.length; viewIndex++) {
-      byte[] row = rows[viewIndex];
-      if (row != null) {
-        layout.decoders[viewIndex].copyNumbers(row, 0, values, null, valid, 0);
-      }
-    }
   }
 
   @Override

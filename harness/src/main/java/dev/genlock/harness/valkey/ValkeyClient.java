@@ -9,7 +9,6 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.harness.bench.CheckedRead;
 import dev.genlock.harness.bench.Target;
 import dev.genlock.harness.workload.RowEncoder;
-import dev.genlock.harness.workload.ServedVector;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
@@ -172,17 +171,19 @@ final class ValkeyClient implements Target.ReadClient, Target.WriteClient {
       } else if (loop.getNanoTime() - deadlineNanos > 0) {
         call.onFailure(new GenlockException(ErrorCode.TIMEOUT, "the reply came after the timeout"));
       } else {
-        call.complete(this::getVector);
+        byte[][][] rows = new byte[call.getVectorCount()][][];
+        Arrays.setAll(rows, this::getRows);
+        call.complete(new PackedBatch(plan.layout(), rows));
       }
     }
 
-    private ServedVector getVector(int vectorIndex) {
+    private byte[][] getRows(int vectorIndex) {
       byte[][] rows = new byte[plan.fields().length][];
       for (int entityIndex = 0; entityIndex < entityCount; entityIndex++) {
         byte[][] part = lookups[vectorIndex * entityCount + entityIndex].rows;
         System.arraycopy(part, 0, rows, plan.firstViewIndexes()[entityIndex], part.length);
       }
-      return new PackedVector(plan.layout(), rows);
+      return rows;
     }
   }
 

@@ -33,9 +33,7 @@ public final class Oracle {
 
   /** Returns whether the source of {@code view} has a row for {@code key}. */
   public static boolean isCovered(WorkloadView view, long key) {
-    return key >= 0
-        && key < view.getEntity().spec().keyCount()
-        && hashKey(view, key) >>> 32 < view.coverageThreshold;
+    return key >= 0 && key < view.keyCount && hashKey(view, key) >>> 32 < view.coverageThreshold;
   }
 
   /** Returns a row's values as Boolean, Long, Float, Double, String, a list of Float, or null. */

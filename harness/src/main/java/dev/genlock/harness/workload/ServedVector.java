@@ -5,9 +5,6 @@ import dev.genlock.core.row.FeatureStatus;
 
 /** The accessors of {@link FeatureVector} that checks use, so that a peer's answers fit too. */
 public interface ServedVector {
-  int getFeatureCount();
-
-  void copyTo(double[] values, boolean[] valid);
 
   FeatureStatus getStatus(int featureIndex);
 
@@ -21,15 +18,6 @@ public interface ServedVector {
 
   /** A vector from the Java client. */
   record FromClient(FeatureVector vector) implements ServedVector {
-    @Override
-    public int getFeatureCount() {
-      return vector.getFeatureCount();
-    }
-
-    @Override
-    public void copyTo(double[] values, boolean[] valid) {
-      vector.copyTo(values, valid);
-    }
 
     @Override
     public FeatureStatus getStatus(int featureIndex) {

@@ -4,11 +4,15 @@ import dev.genlock.client.FeatureVector;
 import dev.genlock.core.row.FeatureStatus;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes served vectors as a model server does, in bulk, and compares every feature with the
- * {@link Oracle}. One instance serves one thread: it holds the vector that was decoded last.
+ * {@link Oracle}. One instance serves one thread: it holds the batch that was decoded last.
+ *
+ * <p>A row that has the key, event time and numbers of a correct first vector is not computed
+ * again.
  */
 public final class VectorChecker {
   /** The minimum version of a row about which nothing is known. */
@@ -20,10 +24,16 @@ public final class VectorChecker {
   private final long maxStalenessMicros;
   private double[] values = new double[0];
   private boolean[] valid = new boolean[0];
+  private long[] firstVersions = new long[0];
+
+  /** The index in {@link #values} of the vector that is being checked. */
+  private int vectorOffset;
 
   /** What a caller asked for, and what it knew then. Views are indexed as in the deployment. */
   public interface Request {
     WorkloadDeployment getDeployment();
+
+    int getVectorCount();
 
     long getKey(int vectorIndex, int entityIndex);
 
@@ -42,33 +52,62 @@ public final class VectorChecker {
     maxStalenessMicros = boundSeconds == 0 ? Long.MAX_VALUE / 2 : boundSeconds * 1_000_000;
   }
 
-  /**
-   * Returns what is wrong with a vector that arrived at {@code endMicros}, or null if nothing is.
-   */
-  public @Nullable String findDefect(
-      Request request, int vectorIndex, ServedVector vector, long endMicros) {
-    if (values.length < vector.getFeatureCount()) {
-      values = new double[vector.getFeatureCount()];
+  /** Passes what is wrong with each vector of an answer that arrived at {@code endMicros}. */
+  public void reportDefects(
+      Request request, ServedBatch batch, long endMicros, Consumer<String> onDefect) {
+    int featureCount = batch.getFeatureCount();
+    if (values.length < request.getVectorCount() * featureCount) {
+      values = new double[request.getVectorCount() * featureCount];
       valid = new boolean[values.length];
     }
-    vector.copyTo(values, valid);
+    batch.copyTo(values, valid);
+    boolean firstIsCorrect = false;
+    for (int vectorIndex = 0; vectorIndex < request.getVectorCount(); vectorIndex++) {
+      vectorOffset = vectorIndex * featureCount;
+      String defect = findDefect(request, vectorIndex, batch, firstIsCorrect, endMicros);
+      if (defect != null) {
+        onDefect.accept(defect);
+      }
+      firstIsCorrect |= vectorIndex == 0 && defect == null;
+    }
+  }
+
+  private @Nullable String findDefect(
+      Request request, int vectorIndex, ServedBatch batch, boolean firstIsCorrect, long endMicros) {
+    ServedVector vector = batch.getVector(vectorIndex);
     List<WorkloadView> views = request.getDeployment().views();
+    if (firstVersions.length < views.size()) {
+      firstVersions = new long[views.size()];
+    }
     int first = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       WorkloadView view = views.get(viewIndex);
-      long key = request.getKey(vectorIndex, view.getEntity().index());
-      int generation = request.getGeneration(viewIndex);
+      long key = request.getKey(vectorIndex, view.getEntityIndex());
       long version = vector.getEventTimeMicros(first);
-      long minVersion = request.getMinVersion(vectorIndex, viewIndex);
+      if (vectorIndex == 0) {
+        firstVersions[viewIndex] = version;
+      }
+      boolean repeatsCorrectRow =
+          firstIsCorrect
+              && key == request.getKey(0, view.getEntityIndex())
+              && version == firstVersions[viewIndex]
+              && equalsFirstVector(first, first + view.getFeatureCount());
+      int generation = request.getGeneration(viewIndex);
       String defect;
-      if (vector.getGeneration(first) != generation) {
+      if (repeatsCorrectRow) {
+        defect = null;
+      } else if (vector.getGeneration(first) != generation) {
         defect = describe("generation", generation, vector.getGeneration(first));
       } else if (!Oracle.isCovered(view, key)) {
         defect = findStatusDefect(vector, first, view, FeatureStatus.NOT_FOUND);
       } else if (version == FeatureVector.NO_EVENT_TIME) {
         defect = describe("status", "a row", FeatureStatus.NOT_FOUND);
-      } else if (version < minVersion) {
-        defect = describe("event time", "at least the acknowledged " + minVersion, version);
+      } else if (version < request.getMinVersion(vectorIndex, viewIndex)) {
+        defect =
+            describe(
+                "event time",
+                "at least the acknowledged " + request.getMinVersion(vectorIndex, viewIndex),
+                version);
       } else if (request.getStartMicros() - version > maxStalenessMicros + CLOCK_TOLERANCE_MICROS
           || (endMicros - version > maxStalenessMicros - CLOCK_TOLERANCE_MICROS
               && vector.getStatus(first) == FeatureStatus.STALE)) {
@@ -81,15 +120,20 @@ public final class VectorChecker {
       }
       first += view.getFeatureCount();
     }
-    return first == vector.getFeatureCount()
+    return first == batch.getFeatureCount()
         ? null
-        : describe("feature count", first, vector.getFeatureCount());
+        : describe("feature count", first, batch.getFeatureCount());
+  }
+
+  private boolean equalsFirstVector(int start, int end) {
+    return Arrays.equals(values, start, end, values, vectorOffset + start, vectorOffset + end)
+        && Arrays.equals(valid, start, end, valid, vectorOffset + start, vectorOffset + end);
   }
 
   private @Nullable String findStatusDefect(
       ServedVector vector, int first, WorkloadView view, FeatureStatus expected) {
     for (int index = first; index < first + view.getFeatureCount(); index++) {
-      if (valid[index] || vector.getStatus(index) != expected) {
+      if (valid[vectorOffset + index] || vector.getStatus(index) != expected) {
         return describe("status", expected, vector.getStatus(index));
       }
     }
@@ -106,11 +150,15 @@ public final class VectorChecker {
       ColumnKind kind = view.kinds[column];
       boolean correct;
       if (Oracle.isNull(view, hash)) {
-        correct = !valid[index] && vector.getStatus(index) == FeatureStatus.NULL;
+        correct = !valid[vectorOffset + index] && vector.getStatus(index) == FeatureStatus.NULL;
       } else if (kind.isNumber()) {
-        correct = valid[index] && values[index] == Oracle.getNumber(kind, hash, offset);
+        correct =
+            valid[vectorOffset + index]
+                && values[vectorOffset + index] == Oracle.getNumber(kind, hash, offset);
       } else if (kind == ColumnKind.BOOL) {
-        correct = valid[index] && values[index] == (Oracle.getBoolean(hash, offset) ? 1 : 0);
+        correct =
+            valid[vectorOffset + index]
+                && values[vectorOffset + index] == (Oracle.getBoolean(hash, offset) ? 1 : 0);
       } else if (vector.getStatus(index) != FeatureStatus.PRESENT) {
         correct = false;
       } else if (kind == ColumnKind.STRING) {
@@ -135,7 +183,7 @@ public final class VectorChecker {
     return switch (kind) {
       case STRING -> vector.getString(index);
       case EMBEDDING -> Arrays.toString(vector.getFloats(index));
-      default -> values[index];
+      default -> values[vectorOffset + index];
     };
   }
 

@@ -24,10 +24,12 @@ public final class WorkloadView {
   private final WorkloadEntity entity;
   private final WorkloadSpec.ViewGroup group;
   private final boolean streaming;
+  private final int entityIndex;
 
   // The oracle reads these for every served row.
   final long seed;
   final long coverageThreshold;
+  final int keyCount;
   final int nullThreshold;
   final int embeddingLength;
   final ColumnKind[] kinds;
@@ -49,6 +51,8 @@ public final class WorkloadView {
     this.group = group;
     this.streaming = streaming;
     this.kinds = kinds.toArray(new ColumnKind[0]);
+    entityIndex = entity.index();
+    keyCount = entity.spec().keyCount();
     seed = random.nextLong();
     coverageThreshold = (long) (group.coverage() * Oracle.COVERAGE_SCALE);
     nullThreshold = (int) (spec.views().nullFraction() * Oracle.NULL_SCALE);
@@ -74,6 +78,10 @@ public final class WorkloadView {
 
   public WorkloadEntity getEntity() {
     return entity;
+  }
+
+  public int getEntityIndex() {
+    return entityIndex;
   }
 
   public WorkloadSpec.ViewGroup getGroup() {

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -70,7 +69,7 @@ class PoissonDriverTest {
     assertThat(copy.getWrongAnswerCount()).isEqualTo(window.getSuccessCount());
   }
 
-  private PoissonDriver start(Consumer<PoissonDriver.Call> operation) {
+  private PoissonDriver start(PoissonDriver.Operation operation) {
     RunSchedule schedule = RunSchedule.ofSeconds(0, 1, 20, 10);
     return new PoissonDriver(
         loop, schedule, 1000, Duration.ofSeconds(1), new SplittableRandom(1), operation);

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
+import dev.genlock.harness.valkey.PackedBatch;
 import dev.genlock.harness.valkey.PackedVector;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -73,6 +76,15 @@ class VectorCheckerTest {
     }
   }
 
+  @Test
+  void checksEachVectorThatRepeatsAKey() {
+    byte[] row = encodeRow(1, KEY, NOW_MICROS);
+    byte[] otherGeneration = encodeRow(2, KEY, NOW_MICROS);
+    assertThat(checkBatch(KEY, 0, row, row, row.clone())).isEmpty();
+    assertThat(checkBatch(KEY, 0, row, otherGeneration, null, row)).hasSize(2);
+    assertThat(checkBatch(KEY, 0, otherGeneration, otherGeneration)).hasSize(2);
+  }
+
   private static long findKey(boolean covered) {
     return LongStream.range(0, 300)
         .filter(key -> Oracle.isCovered(VIEW, key) == covered)
@@ -87,13 +99,29 @@ class VectorCheckerTest {
   }
 
   private static String check(long key, byte[] row, long minVersion) {
-    ServedVector vector =
-        new PackedVector(new PackedVector.Layout(DEPLOYMENT, view -> LAYOUT), new byte[][] {row});
-    return new VectorChecker(WORKLOAD.getSpec())
-        .findDefect(new Request(key, minVersion), 0, vector, NOW_MICROS);
+    return checkBatch(key, minVersion, new byte[][] {row}).stream().findFirst().orElse(null);
   }
 
-  private record Request(long key, long minVersion) implements VectorChecker.Request {
+  private static List<String> checkBatch(long key, long minVersion, byte[]... rows) {
+    byte[][][] vectors =
+        Arrays.stream(rows).map(row -> new byte[][] {row}).toArray(byte[][][]::new);
+    List<String> defects = new ArrayList<>();
+    new VectorChecker(WORKLOAD.getSpec())
+        .reportDefects(
+            new Request(key, minVersion, rows.length),
+            new PackedBatch(new PackedVector.Layout(DEPLOYMENT, view -> LAYOUT), vectors),
+            NOW_MICROS,
+            defects::add);
+    return defects;
+  }
+
+  private record Request(long key, long minVersion, int vectorCount)
+      implements VectorChecker.Request {
+    @Override
+    public int getVectorCount() {
+      return vectorCount;
+    }
+
     @Override
     public WorkloadDeployment getDeployment() {
       return DEPLOYMENT;

@@ -108,6 +108,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void send(byte[] frame, int offset, int length) {
+    buffer(frame, offset, length);
+    flush();
+  }
+
+  @Override
+  public void buffer(byte[] frame, int offset, int length) {
     if (length <= 0 || length > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
           "frame length must be from 1 to " + MAX_FRAME_BYTES + ", but is " + length);
@@ -131,7 +137,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       chunk = reserveChunk(byteCount);
     }
     chunk.writeIntLE(length).writeBytes(frame, offset, length);
-    if (!flushScheduled && established) {
+  }
+
+  @Override
+  public void flush() {
+    if (!flushScheduled && established && closeReason == null) {
       flushScheduled = true;
       loop.scheduleFlush(this);
     }
@@ -158,7 +168,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  void flush() {
+  void writeToSocket() {
     flushScheduled = false;
     if (channel == null || !established) {
       return;
@@ -222,7 +232,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (createHandler != null) {
       handler = createHandler.apply(this);
     }
-    flush();
+    writeToSocket();
   }
 
   @Override
@@ -387,7 +397,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void finishClose() {
     if (channel != null) {
       if (channel.isActive()) {
-        flush();
+        writeToSocket();
       }
       ChannelFuture unused = channel.close();
     }

@@ -123,7 +123,7 @@ final class NettyEventLoop implements EventLoop {
 
   private void flushConnections() {
     for (NettyConnection next; (next = unflushedConnections.poll()) != null; ) {
-      next.flush();
+      next.writeToSocket();
     }
   }
 

@@ -24,6 +24,14 @@ public interface Connection {
     send(frame, 0, frame.length);
   }
 
+  /** As {@link #send}, but the frame may wait for the next {@link #send} or {@link #flush}. */
+  default void buffer(byte[] frame, int offset, int length) {
+    send(frame, offset, length);
+  }
+
+  /** Writes the buffered frames in this loop pass. Must be called on the connection's loop. */
+  default void flush() {}
+
   /** Returns false while the send buffer is above its limit, or after the connection closed. */
   boolean isWritable();
 

@@ -32,22 +32,17 @@ final class ClientConnection implements FrameHandler {
   final Principal principal;
 
   private final Connection connection;
-  private final ReadExecutor executor;
+  private final ReadQueue reads;
   private final ClientService service;
-  private final ReadExecutor.ReplySink directSink;
+  final ReadExecutor.ReplySink directSink;
   private final List<Runnable> protocolTasks = new ArrayList<>();
   private final ConcurrentLinkedQueue<byte[]> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean outboxScheduled = new AtomicBoolean();
 
-  // The read requests of the current batch of frames.
-  private byte[] readBuffer = new byte[0];
-  private int[] readRanges = new int[8];
-  private int readRangeCount;
-
-  ClientConnection(Connection connection, ReadExecutor executor, ClientService service) {
+  ClientConnection(Connection connection, ReadQueue reads, ClientService service) {
     this.connection = connection;
     principal = connection.getPrincipal();
-    this.executor = executor;
+    this.reads = reads;
     this.service = service;
     directSink = connection::send;
   }
@@ -55,12 +50,7 @@ final class ClientConnection implements FrameHandler {
   @Override
   public void onFrame(byte[] buffer, int offset, int length) {
     if (buffer[offset] == FrameType.READ_REQUEST && length >= ReadFrames.REQUEST_HEADER_BYTES) {
-      if (readRangeCount == readRanges.length) {
-        readRanges = Arrays.copyOf(readRanges, 2 * readRangeCount);
-      }
-      readBuffer = buffer;
-      readRanges[readRangeCount++] = offset;
-      readRanges[readRangeCount++] = length;
+      reads.add(this, buffer, offset, length);
       return;
     }
     ClientRequest request =
@@ -102,9 +92,6 @@ final class ClientConnection implements FrameHandler {
 
   @Override
   public void onBatchEnd() {
-    if (readRangeCount > 0) {
-      answerReads();
-    }
     if (!protocolTasks.isEmpty()) {
       List<Runnable> tasks = List.copyOf(protocolTasks);
       protocolTasks.clear();
@@ -148,30 +135,16 @@ final class ClientConnection implements FrameHandler {
     }
   }
 
-  private void answerReads() {
-    ServingView view = service.getView();
-    int count = readRangeCount;
-    readRangeCount = 0;
-    for (int i = 0; i < count; i += 2) {
-      ReadExecutor.Plan plan =
-          executor.plan(view, principal, readBuffer, readRanges[i], readRanges[i + 1], true);
-      if (plan != ReadExecutor.Plan.PLANNED) {
-        deferOrRefuse(view, plan, readRanges[i], readRanges[i + 1]);
-      } else if (executor.isFull()) {
-        executor.execute(view, readBuffer, directSink);
-      }
-    }
-    executor.execute(view, readBuffer, directSink);
-  }
-
-  private void deferOrRefuse(ServingView view, ReadExecutor.Plan plan, int offset, int length) {
-    int requestId = ReadExecutor.getRequestId(readBuffer, offset);
-    if (plan != ReadExecutor.Plan.BLOCKED
-        && !DeferredReads.needsNewerImage(plan, view, readBuffer, offset)) {
-      executor.sendError(view, requestId, plan.errorCode, directSink);
+  /** Handles a read that cannot be answered at once. */
+  void deferOrRefuse(
+      ServingView view, ReadPlanner.Plan plan, byte[] frames, int offset, int length) {
+    int requestId = ReadExecutor.getRequestId(frames, offset);
+    if (plan != ReadPlanner.Plan.BLOCKED
+        && !DeferredReads.needsNewerImage(plan, view, frames, offset)) {
+      reads.executor.sendError(view, requestId, plan.errorCode, directSink);
     } else if (service.deferredReads.tryReserve(length)) {
-      byte[] request = Arrays.copyOfRange(readBuffer, offset, offset + length);
-      protocolTasks.add(
+      byte[] request = Arrays.copyOfRange(frames, offset, offset + length);
+      service.loop.execute(
           () ->
               service.deferredReads.submit(
                   principal,
@@ -179,7 +152,7 @@ final class ClientConnection implements FrameHandler {
                   (frame, start, frameLength) ->
                       sendFrame(Arrays.copyOfRange(frame, start, start + frameLength))));
     } else {
-      executor.sendError(view, requestId, ErrorCode.OVERLOADED, directSink);
+      reads.executor.sendError(view, requestId, ErrorCode.OVERLOADED, directSink);
     }
   }
 }

@@ -42,7 +42,7 @@ public final class ClientService {
   private final Materializer materializer;
   private final TableMemory memory;
   private final BatchLimits limits;
-  private final Map<EventLoop, ReadExecutor> executors = new ConcurrentHashMap<>();
+  private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
   private volatile ServingView view;
 
   public ClientService(
@@ -69,10 +69,13 @@ public final class ClientService {
 
   /** Returns the handler of an accepted connection. Called on the connection's loop. */
   public FrameHandler accept(Connection connection) {
-    ReadExecutor executor =
-        executors.computeIfAbsent(
-            connection.getLoop(), readLoop -> new ReadExecutor(readLoop, memory, metrics));
-    return new ClientConnection(connection, executor, this);
+    ReadQueue reads =
+        readQueues.computeIfAbsent(
+            connection.getLoop(),
+            readLoop ->
+                new ReadQueue(
+                    readLoop, new ReadExecutor(readLoop, memory, metrics), this::getView));
+    return new ClientConnection(connection, reads, this);
   }
 
   /** Thread-safe. */

@@ -58,7 +58,7 @@ final class DeferredReads {
           destination.send(frame, offset, length);
         };
     ServingView view = currentView.get();
-    ReadExecutor.Plan plan = executor.plan(view, principal, request, 0, request.length, true);
+    ReadPlanner.Plan plan = executor.planner.planRequest(view, principal, sink, request, true);
     if (needsNewerImage(plan, view, request, 0)) {
       session.runAfterRenewal(
           _ -> {
@@ -67,7 +67,7 @@ final class DeferredReads {
                 principal,
                 renewed,
                 request,
-                executor.plan(renewed, principal, request, 0, request.length, true),
+                executor.planner.planRequest(renewed, principal, sink, request, true),
                 sink);
           });
     } else {
@@ -76,8 +76,8 @@ final class DeferredReads {
   }
 
   static boolean needsNewerImage(
-      ReadExecutor.Plan plan, ServingView view, byte[] buffer, int offset) {
-    return (plan == ReadExecutor.Plan.ROUTE_UNKNOWN || plan == ReadExecutor.Plan.NOT_READER)
+      ReadPlanner.Plan plan, ServingView view, byte[] buffer, int offset) {
+    return (plan == ReadPlanner.Plan.ROUTE_UNKNOWN || plan == ReadPlanner.Plan.NOT_READER)
         && LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_EPOCH_OFFSET)
             > view.getLease().epoch();
   }
@@ -86,10 +86,11 @@ final class DeferredReads {
       Principal principal,
       ServingView view,
       byte[] request,
-      ReadExecutor.Plan plan,
+      ReadPlanner.Plan plan,
       ReadExecutor.ReplySink sink) {
-    if (plan == ReadExecutor.Plan.BLOCKED) {
-      awaitShards(principal, view, request, new LinkedHashSet<>(executor.getBlockedShards()), sink);
+    if (plan == ReadPlanner.Plan.BLOCKED) {
+      awaitShards(
+          principal, view, request, new LinkedHashSet<>(executor.planner.getBlockedShards()), sink);
     } else {
       answer(view, request, plan, sink);
     }
@@ -118,8 +119,8 @@ final class DeferredReads {
                   view,
                   request,
                   allCaughtUp
-                      ? executor.plan(view, principal, request, 0, request.length, false)
-                      : ReadExecutor.Plan.BLOCKED,
+                      ? executor.planner.planRequest(view, principal, sink, request, false)
+                      : ReadPlanner.Plan.BLOCKED,
                   sink);
             }
           }
@@ -130,9 +131,9 @@ final class DeferredReads {
   }
 
   private void answer(
-      ServingView view, byte[] request, ReadExecutor.Plan plan, ReadExecutor.ReplySink sink) {
-    if (plan == ReadExecutor.Plan.PLANNED) {
-      executor.execute(view, request, sink);
+      ServingView view, byte[] request, ReadPlanner.Plan plan, ReadExecutor.ReplySink sink) {
+    if (plan == ReadPlanner.Plan.PLANNED) {
+      executor.execute(view, request);
     } else {
       executor.sendError(view, ReadExecutor.getRequestId(request, 0), plan.errorCode, sink);
     }

@@ -3,36 +3,26 @@ package dev.genlock.store.serving;
 import static dev.genlock.protocol.serving.ReadFrames.REPLY_HEADER_BYTES;
 
 import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.image.Keyspace;
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
-import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.lease.Lease;
-import dev.genlock.store.state.PendingKeys;
-import dev.genlock.store.state.ShardState;
-import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowPrefetcher;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers read requests on one loop, without locks or allocation.
  *
- * <p>Requests are first planned into a flat list of lookups, which checks the pending keys. The
- * lookups then run in windows: all slots of a window are loaded, then all rows, and only then are
- * the rows copied, so that the cache misses overlap. The lease is checked last.
+ * <p>The lookups of a {@link ReadPlanner} run in windows: all slots of a window are loaded, then
+ * all rows, and only then are the rows copied, so that the cache misses overlap. The lease is
+ * checked last.
  */
 final class ReadExecutor {
   private static final int WINDOW_LOOKUPS = 64;
-  private static final int MAX_BATCH_REQUESTS = 32;
   private static final int INITIAL_OUTPUT_BYTES = 4 << 10;
   private static final int MAX_RETAINED_OUTPUT_BYTES = 4 << 20;
 
@@ -40,52 +30,18 @@ final class ReadExecutor {
   private static final int MAX_OUTPUT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 64, 2 << 20, ReadFrames.MAX_REPLY_BYTES);
 
-  private static final int KEYS_PER_SAMPLE = 61;
   private static final long LAST_READ_RESOLUTION_MICROS = 1_000_000;
 
   private final EventLoop loop;
   private final TableMemory.Reader memoryReader;
   private final ServingMetrics metrics;
 
-  // The planned requests.
-  private final int[] requestIds = new int[MAX_BATCH_REQUESTS];
-  private final ServingRoute[] routes = new ServingRoute[MAX_BATCH_REQUESTS];
-  private final int[] lookupEnds = new int[MAX_BATCH_REQUESTS];
-  private final int[] replyEnds = new int[MAX_BATCH_REQUESTS];
-  private int requestCount;
+  final ReadPlanner planner = new ReadPlanner();
 
-  // Their lookups. A key's length precedes it in the request. A skipped row has no table.
-  private @Nullable RowTable[] tables = new RowTable[2 * WINDOW_LOOKUPS];
-  private ShardState[] lookupShards = new ShardState[2 * WINDOW_LOOKUPS];
-  private @Nullable ShardTable[] shardTables = new ShardTable[2 * WINDOW_LOOKUPS];
-  private int[] viewIndexes = new int[2 * WINDOW_LOOKUPS];
-  private long[] hashes = new long[2 * WINDOW_LOOKUPS];
-  private int[] keyOffsets = new int[2 * WINDOW_LOOKUPS];
-  private int lookupCount;
-
-  private final List<ShardState> blockedShards = new ArrayList<>();
+  private final int[] replyEnds = new int[ReadPlanner.MAX_REQUEST_COUNT];
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
-  private int keysUntilSample;
 
   private final RowPrefetcher prefetcher = new RowPrefetcher();
-
-  /** The result of planning one request. */
-  enum Plan {
-    PLANNED(ErrorCode.INTERNAL),
-    /** A row is pending, or the end of a backfill is not applied, in {@link #getBlockedShards}. */
-    BLOCKED(ErrorCode.UNAVAILABLE),
-    ROUTE_UNKNOWN(ErrorCode.ROUTE_UNKNOWN),
-    NOT_READER(ErrorCode.NOT_READER),
-    FORBIDDEN(ErrorCode.PERMISSION_DENIED),
-    MALFORMED(ErrorCode.INVALID_ARGUMENT),
-    TOO_LARGE(ErrorCode.LIMIT_EXCEEDED);
-
-    final ErrorCode errorCode;
-
-    Plan(ErrorCode errorCode) {
-      this.errorCode = errorCode;
-    }
-  }
 
   /** Receives reply frames, whose buffer is reused afterwards. */
   interface ReplySink {
@@ -98,149 +54,9 @@ final class ReadExecutor {
     memoryReader = memory.registerReader();
   }
 
-  boolean isFull() {
-    return requestCount == MAX_BATCH_REQUESTS || lookupCount >= 4 * WINDOW_LOOKUPS;
-  }
-
-  /** Returns the shards that blocked the last plan, possibly with repetitions. */
-  List<ShardState> getBlockedShards() {
-    return blockedShards;
-  }
-
-  /**
-   * Adds a request to the batch if the result is PLANNED. All requests of a batch share {@code
-   * view} and {@code buffer}.
-   *
-   * @param checkPending false if the request's blocked shards have caught up since it arrived
-   */
-  Plan plan(
-      ServingView view,
-      Principal principal,
-      byte[] buffer,
-      int offset,
-      int length,
-      boolean checkPending) {
-    ServingRoute route =
-        view.findRoute(LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_ROUTE_OFFSET));
-    if (route == null) {
-      return Plan.ROUTE_UNKNOWN;
-    }
-    if (!route.isReadableBy(principal)) {
-      return Plan.FORBIDDEN;
-    }
-    blockedShards.clear();
-    int firstLookup = lookupCount;
-    Plan plan =
-        planGroups(view, route, buffer, offset + ReadFrames.REQUEST_HEADER_BYTES, offset + length);
-    if (plan == Plan.PLANNED) {
-      int flags = buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET];
-      boolean skipsPending = (flags & ReadFrames.FLAG_SKIP_PENDING) != 0;
-      // A request that skips pending rows has not waited for their shards, so it always checks.
-      plan = resolveTables(route, firstLookup, checkPending || skipsPending, skipsPending);
-    }
-    if (plan != Plan.PLANNED) {
-      lookupCount = firstLookup;
-      return plan;
-    }
-    requestIds[requestCount] = getRequestId(buffer, offset);
-    routes[requestCount] = route;
-    lookupEnds[requestCount++] = lookupCount;
-    return plan;
-  }
-
-  private Plan planGroups(ServingView view, ServingRoute route, byte[] buffer, int start, int end) {
-    int lookupLimit = lookupCount + ReadFrames.MAX_ROWS_PER_REQUEST;
-    int position = start;
-    while (position < end) {
-      if (end - position < 6) {
-        return Plan.MALFORMED;
-      }
-      int viewCount = LittleEndian.getUnsignedShort(buffer, position);
-      int keyCount = LittleEndian.getUnsignedShort(buffer, position + 2);
-      int viewsStart = position + 4;
-      int viewsEnd = viewsStart + 2 * viewCount;
-      int keyspaceId = viewsEnd > end ? -1 : findKeyspaceId(route, buffer, viewsStart, viewsEnd);
-      if (keyspaceId < 0) {
-        return Plan.MALFORMED;
-      }
-      if (lookupCount + (long) viewCount * keyCount > lookupLimit) {
-        return Plan.TOO_LARGE;
-      }
-      reserveLookups(lookupCount + viewCount * keyCount);
-      @Nullable ShardState[] shards = view.getShards(keyspaceId);
-      position = viewsEnd;
-      for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-        int keyOffset = position + 2;
-        if (keyOffset > end) {
-          return Plan.MALFORMED;
-        }
-        int keyLength = LittleEndian.getUnsignedShort(buffer, position);
-        position = keyOffset + keyLength;
-        if (position > end || keyLength > RowTable.MAX_KEY_LENGTH) {
-          return Plan.MALFORMED;
-        }
-        long hash = KeyHash.compute(buffer, keyOffset, keyLength);
-        ShardState shard = shards[Keyspace.getSlotIndex(hash, shards.length)];
-        if (shard == null) {
-          return Plan.NOT_READER;
-        }
-        if (--keysUntilSample < 0) {
-          keysUntilSample = KEYS_PER_SAMPLE - 1;
-          shard.addReadKeyCount(KEYS_PER_SAMPLE);
-        }
-        for (int viewOffset = viewsStart; viewOffset < viewsEnd; viewOffset += 2) {
-          viewIndexes[lookupCount] = LittleEndian.getUnsignedShort(buffer, viewOffset);
-          lookupShards[lookupCount] = shard;
-          hashes[lookupCount] = hash;
-          keyOffsets[lookupCount++] = keyOffset;
-        }
-      }
-    }
-    return Plan.PLANNED;
-  }
-
-  /**
-   * Finds the table of each lookup from {@code firstLookup} on, and checks the pending keys. Each
-   * loop follows one reference per lookup, so that the cache misses of all lookups overlap.
-   */
-  private Plan resolveTables(
-      ServingRoute route, int firstLookup, boolean checkPending, boolean skipsPending) {
-    for (int i = firstLookup; i < lookupCount; i++) {
-      shardTables[i] = lookupShards[i].findTable(route.viewIds[viewIndexes[i]]);
-    }
-    for (int i = firstLookup; i < lookupCount; i++) {
-      tables[i] = ShardTable.findCompleteRows(shardTables[i], route.backfillEpochs[viewIndexes[i]]);
-    }
-    for (int i = firstLookup; i < lookupCount; i++) {
-      ShardState shard = lookupShards[i];
-      PendingKeys pending = checkPending ? shard.getPendingKeys() : PendingKeys.NONE;
-      boolean isPending = pending.contains(route.viewIds[viewIndexes[i]], hashes[i]);
-      if (tables[i] == null || (isPending && !skipsPending)) {
-        blockedShards.add(shard);
-      } else if (isPending) {
-        tables[i] = null;
-      }
-    }
-    return blockedShards.isEmpty() ? Plan.PLANNED : Plan.BLOCKED;
-  }
-
-  /** Returns the keyspace that a group's views share, or -1 if the view indexes are invalid. */
-  private static int findKeyspaceId(ServingRoute route, byte[] buffer, int start, int end) {
-    int keyspaceId = -1;
-    for (int offset = start; offset < end; offset += 2) {
-      int viewIndex = LittleEndian.getUnsignedShort(buffer, offset);
-      if (viewIndex >= route.keyspaceIds.length
-          || (offset > start && route.keyspaceIds[viewIndex] != keyspaceId)) {
-        return -1;
-      }
-      keyspaceId = route.keyspaceIds[viewIndex];
-    }
-    return keyspaceId;
-  }
-
   /** Answers the planned requests. */
-  void execute(ServingView view, byte[] buffer, ReplySink sink) {
-    if (requestCount == 0) {
+  void execute(ServingView view, byte[] buffer) {
+    if (planner.requestCount == 0) {
       return;
     }
     memoryReader.enter();
@@ -249,27 +65,36 @@ final class ReadExecutor {
     } finally {
       memoryReader.exit();
     }
-    int count = requestCount;
-    metrics.recordReads(count, lookupCount);
-    requestCount = 0;
-    lookupCount = 0;
+    int count = planner.requestCount;
+    int lookupCount = planner.lookupCount;
+    int answeredCount = count;
+    planner.clear();
     // The clock is read after the rows: a pause in between must not produce an answer.
     long nowNanos = loop.getNanoTime();
     long clusterTimeMicros = view.getLease().getClusterTimeMicros(nowNanos);
     for (int i = 0; i < count; i++) {
       int start = i == 0 ? 0 : replyEnds[i - 1];
-      ServingRoute route = routes[i];
+      ServingRoute route = planner.routes[i];
+      if (route == null) {
+        answeredCount--;
+        lookupCount -= planner.lookupEnds[i] - (i == 0 ? 0 : planner.lookupEnds[i - 1]);
+        continue;
+      }
+      ReplySink sink = planner.sinks[i];
       Lease lease = route.lastLease == null ? view.getLease() : route.lastLease;
       if (!view.getLease().mayRead(nowNanos)) {
-        sendError(view, requestIds[i], ErrorCode.LEASE_EXPIRED, sink);
+        sendError(view, planner.requestIds[i], ErrorCode.LEASE_EXPIRED, sink);
       } else if (!lease.isValid(nowNanos)) {
-        sendError(view, requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
+        sendError(view, planner.requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
       } else if (replyEnds[i] > MAX_OUTPUT_BYTES) {
         // A request that shared the limit with others may fit when it is retried.
         sendError(
-            view, requestIds[i], i == 0 ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED, sink);
+            view,
+            planner.requestIds[i],
+            start == 0 ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
+            sink);
       } else {
-        putHeader(output, start, requestIds[i], ReadFrames.STATUS_OK, lease.epoch());
+        putHeader(output, start, planner.requestIds[i], ReadFrames.STATUS_OK, lease.epoch());
         LittleEndian.putInt(
             output,
             start + ReadFrames.REPLY_LEASE_OFFSET,
@@ -282,6 +107,7 @@ final class ReadExecutor {
         }
       }
     }
+    metrics.recordReads(answeredCount, lookupCount);
     if (output.length > MAX_RETAINED_OUTPUT_BYTES) {
       output = new byte[INITIAL_OUTPUT_BYTES];
     }
@@ -291,38 +117,43 @@ final class ReadExecutor {
     int position = 0;
     int lookup = 0;
     int touchedEnd = 0;
-    for (int i = 0; i < requestCount; i++) {
+    for (int i = 0; i < planner.requestCount; i++) {
 
+      if (planner.routes[i] == null) {
+        lookup = planner.lookupEnds[i];
+        replyEnds[i] = position;
+        continue;
+      }
       position += REPLY_HEADER_BYTES;
       reserveOutput(position);
-      for (; lookup < lookupEnds[i] && position <= MAX_OUTPUT_BYTES; lookup++) {
+      for (; lookup < planner.lookupEnds[i] && position <= MAX_OUTPUT_BYTES; lookup++) {
         if (lookup >= touchedEnd) {
-          touchedEnd = Math.min(lookup + WINDOW_LOOKUPS, lookupCount);
+          touchedEnd = Math.min(lookup + WINDOW_LOOKUPS, planner.lookupCount);
           touchWindow(lookup, touchedEnd);
         }
         position = copyRow(buffer, lookup, position);
       }
-      lookup = lookupEnds[i];
+      lookup = planner.lookupEnds[i];
       replyEnds[i] = position;
     }
   }
 
   private void touchWindow(int start, int end) {
     for (int i = start; i < end; i++) {
-      RowTable table = tables[i];
+      RowTable table = planner.tables[i];
       if (table != null) {
-        prefetcher.addKey(table, hashes[i]);
+        prefetcher.addKey(table, planner.hashes[i]);
       }
     }
     prefetcher.flush();
   }
 
   private int copyRow(byte[] buffer, int lookup, int position) {
-    int keyOffset = keyOffsets[lookup];
+    int keyOffset = planner.keyOffsets[lookup];
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
     int rowOffset = position + 4;
     reserveOutput(rowOffset);
-    RowTable table = tables[lookup];
+    RowTable table = planner.tables[lookup];
     if (table == null) {
       metrics.skippedRows.increment();
       LittleEndian.putInt(output, position, ReadFrames.PENDING_ROW_LENGTH);
@@ -331,7 +162,9 @@ final class ReadExecutor {
     while (true) {
       int length =
           Math.max(
-              0, table.copyRow(hashes[lookup], buffer, keyOffset, keyLength, output, rowOffset));
+              0,
+              table.copyRow(
+                  planner.hashes[lookup], buffer, keyOffset, keyLength, output, rowOffset));
       if (length <= output.length - rowOffset) {
         LittleEndian.putInt(output, position, length);
         return rowOffset + length;
@@ -379,17 +212,6 @@ final class ReadExecutor {
   private void reserveOutput(int length) {
     if (length > output.length) {
       output = Arrays.copyOf(output, length + length / 2);
-    }
-  }
-
-  private void reserveLookups(int count) {
-    if (count > tables.length) {
-      tables = Arrays.copyOf(tables, 2 * count);
-      lookupShards = Arrays.copyOf(lookupShards, 2 * count);
-      shardTables = Arrays.copyOf(shardTables, 2 * count);
-      viewIndexes = Arrays.copyOf(viewIndexes, 2 * count);
-      hashes = Arrays.copyOf(hashes, 2 * count);
-      keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
     }
   }
 }

@@ -14,6 +14,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 public final class RowPrefetcher {
   private static final int CAPACITY = 64;
 
+  private final RowTable[] tables = new RowTable[CAPACITY];
+  private final long[] hashes = new long[CAPACITY];
   private final long[] segments = new long[CAPACITY];
   private final int[] positions = new int[CAPACITY];
   private final long[] offsets = new long[3 * CAPACITY];
@@ -24,21 +26,16 @@ public final class RowPrefetcher {
 
   /** Adds a key to the batch, and flushes the batch if that fills it. */
   public void addKey(RowTable table, long hash) {
-    int position = table.computePosition(hash);
-    long segment = table.findSegment(position);
-    if (segment != 0) {
-      segments[keyCount] = segment;
-      positions[keyCount] = position;
-      if (++keyCount == CAPACITY) {
-        flush();
-      }
+    tables[keyCount] = table;
+    hashes[keyCount] = hash;
+    if (++keyCount == CAPACITY) {
+      flush();
     }
   }
 
   /** Loads the batch. Call it before the reader exits, or before the owner next writes. */
   public void flush() {
-    int count = keyCount;
-    keyCount = 0;
+    int count = findSegments();
     for (int key = 0; key < count; key++) {
       int homeIndex = SlotIndex.getHomeIndex(segments[key], positions[key]);
       offsets[2 * key] = SlotIndex.getSlotOffset(segments[key], homeIndex);
@@ -50,6 +47,21 @@ public final class RowPrefetcher {
       offsetCount = addRecord(offsetCount, SlotIndex.findCandidate(segments[key], positions[key]));
     }
     loadOffsets(offsetCount);
+  }
+
+  /** Empties the batch into the segments and positions of its keys, and returns their count. */
+  private int findSegments() {
+    for (int key = 0; key < keyCount; key++) {
+      positions[key] = tables[key].computePosition(hashes[key]);
+    }
+    int count = 0;
+    for (int key = 0; key < keyCount; key++) {
+      segments[count] = tables[key].findSegment(positions[key]);
+      positions[count] = positions[key];
+      count += segments[count] == 0 ? 0 : 1;
+    }
+    keyCount = 0;
+    return count;
   }
 
   /** Loads the records of the first {@code slotCount} slots. */

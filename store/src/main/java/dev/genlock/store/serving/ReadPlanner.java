@@ -1,0 +1,248 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.security.Principal;
+import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.table.RowTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a batch of read requests, which share a view and a buffer, into a flat list of lookups.
+ * Each stage follows one reference per lookup of the whole batch, so that their cache misses
+ * overlap.
+ */
+final class ReadPlanner {
+  static final int MAX_REQUEST_COUNT = 32;
+
+  private static final int TARGET_LOOKUP_COUNT = 256;
+  private static final int KEYS_PER_SAMPLE = 61;
+
+  // The requests. One that is blocked has no route.
+  final int[] requestIds = new int[MAX_REQUEST_COUNT];
+  final @Nullable ServingRoute[] routes = new ServingRoute[MAX_REQUEST_COUNT];
+  final ReadExecutor.ReplySink[] sinks = new ReadExecutor.ReplySink[MAX_REQUEST_COUNT];
+  final int[] lookupEnds = new int[MAX_REQUEST_COUNT];
+  private final boolean[] skipsPending = new boolean[MAX_REQUEST_COUNT];
+  int requestCount;
+
+  // Their lookups. A key's length precedes it in the request. A skipped row has no table.
+  @Nullable RowTable[] tables = new RowTable[0];
+  long[] hashes = new long[0];
+  int[] keyOffsets = new int[0];
+  private ShardState[] shardStates = new ShardState[0];
+  private @Nullable ShardTable[] shardTables = new ShardTable[0];
+  private int[] viewIds = new int[0];
+  private long[] backfillEpochs = new long[0];
+  int lookupCount;
+
+  private final List<ShardState> blockedShards = new ArrayList<>();
+  private int keysUntilSample;
+
+  /** The result of planning one request. */
+  enum Plan {
+    PLANNED(ErrorCode.INTERNAL),
+    /** A row is pending, or the end of a backfill is not applied, in {@link #getBlockedShards}. */
+    BLOCKED(ErrorCode.UNAVAILABLE),
+    ROUTE_UNKNOWN(ErrorCode.ROUTE_UNKNOWN),
+    NOT_READER(ErrorCode.NOT_READER),
+    FORBIDDEN(ErrorCode.PERMISSION_DENIED),
+    MALFORMED(ErrorCode.INVALID_ARGUMENT),
+    TOO_LARGE(ErrorCode.LIMIT_EXCEEDED);
+
+    final ErrorCode errorCode;
+
+    Plan(ErrorCode errorCode) {
+      this.errorCode = errorCode;
+    }
+  }
+
+  boolean isFull() {
+    return requestCount == MAX_REQUEST_COUNT || lookupCount >= TARGET_LOOKUP_COUNT;
+  }
+
+  /** Returns the shards that blocked the last request checked, possibly with repetitions. */
+  List<ShardState> getBlockedShards() {
+    return blockedShards;
+  }
+
+  void clear() {
+    requestCount = 0;
+    lookupCount = 0;
+  }
+
+  /** Runs all stages for a batch of one request. The batch stays empty unless it is PLANNED. */
+  Plan planRequest(
+      ServingView view,
+      Principal principal,
+      ReadExecutor.ReplySink sink,
+      byte[] request,
+      boolean checkPending) {
+    Plan plan = addRequest(view, principal, sink, request, 0, request.length);
+    if (plan == Plan.PLANNED) {
+      findTables();
+      plan = checkRequest(0, checkPending);
+    }
+    if (plan != Plan.PLANNED) {
+      clear();
+    }
+    return plan;
+  }
+
+  /** The first stage. It adds the request to the batch if the result is PLANNED. */
+  Plan addRequest(
+      ServingView view,
+      Principal principal,
+      ReadExecutor.ReplySink sink,
+      byte[] buffer,
+      int offset,
+      int length) {
+    ServingRoute route =
+        view.findRoute(LittleEndian.getLong(buffer, offset + ReadFrames.REQUEST_ROUTE_OFFSET));
+    if (route == null) {
+      return Plan.ROUTE_UNKNOWN;
+    }
+    if (!route.isReadableBy(principal)) {
+      return Plan.FORBIDDEN;
+    }
+    int firstLookup = lookupCount;
+    Plan plan =
+        planGroups(view, route, buffer, offset + ReadFrames.REQUEST_HEADER_BYTES, offset + length);
+    if (plan != Plan.PLANNED) {
+      lookupCount = firstLookup;
+      return plan;
+    }
+    requestIds[requestCount] = ReadExecutor.getRequestId(buffer, offset);
+    routes[requestCount] = route;
+    sinks[requestCount] = sink;
+    skipsPending[requestCount] =
+        (buffer[offset + ReadFrames.REQUEST_FLAGS_OFFSET] & ReadFrames.FLAG_SKIP_PENDING) != 0;
+    lookupEnds[requestCount++] = lookupCount;
+    return plan;
+  }
+
+  /** The second stage. */
+  void findTables() {
+    for (int i = 0; i < lookupCount; i++) {
+      shardTables[i] = shardStates[i].findTable(viewIds[i]);
+    }
+    for (int i = 0; i < lookupCount; i++) {
+      tables[i] = ShardTable.findCompleteRows(shardTables[i], backfillEpochs[i]);
+    }
+  }
+
+  /**
+   * The last stage, which checks the pending keys of one request.
+   *
+   * @param checkPending false if the request's blocked shards have caught up since it arrived
+   */
+  Plan checkRequest(int requestIndex, boolean checkPending) {
+    boolean skips = skipsPending[requestIndex];
+    blockedShards.clear();
+    for (int i = requestIndex == 0 ? 0 : lookupEnds[requestIndex - 1];
+        i < lookupEnds[requestIndex];
+        i++) {
+      ShardState shard = shardStates[i];
+      // A request that skips pending rows has not waited for their shards, so it always checks.
+      PendingKeys pending = checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE;
+      boolean isPending = pending.contains(viewIds[i], hashes[i]);
+      if (tables[i] == null || (isPending && !skips)) {
+        blockedShards.add(shard);
+      } else if (isPending) {
+        tables[i] = null;
+      }
+    }
+    if (blockedShards.isEmpty()) {
+      return Plan.PLANNED;
+    }
+    routes[requestIndex] = null;
+    return Plan.BLOCKED;
+  }
+
+  private Plan planGroups(ServingView view, ServingRoute route, byte[] buffer, int start, int end) {
+    int lookupLimit = lookupCount + ReadFrames.MAX_ROWS_PER_REQUEST;
+    int position = start;
+    while (position < end) {
+      if (end - position < 6) {
+        return Plan.MALFORMED;
+      }
+      int viewCount = LittleEndian.getUnsignedShort(buffer, position);
+      int keyCount = LittleEndian.getUnsignedShort(buffer, position + 2);
+      int viewsStart = position + 4;
+      int viewsEnd = viewsStart + 2 * viewCount;
+      int keyspaceId = viewsEnd > end ? -1 : findKeyspaceId(route, buffer, viewsStart, viewsEnd);
+      if (keyspaceId < 0) {
+        return Plan.MALFORMED;
+      }
+      if (lookupCount + (long) viewCount * keyCount > lookupLimit) {
+        return Plan.TOO_LARGE;
+      }
+      reserveLookups(lookupCount + viewCount * keyCount);
+      @Nullable ShardState[] shards = view.getShards(keyspaceId);
+      position = viewsEnd;
+      for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+        int keyOffset = position + 2;
+        if (keyOffset > end) {
+          return Plan.MALFORMED;
+        }
+        int keyLength = LittleEndian.getUnsignedShort(buffer, position);
+        position = keyOffset + keyLength;
+        if (position > end || keyLength > RowTable.MAX_KEY_LENGTH) {
+          return Plan.MALFORMED;
+        }
+        long hash = KeyHash.compute(buffer, keyOffset, keyLength);
+        ShardState shard = shards[Keyspace.getSlotIndex(hash, shards.length)];
+        if (shard == null) {
+          return Plan.NOT_READER;
+        }
+        if (--keysUntilSample < 0) {
+          keysUntilSample = KEYS_PER_SAMPLE - 1;
+          shard.addReadKeyCount(KEYS_PER_SAMPLE);
+        }
+        for (int viewOffset = viewsStart; viewOffset < viewsEnd; viewOffset += 2) {
+          int viewIndex = LittleEndian.getUnsignedShort(buffer, viewOffset);
+          viewIds[lookupCount] = route.viewIds[viewIndex];
+          backfillEpochs[lookupCount] = route.backfillEpochs[viewIndex];
+          shardStates[lookupCount] = shard;
+          hashes[lookupCount] = hash;
+          keyOffsets[lookupCount++] = keyOffset;
+        }
+      }
+    }
+    return Plan.PLANNED;
+  }
+
+  /** Returns the keyspace that a group's views share, or -1 if the view indexes are invalid. */
+  private static int findKeyspaceId(ServingRoute route, byte[] buffer, int start, int end) {
+    int keyspaceId = -1;
+    for (int offset = start; offset < end; offset += 2) {
+      int viewIndex = LittleEndian.getUnsignedShort(buffer, offset);
+      if (viewIndex >= route.keyspaceIds.length
+          || (offset > start && route.keyspaceIds[viewIndex] != keyspaceId)) {
+        return -1;
+      }
+      keyspaceId = route.keyspaceIds[viewIndex];
+    }
+    return keyspaceId;
+  }
+
+  private void reserveLookups(int count) {
+    if (count > tables.length) {
+      tables = Arrays.copyOf(tables, 2 * count);
+      hashes = Arrays.copyOf(hashes, 2 * count);
+      keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
+      shardStates = Arrays.copyOf(shardStates, 2 * count);
+      shardTables = Arrays.copyOf(shardTables, 2 * count);
+      viewIds = Arrays.copyOf(viewIds, 2 * count);
+      backfillEpochs = Arrays.copyOf(backfillEpochs, 2 * count);
+    }
+  }
+}

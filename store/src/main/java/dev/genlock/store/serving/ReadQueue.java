@@ -1,0 +1,102 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the read requests that all connections of one loop deliver in a pass, and answers them
+ * together, so that the cache misses of different clients overlap. Replies are written at the end
+ * of the pass in any case, so this delays none.
+ */
+final class ReadQueue {
+  private static final int BUFFER_BYTES = 16 << 10;
+
+  final ReadExecutor executor;
+
+  private final EventLoop loop;
+  private final Supplier<ServingView> currentView;
+  private final Runnable endPass = this::endPass;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private final @Nullable ClientConnection[] senders =
+      new ClientConnection[ReadPlanner.MAX_REQUEST_COUNT];
+  private final int[] offsets = new int[senders.length + 1];
+  private final int[] plannedRequests = new int[senders.length];
+  private int requestCount;
+  private boolean passEndScheduled;
+
+  ReadQueue(EventLoop loop, ReadExecutor executor, Supplier<ServingView> currentView) {
+    this.loop = loop;
+    this.executor = executor;
+    this.currentView = currentView;
+  }
+
+  void add(ClientConnection sender, byte[] frame, int offset, int length) {
+    if (requestCount == senders.length || length > BUFFER_BYTES - offsets[requestCount]) {
+      answerRequests(buffer);
+    }
+    senders[requestCount++] = sender;
+    if (length > BUFFER_BYTES) {
+      offsets[0] = offset;
+      offsets[1] = offset + length;
+      answerRequests(frame);
+      return;
+    }
+    System.arraycopy(frame, offset, buffer, offsets[requestCount - 1], length);
+    offsets[requestCount] = offsets[requestCount - 1] + length;
+    if (!passEndScheduled) {
+      passEndScheduled = true;
+      loop.execute(endPass);
+    }
+  }
+
+  private void endPass() {
+    passEndScheduled = false;
+    answerRequests(buffer);
+  }
+
+  private void answerRequests(byte[] frames) {
+    ServingView view = currentView.get();
+    try {
+      for (int next = 0; next < requestCount; ) {
+        next = answerBatch(view, frames, next);
+      }
+    } finally {
+      executor.planner.clear();
+      Arrays.fill(senders, 0, requestCount, null);
+      requestCount = 0;
+      offsets[0] = 0;
+    }
+  }
+
+  /** Answers as many requests from {@code first} as fill a batch, and returns the next one. */
+  private int answerBatch(ServingView view, byte[] frames, int first) {
+    ReadPlanner planner = executor.planner;
+    int next = first;
+    for (; next < requestCount && !planner.isFull(); next++) {
+      ClientConnection sender = Objects.requireNonNull(senders[next]);
+      int length = offsets[next + 1] - offsets[next];
+      ReadPlanner.Plan plan =
+          planner.addRequest(
+              view, sender.principal, sender.directSink, frames, offsets[next], length);
+      if (plan == ReadPlanner.Plan.PLANNED) {
+        plannedRequests[planner.requestCount - 1] = next;
+      } else {
+        sender.deferOrRefuse(view, plan, frames, offsets[next], length);
+      }
+    }
+    planner.findTables();
+    for (int i = 0; i < planner.requestCount; i++) {
+      ReadPlanner.Plan plan = planner.checkRequest(i, true);
+      if (plan != ReadPlanner.Plan.PLANNED) {
+        int index = plannedRequests[i];
+        Objects.requireNonNull(senders[index])
+            .deferOrRefuse(view, plan, frames, offsets[index], offsets[index + 1] - offsets[index]);
+      }
+    }
+    executor.execute(view, frames);
+    return next;
+  }
+}
