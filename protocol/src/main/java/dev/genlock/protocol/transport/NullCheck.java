@@ -3,18 +3,30 @@ package dev.genlock.protocol.transport;
 import dev.genlock.core.error.GenlockException;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a decoded message that has null in a component that is not declared nullable. */
 final class NullCheck {
-  private static final ClassValue<RecordComponent[]> COMPONENTS =
+  private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
         @Override
-        protected RecordComponent[] computeValue(Class<?> type) {
-          return type.getRecordComponents();
+        protected List<Field> computeValue(Class<?> type) {
+          return Stream.of(type.getRecordComponents())
+              .filter(component -> !component.getType().isPrimitive())
+              .map(
+                  component ->
+                      new Field(
+                          component,
+                          component.getAnnotatedType().isAnnotationPresent(Nullable.class)))
+              .toList();
         }
       };
+
+  /** Reading an annotation parses it anew, so the result is kept. */
+  private record Field(RecordComponent component, boolean nullable) {}
 
   private NullCheck() {}
 
@@ -26,10 +38,10 @@ final class NullCheck {
     } else if (value instanceof Map<?, ?> map) {
       checkValue(name, map.values());
     } else if (value instanceof Record) {
-      for (RecordComponent component : COMPONENTS.get(value.getClass())) {
-        Object field = component.getType().isPrimitive() ? 0 : readComponent(component, value);
-        if (field != null || !component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-          checkValue(component.getName(), field);
+      for (Field field : FIELDS.get(value.getClass())) {
+        Object fieldValue = readComponent(field.component, value);
+        if (fieldValue != null || !field.nullable) {
+          checkValue(field.component.getName(), fieldValue);
         }
       }
     }
