@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ final class WriteDispatcher {
 
   private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
   private static final long STALL_NANOS = 500_000_000L;
+
+  /** A busy client flushes all lanes together at this interval, so that calls share messages. */
+  private static final long FLUSH_INTERVAL_NANOS = 2_000_000L;
 
   /** The properties that all rows of one message share. */
   record LaneKey(
@@ -87,9 +91,11 @@ final class WriteDispatcher {
   /** In order of deadline. */
   private final Set<Call> calls = new LinkedHashSet<>();
 
+  private final List<WriteLane> unflushedLanes = new ArrayList<>();
   private final Object bufferLock = new Object();
   private long bufferedBytes;
   private boolean sweepScheduled;
+  private long nextFlushNanos;
 
   long writtenRowCount;
   long messageCount;
@@ -100,6 +106,7 @@ final class WriteDispatcher {
     this.onStall = onStall;
     this.context = context;
     this.topology = topology;
+    nextFlushNanos = context.loop.getNanoTime();
   }
 
   /**
@@ -249,6 +256,25 @@ final class WriteDispatcher {
 
   void handleTopologyChange() {
     new ArrayList<>(lanes.values()).forEach(WriteLane::handleTopologyChange);
+  }
+
+  void scheduleFlush(WriteLane lane) {
+    if (unflushedLanes.isEmpty()) {
+      long delayNanos = nextFlushNanos - context.loop.getNanoTime();
+      if (delayNanos > 0) {
+        context.loop.schedule(delayNanos, this::flushLanes);
+      } else {
+        context.loop.execute(this::flushLanes);
+      }
+    }
+    unflushedLanes.add(lane);
+  }
+
+  private void flushLanes() {
+    nextFlushNanos = context.loop.getNanoTime() + FLUSH_INTERVAL_NANOS;
+    List<WriteLane> flushed = new ArrayList<>(unflushedLanes);
+    unflushedLanes.clear();
+    flushed.forEach(WriteLane::flush);
   }
 
   private void scheduleSweep() {

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class WriteLane {
   static final int MAX_MESSAGE_BYTES = 256 << 10;
 
-  /** A shard commits one batch at a time, so a second message suffices to keep it busy. */
-  private static final int MAX_MESSAGES_IN_FLIGHT = 2;
+  /** Enough that rows which are written during a commit reach the primary before its next entry. */
+  private static final int MAX_MESSAGES_IN_FLIGHT = 16;
+
+  /** A shard commits one batch at a time, so a second full message suffices to keep it busy. */
+  private static final int MAX_BYTES_IN_FLIGHT = MAX_MESSAGE_BYTES * 5 / 4;
 
   /** Longer than the stall while a failed reader's lease runs out. */
   private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
@@ -37,6 +40,7 @@ final class WriteLane {
   private final Map<Long, List<WriteDispatcher.Fragment>> messagesInFlight = new LinkedHashMap<>();
   private @Nullable NodeLink primaryLink;
   private long nextMessageNumber;
+  private int bytesInFlight;
   private boolean flushScheduled;
   private boolean backingOff;
   private int failureCount;
@@ -61,10 +65,14 @@ final class WriteLane {
   }
 
   private void scheduleFlush() {
-    if (!flushScheduled && messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT) {
+    if (!flushScheduled && !queue.isEmpty() && hasWindow()) {
       flushScheduled = true;
-      context.loop.execute(this::flush);
+      dispatcher.scheduleFlush(this);
     }
+  }
+
+  private boolean hasWindow() {
+    return messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT && bytesInFlight < MAX_BYTES_IN_FLIGHT;
   }
 
   /** Resends at once if the primary has changed, because a paused one would never refuse. */
@@ -73,6 +81,7 @@ final class WriteLane {
       dispatcher.retryCount += messagesInFlight.size();
       messagesInFlight.values().forEach(this::requeue);
       messagesInFlight.clear();
+      bytesInFlight = 0;
       failureCount = 0;
       backingOff = false;
     }
@@ -85,12 +94,10 @@ final class WriteLane {
     return queue.isEmpty() && messagesInFlight.isEmpty();
   }
 
-  private void flush() {
+  void flush() {
     flushScheduled = false;
     primaryLink = topology.findPrimaryLink(shard);
-    while (!backingOff
-        && messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT
-        && context.getClusterRefusal() == null) {
+    while (!backingOff && hasWindow() && context.getClusterRefusal() == null) {
       WriteDispatcher.Fragment first = peekSendable();
       if (first == null || primaryLink == null) {
         return;
@@ -133,6 +140,7 @@ final class WriteLane {
     }
     long messageNumber = nextMessageNumber++;
     messagesInFlight.put(messageNumber, fragments);
+    bytesInFlight += byteCount;
     dispatcher.messageCount++;
     link.sendRequest(
         new ClientRequest.Write(
@@ -145,6 +153,9 @@ final class WriteLane {
     List<WriteDispatcher.Fragment> fragments = messagesInFlight.remove(messageNumber);
     if (fragments == null) {
       return;
+    }
+    for (WriteDispatcher.Fragment fragment : fragments) {
+      bytesInFlight -= fragment.rows.size();
     }
     scheduleFlush();
     if (reply instanceof ClientReply.Done) {
@@ -162,6 +173,7 @@ final class WriteLane {
       // One call's invalid rows must not fail the calls that shared its message.
       fragments.forEach(fragment -> fragment.isolated = true);
       requeue(fragments);
+      scheduleFlush();
     } else {
       dispatcher.failCall(
           fragments.get(0).call, new GenlockException(failure.code(), failure.message()));
