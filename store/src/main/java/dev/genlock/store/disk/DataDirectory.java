@@ -19,6 +19,7 @@ final class DataDirectory {
 
   private static final int FORMAT_VERSION = 1;
   private static final String SEGMENT_SUFFIX = ".log";
+  private static final String SPARE_SUFFIX = ".spare";
   private static final String CHECKPOINT_SUFFIX = ".checkpoint";
 
   // Every format version keeps the first and the last line.
@@ -100,6 +101,15 @@ final class DataDirectory {
 
   RecordFile getCheckpoint(long fileId) {
     return new RecordFile(resolveFile(fileId, CHECKPOINT_SUFFIX), ~(getSalt() + fileId));
+  }
+
+  /** Returns the name that the segment at {@code startPosition} gets when it leaves the log. */
+  Path getSpareSegment(long startPosition) {
+    return resolveFile(startPosition, SPARE_SUFFIX);
+  }
+
+  List<Path> listSpareSegments() {
+    return listFileNumbers(SPARE_SUFFIX).stream().map(this::getSpareSegment).toList();
   }
 
   List<Long> listSegmentPositions() {

@@ -40,6 +40,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   private final LogBounds bounds;
   private final LogIndex index;
   private final LogWriter log;
+  private final SpareSegments spares;
   private final EventLoop loop;
   private final Consumer<DiskException> onFailure;
   private final long segmentWeight;
@@ -75,7 +76,8 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     this.minLogWeight = minLogWeight;
     index = LogScanner.scanLog(directory, bounds);
     nextCheckpointId = directory.listCheckpointIds().stream().reduce(0L, Math::max) + 1;
-    log = new LogWriter(directory, bounds, this::runCallbacks, this::reportFailure);
+    spares = new SpareSegments(directory);
+    log = new LogWriter(spares, bounds, this::runCallbacks, this::reportFailure);
   }
 
   /**
@@ -312,11 +314,14 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
       return;
     }
     long startPosition = index.getStartPosition();
+    // The log grows back to its limit, and by two segments more before the next deletion.
+    long segmentLimit = index.getWeightLimit(minLogWeight) / segmentWeight + 2;
+    int spareLimit = (int) Math.max(1, segmentLimit - index.listSegmentPositions().size());
     Runnable deletion =
         () -> {
           bounds.setStartPosition(startPosition);
           bounds.sync();
-          positions.forEach(start -> DurableFiles.deleteFile(directory.getSegment(start).path()));
+          positions.forEach(start -> spares.addSegment(start, spareLimit));
         };
     log.notifyWhenDurable(() -> runInBackground(readThread, deletion));
   }

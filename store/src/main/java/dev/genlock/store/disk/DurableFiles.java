@@ -5,10 +5,14 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** File operations that survive a power loss once they return, unless stated otherwise. */
 final class DurableFiles {
+  private static final long DELETION_STEP_BYTES = 2 << 20;
+
   private DurableFiles() {}
 
   /** Syncs a file or a directory. */
@@ -56,9 +60,20 @@ final class DurableFiles {
     syncPath(target.toAbsolutePath().resolveSibling("."));
   }
 
-  /** Deletes a file that nothing refers to. If a power loss restores it, recovery deletes it. */
+  /**
+   * Deletes a file that nothing refers to. If a power loss restores it, recovery deletes it. The
+   * file shrinks in steps, because a device that discards freed blocks delays the log's syncs
+   * meanwhile.
+   */
   static void deleteFile(Path file) {
     try {
+      if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          while (channel.size() > DELETION_STEP_BYTES) {
+            channel.truncate(channel.size() - DELETION_STEP_BYTES);
+          }
+        }
+      }
       Files.deleteIfExists(file);
     } catch (IOException e) {
       throw DiskException.forIoError(file, e);

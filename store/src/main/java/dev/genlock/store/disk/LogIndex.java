@@ -99,9 +99,13 @@ final class LogIndex {
     return removedPositions;
   }
 
+  long getWeightLimit(long minLogWeight) {
+    return Math.max(minLogWeight, checkpointBytes);
+  }
+
   /** Returns the shards with entries beyond the log's weight limit, the oldest first. */
   List<Integer> listDueShards(long minLogWeight) {
-    long remainingWeight = Math.max(minLogWeight, checkpointBytes);
+    long remainingWeight = getWeightLimit(minLogWeight);
     for (int index = segments.size() - 1; index > 0; index--) {
       remainingWeight -= segments.get(index).weight;
       if (remainingWeight <= 0) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,18 @@ import org.jspecify.annotations.Nullable;
  * Owns the thread that appends to the log. It writes everything that was submitted during the
  * previous sync, syncs once, and hands the group's callbacks over in submission order.
  *
- * <p>A segment is synced before the next one is created, so only the last can have a torn tail.
+ * <p>A segment is synced and cut to its size before the next one is created, so only the last can
+ * have a torn tail or old content.
  */
 final class LogWriter implements AutoCloseable {
+  /** How long a busy log waits for the other primaries' entries of a round before it syncs. */
+  private static final long LINGER_NANOS = 1_000_000;
+
+  /** The log counts as busy for this long after a group of {@link #MIN_BUSY_CALLBACK_COUNT}. */
+  private static final long BUSY_NANOS = 20_000_000;
+
+  private static final int MIN_BUSY_CALLBACK_COUNT = 6;
+
   private sealed interface Command {}
 
   private record Append(DiskRecord record) implements Command {}
@@ -25,7 +35,7 @@ final class LogWriter implements AutoCloseable {
 
   private record Stop() implements Command {}
 
-  private final DataDirectory directory;
+  private final SpareSegments spares;
   private final LogBounds bounds;
   private final Consumer<List<Runnable>> onCommit;
   private final Consumer<Throwable> onFailure;
@@ -35,14 +45,15 @@ final class LogWriter implements AutoCloseable {
       Thread.ofPlatform().name("genlock-log").daemon().unstarted(this::run);
   private @Nullable RecordFileWriter segment;
   private long segmentPosition;
+  private long busyUntilNanos = System.nanoTime();
   private volatile boolean failed;
 
   LogWriter(
-      DataDirectory directory,
+      SpareSegments spares,
       LogBounds bounds,
       Consumer<List<Runnable>> onCommit,
       Consumer<Throwable> onFailure) {
-    this.directory = directory;
+    this.spares = spares;
     this.bounds = bounds;
     this.onCommit = onCommit;
     this.onFailure = onFailure;
@@ -89,6 +100,9 @@ final class LogWriter implements AutoCloseable {
         do {
           group.clear();
           group.add(commands.take());
+          if (System.nanoTime() - busyUntilNanos < 0) {
+            LockSupport.parkNanos(LINGER_NANOS);
+          }
           commands.drainTo(group);
         } while (commitGroup(group));
       } finally {
@@ -117,6 +131,9 @@ final class LogWriter implements AutoCloseable {
       }
     }
     syncSegment();
+    if (callbacks.size() >= MIN_BUSY_CALLBACK_COUNT) {
+      busyUntilNanos = System.nanoTime() + BUSY_NANOS;
+    }
     if (!callbacks.isEmpty()) {
       onCommit.accept(callbacks);
     }
@@ -133,11 +150,11 @@ final class LogWriter implements AutoCloseable {
   private void switchSegment(long position) {
     syncSegment();
     if (segment != null) {
+      segment.truncateOldContent();
       segment.close();
     }
-    segment = new RecordFileWriter(directory.getSegment(position), buffer);
+    segment = spares.openSegment(position, buffer);
     segmentPosition = position;
-    DurableFiles.syncPath(directory.getPath());
   }
 
   private void syncSegment() {

@@ -1,14 +1,16 @@
 package dev.genlock.store.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
-/** Writes a new file of records through a buffer, which is empty after each flush. */
+/**
+ * Writes records from the start of a file, over any old content, through a buffer that is empty
+ * after each flush.
+ */
 final class RecordFileWriter implements AutoCloseable {
   private static final int BUFFER_SIZE = 512 << 10;
 
@@ -22,7 +24,7 @@ final class RecordFileWriter implements AutoCloseable {
     this.file = file;
     this.buffer = buffer;
     try {
-      channel = FileChannel.open(file.path(), CREATE, TRUNCATE_EXISTING, WRITE);
+      channel = FileChannel.open(file.path(), CREATE, WRITE);
     } catch (IOException e) {
       throw DiskException.forIoError(file.path(), e);
     }
@@ -62,6 +64,17 @@ final class RecordFileWriter implements AutoCloseable {
       throw DiskException.forIoError(file.path(), e);
     }
     syncedSize = size;
+  }
+
+  /** Removes the old content after the records, which must be synced, and syncs the new size. */
+  void truncateOldContent() {
+    try {
+      if (channel.size() > size) {
+        channel.truncate(size).force(false);
+      }
+    } catch (IOException e) {
+      throw DiskException.forIoError(file.path(), e);
+    }
   }
 
   long getSize() {
