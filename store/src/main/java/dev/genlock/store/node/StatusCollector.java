@@ -39,14 +39,14 @@ final class StatusCollector {
   NodeStatus collect(ReplicaSet replicas, List<NodeStatus.RouteUse> routes) {
     for (ShardReplica replica : replicas.getAll()) {
       ShardState state = replica.getState();
-      long viewByteCount = sumBytes(state.getViews());
+
       shards.add(
           new NodeStatus.Shard(
               state.getShardId(),
               replica.getTerm(),
               replica.isLeading(),
-              viewByteCount + sumBytes(state.getSources()),
-              viewByteCount,
+              state.getViewByteCount() + state.getSourceByteCount(),
+              state.getViewByteCount(),
               state.getReadKeyCount(),
               state.getWrittenRowCount()));
       if (replica.isLeading()) {
@@ -81,14 +81,6 @@ final class StatusCollector {
             .filter(type::isInstance)
             .map(type::cast)
             .toList();
-  }
-
-  private static long sumBytes(Collection<? extends ShardTable> tables) {
-    long byteCount = 0;
-    for (ShardTable table : tables) {
-      byteCount += table.getRows().getByteCount();
-    }
-    return byteCount;
   }
 
   private void addSource(ShardTable.Source table, boolean inUse) {

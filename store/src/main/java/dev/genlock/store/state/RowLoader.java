@@ -13,7 +13,7 @@ import dev.genlock.store.table.RowTable;
 final class RowLoader {
   private static final int WINDOW_ROWS = 32;
 
-  private final RowTable[] tables = new RowTable[WINDOW_ROWS];
+  private final ShardTable[] tables = new ShardTable[WINDOW_ROWS];
   private final long[] hashes = new long[WINDOW_ROWS];
   private final int[] keyOffsets = new int[WINDOW_ROWS];
   private final int[] keyLengths = new int[WINDOW_ROWS];
@@ -35,28 +35,30 @@ final class RowLoader {
                 source.newestEventTimeMicros,
                 RowHeader.getEventTimeMicros(bytes, rows.getRowOffset()));
       }
-      tables[count] = table.getRows();
+      tables[count] = table;
       hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
       keyOffsets[count] = rows.getKeyOffset();
       keyLengths[count] = rows.getKeyLength();
       rowOffsets[count] = rows.getRowOffset();
       rowLengths[count] = rows.getRowLength();
       if (++count == WINDOW_ROWS) {
-        putWindow(bytes, count);
+        putWindow(state, bytes, count);
         count = 0;
       }
     }
-    putWindow(bytes, count);
+    putWindow(state, bytes, count);
   }
 
-  private void putWindow(byte[] bytes, int count) {
+  private void putWindow(ShardState state, byte[] bytes, int count) {
     for (int i = 0; i < count; i++) {
-      prefetcher.addKey(tables[i], hashes[i]);
+      prefetcher.addKey(tables[i].getRows(), hashes[i]);
     }
     prefetcher.flush();
     for (int i = 0; i < count; i++) {
-      tables[i].put(
-          hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
+      RowTable rows = tables[i].getRows();
+      long byteCount = rows.getByteCount();
+      rows.put(hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
+      state.addByteCount(tables[i], rows.getByteCount() - byteCount);
     }
   }
 }

@@ -32,6 +32,8 @@ public final class ShardState {
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
   private boolean keepsSources;
   private long writtenRowCount;
+  private long viewByteCount;
+  private long sourceByteCount;
 
   /** A cache passes false for {@code keepsSources}. */
   public ShardState(int shardId, TableMemory memory, RandomGenerator random, boolean keepsSources) {
@@ -78,6 +80,15 @@ public final class ShardState {
 
   public long getWrittenRowCount() {
     return writtenRowCount;
+  }
+
+  /** Returns the total length of the keys and rows of all views. */
+  public long getViewByteCount() {
+    return viewByteCount;
+  }
+
+  public long getSourceByteCount() {
+    return sourceByteCount;
   }
 
   public Collection<ShardTable.Source> getSources() {
@@ -144,6 +155,15 @@ public final class ShardState {
     List.copyOf(sources.keySet()).forEach(this::dropTable);
   }
 
+  /** Records that the keys and rows of {@code table} grew by {@code byteCount}. */
+  void addByteCount(ShardTable table, long byteCount) {
+    if (table instanceof ShardTable.View) {
+      viewByteCount += byteCount;
+    } else {
+      sourceByteCount += byteCount;
+    }
+  }
+
   /** View tables are created by a command, so an unknown id is a source. A cache ignores those. */
   @Nullable ShardTable findTableForRow(int tableId) {
     ShardTable table = findTable(tableId);
@@ -200,6 +220,7 @@ public final class ShardState {
         && findTable(view.getSourceId()) instanceof ShardTable.Source source) {
       source.views.remove(view);
     }
+    addByteCount(table, -table.getRows().getByteCount());
     table.getRows().drop();
   }
 }
