@@ -8,11 +8,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the checkpoints that the disk asks for, one at a time and one chunk per loop task, so that
  * the node keeps serving.
+ *
+ * <p>Shards tend to become due together. Their checkpoints are therefore paced at a multiple of the
+ * log's growth, which spreads their CPU and disk time and still outruns the log.
  */
 final class Checkpointer {
+  private static final int LOG_RATE_MULTIPLE = 3;
+  private static final long MIN_BYTES_PER_TICK = 512 << 10;
+
   private final ReplicaContext context;
   private final Map<Integer, ShardReplica> replicas;
   private @Nullable Job job;
+  private long lastAppendedBytes;
+  private long bytesPerTick = MIN_BYTES_PER_TICK;
 
   /** A job ends silently when its replica's disk content is deleted. */
   private record Job(
@@ -28,6 +36,10 @@ final class Checkpointer {
   }
 
   void tick() {
+    bytesPerTick =
+        Math.max(
+            MIN_BYTES_PER_TICK, LOG_RATE_MULTIPLE * (context.appendedBytes - lastAppendedBytes));
+    lastAppendedBytes = context.appendedBytes;
     if (job != null && job.isCurrent()) {
       return;
     }
@@ -59,8 +71,14 @@ final class Checkpointer {
       return;
     }
     if (!current.scan.isFinished()) {
+      long startNanos = context.loop.getNanoTime();
+      byte[] chunk = current.scan.readChunk(context.limits.chunkBytes());
+      long nextNanos = startNanos + chunk.length * ReplicaContext.TICK_NANOS / bytesPerTick;
       current.writer.write(
-          current.scan.readChunk(context.limits.chunkBytes()), () -> writeChunk(current));
+          chunk,
+          () ->
+              context.loop.schedule(
+                  Math.max(0, nextNanos - context.loop.getNanoTime()), () -> writeChunk(current)));
       return;
     }
     current.writer.finish(

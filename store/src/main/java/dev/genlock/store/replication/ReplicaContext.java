@@ -22,6 +22,10 @@ public final class ReplicaContext {
   final RegistrySession session;
   final BatchLimits limits;
   final ReplicationMetrics metrics;
+
+  /** The size of all entries that were appended to the disk. */
+  long appendedBytes;
+
   private long nextId;
   private int transferCount;
 

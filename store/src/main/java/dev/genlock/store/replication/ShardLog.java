@@ -93,6 +93,7 @@ final class ShardLog {
     if (hasDisk) {
       long version = diskVersion;
       long truncationsBefore = truncationCount;
+      context.appendedBytes += entry.getBytes().length;
       context.disk.append(
           state.getShardId(),
           index,
