@@ -10,12 +10,12 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowProjector;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.transform.TransformEvaluator;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,8 +32,12 @@ final class GenerationIndex {
   private final EventLoop loop;
   private final TransformCompiler compiler;
   private final Runnable onChanged;
-  private final Map<Integer, Source> sources = new HashMap<>();
+  private final IntObjectMap<Source> sources = new IntObjectHashMap<>();
   private final TreeMap<Integer, View> views = new TreeMap<>();
+
+  /** Repeats {@link #views} for the lookup of each written row. */
+  private final IntObjectMap<View> viewsById = new IntObjectHashMap<>();
+
   private final ArrayDeque<Integer> unfencedViewIds = new ArrayDeque<>();
   private boolean unknownViewsAreFenced;
   private long wholeImageCount;
@@ -72,7 +76,7 @@ final class GenerationIndex {
   }
 
   @Nullable View findView(int viewId) {
-    return views.get(viewId);
+    return viewsById.get(viewId);
   }
 
   Collection<View> getViews() {
@@ -167,7 +171,9 @@ final class GenerationIndex {
       loop.schedule(
           LeaseTimes.FENCE_NANOS,
           () -> {
-            views.remove(viewId, stopped);
+            if (views.remove(viewId, stopped)) {
+              viewsById.remove(viewId);
+            }
             onChanged.run();
           });
     }
@@ -176,6 +182,7 @@ final class GenerationIndex {
   private View addView(ViewGeneration generation, @Nullable View replaced) {
     View view = new View(generation);
     views.put(generation.id(), view);
+    viewsById.put(generation.id(), view);
     if (replaced != null) {
       view.evaluator = replaced.evaluator;
     } else {

@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Accepts writes for the shards that this node leads, and schedules their entries.
  *
- * <p>Entries are built in rounds, at most one round every {@link #ROUND_INTERVAL_NANOS}, so that
- * the entries of all shards share their frames and disk syncs. An idle node starts a round at once.
+ * <p>Entries are built in the rounds of a {@link RoundScheduler}, so that the entries of all shards
+ * share their frames and disk syncs.
  */
 public final class Materializer {
-  private static final long ROUND_INTERVAL_NANOS = 3_000_000;
+
   private static final long MAX_WAITING_BYTES_PER_SHARD = 4 << 20;
   private static final long MAX_WAITING_BYTES = 64 << 20;
   private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
@@ -54,8 +54,7 @@ public final class Materializer {
   private final EntryBuilder builder;
   private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
   private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
-  private boolean roundScheduled;
-  private long nextRoundNanos;
+  private final RoundScheduler rounds;
   private long nextReportNanos;
   private long earliestReportNanos;
   private long backfillStartNanos;
@@ -77,10 +76,10 @@ public final class Materializer {
         new GenerationIndex(
             loop, compiler, () -> writers.values().forEach(ShardWriter::handleGenerationChange));
     builder = new EntryBuilder(generations);
-    nextRoundNanos = loop.getNanoTime();
-    nextReportNanos = nextRoundNanos;
-    earliestReportNanos = nextRoundNanos;
-    nextBackfillNanos = nextRoundNanos;
+    rounds = new RoundScheduler(loop, limits.writeBytes(), this::runRound);
+    nextReportNanos = loop.getNanoTime();
+    earliestReportNanos = nextReportNanos;
+    nextBackfillNanos = nextReportNanos;
   }
 
   /** Follows a new image, after the replicas have. */
@@ -97,6 +96,20 @@ public final class Materializer {
         writers.put(shardId, writer);
         schedule(writer);
       }
+    }
+  }
+
+  /**
+   * Runs {@code task}, which submits a write of {@code byteCount} bytes, on the loop in time for
+   * the next round. Unlike {@link EventLoop#execute}, it does not wake a busy node's loop.
+   * Thread-safe.
+   */
+  public void executeBeforeRound(int byteCount, Runnable task) {
+    if (byteCount >= limits.writeBytes() / 4) {
+      // A bulk write may complete a batch, which does not wait for the interval.
+      loop.execute(task);
+    } else {
+      rounds.addArrival(byteCount, task);
     }
   }
 
@@ -211,15 +224,17 @@ public final class Materializer {
   void schedule(ShardWriter writer) {
     if (writer.hasWork()) {
       scheduled.add(writer);
-      scheduleRound();
+      if (writer.hasFullBatch(limits)) {
+        rounds.requestImmediateRound();
+      } else {
+        rounds.requestRound();
+      }
     }
   }
 
-  /** Readers hold the committed rows as pending, so they are told now unless a round is due. */
+  /** Readers hold the committed rows as pending, so they are told now. */
   void scheduleAfterCommit(ShardWriter writer) {
-    if (writer.getWaitingBytes() >= limits.writeBytes()) {
-      nextRoundNanos = loop.getNanoTime();
-    }
+
     schedule(writer);
     writer.announceCommit();
   }
@@ -231,39 +246,36 @@ public final class Materializer {
 
   void endBackfill() {
     long now = loop.getNanoTime();
-    long usedNanos = Math.min(now - backfillStartNanos, ROUND_INTERVAL_NANOS);
+    long usedNanos = Math.min(now - backfillStartNanos, RoundScheduler.MAX_INTERVAL_NANOS);
     // Credit from up to one round of idle time lets several shards backfill in the same round.
-    long creditLimit = now - ROUND_INTERVAL_NANOS;
+    long creditLimit = now - RoundScheduler.MAX_INTERVAL_NANOS;
     nextBackfillNanos =
         (nextBackfillNanos - creditLimit > 0 ? nextBackfillNanos : creditLimit)
             + (1 + BACKFILL_IDLE_RATIO) * usedNanos;
   }
 
-  private void scheduleRound() {
-    if (!roundScheduled) {
-      roundScheduled = true;
-      loop.schedule(Math.max(0, nextRoundNanos - loop.getNanoTime()), this::runRound);
-    }
-  }
-
-  /** Stops after one batch's worth of work, so that peers' messages are handled in between. */
-  private void runRound() {
-    nextRoundNanos = loop.getNanoTime() + ROUND_INTERVAL_NANOS;
+  /**
+   * Returns the number of entries. Stops after one batch's worth of work, so that peers' messages
+   * are handled in between.
+   */
+  private int runRound() {
     int inputBytes = 0;
+    int entryCount = 0;
     for (ShardWriter writer : List.copyOf(scheduled)) {
       if (inputBytes >= limits.writeBytes()) {
-        nextRoundNanos -= ROUND_INTERVAL_NANOS;
+        rounds.requestImmediateRound();
         break;
       }
       scheduled.remove(writer);
       if (writer.hasWork() && writer.tryBeginEntry(loop.getNanoTime(), limits)) {
         inputBytes += writer.appendEntry(builder, limits);
+        entryCount++;
       }
       schedule(writer);
     }
-    roundScheduled = false;
     if (!scheduled.isEmpty()) {
-      scheduleRound();
+      rounds.requestRound();
     }
+    return entryCount;
   }
 }

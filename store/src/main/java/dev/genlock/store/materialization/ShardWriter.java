@@ -158,11 +158,15 @@ final class ShardWriter implements Primary.Listener {
         && (!tablesMatchImage || (canCompute && !(waiting.isEmpty() && backfills.isEmpty())));
   }
 
+  boolean hasFullBatch(BatchLimits limits) {
+    return waitingBytes >= limits.writeBytes();
+  }
+
   /** Returns whether an entry is due, and if so starts the next interval. */
   boolean tryBeginEntry(long nowNanos, BatchLimits limits) {
     long intervalNanos =
         (primary.getPeerCount() - UNPACED_PEER_COUNT) * ENTRY_INTERVAL_PER_PEER_NANOS;
-    if (Math.abs(nowNanos - lastEntryNanos) < intervalNanos && waitingBytes < limits.writeBytes()) {
+    if (Math.abs(nowNanos - lastEntryNanos) < intervalNanos && !hasFullBatch(limits)) {
       return false;
     }
     lastEntryNanos = nowNanos;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerLinks {
   private static final long RECONNECT_DELAY_NANOS = 50_000_000;
   private static final int FRAME_BYTES = 1 << 20;
+  private static final long MAX_DEFERRAL_NANOS = 4_000_000;
 
   private final EventLoop loop;
   private final Network network;
@@ -56,34 +57,84 @@ public final class PeerLinks {
 
   public void send(String nodeId, PeerMessage message) {
     Link link = links.computeIfAbsent(nodeId, Link::new);
-    if (link.queue.isEmpty()) {
+    link.queue.add(message);
+    markUrgent(link);
+  }
+
+  /**
+   * Like {@link #send}, but if this pass calls {@link #expectMessage} for the node, the message
+   * waits for the next frame to it, for at most {@link #MAX_DEFERRAL_NANOS}.
+   */
+  void sendDeferrable(String nodeId, PeerMessage message) {
+    Link link = links.computeIfAbsent(nodeId, Link::new);
+    link.queue.add(message);
+    markDirty(link);
+  }
+
+  /** Notes that a message for the node follows the next disk sync. */
+  void expectMessage(String nodeId) {
+    Link link = links.computeIfAbsent(nodeId, Link::new);
+    link.expectsMessage = true;
+    markDirty(link);
+  }
+
+  private void markUrgent(Link link) {
+    link.urgent = true;
+    markDirty(link);
+  }
+
+  private void markDirty(Link link) {
+    if (!link.dirty) {
+      link.dirty = true;
       if (dirtyLinks.isEmpty()) {
         loop.execute(this::flush);
       }
       dirtyLinks.add(link);
     }
-    link.queue.add(message);
   }
 
   private void flush() {
     for (Link link : dirtyLinks) {
-      Connection connection = link.connect();
-      for (int next = 0; connection != null && next < link.queue.size(); ) {
-        frames.beginFrame(session.getClusterId(), session.getSelf());
-        while (next < link.queue.size() && frames.getFrameLength() < FRAME_BYTES) {
-          frames.add(link.queue.get(next++));
-        }
-        frames.sendFrame(connection);
+      boolean defers = link.expectsMessage && !link.urgent;
+      link.dirty = false;
+      link.urgent = false;
+      link.expectsMessage = false;
+      if (link.queue.isEmpty()) {
+        continue;
       }
-      link.queue.clear();
+      if (!defers) {
+        sendQueue(link);
+      } else if (link.deferralTimer == null) {
+        link.deferralTimer = loop.schedule(MAX_DEFERRAL_NANOS, () -> markUrgent(link));
+      }
     }
     dirtyLinks.clear();
+  }
+
+  private void sendQueue(Link link) {
+    if (link.deferralTimer != null) {
+      link.deferralTimer.cancel();
+      link.deferralTimer = null;
+    }
+    Connection connection = link.connect();
+    for (int next = 0; connection != null && next < link.queue.size(); ) {
+      frames.beginFrame(session.getClusterId(), session.getSelf());
+      while (next < link.queue.size() && frames.getFrameLength() < FRAME_BYTES) {
+        frames.add(link.queue.get(next++));
+      }
+      frames.sendFrame(connection);
+    }
+    link.queue.clear();
   }
 
   private final class Link {
     private final String nodeId;
     private final List<PeerMessage> queue = new ArrayList<>();
     private @Nullable Channel channel;
+    private EventLoop.@Nullable Timer deferralTimer;
+    private boolean dirty;
+    private boolean urgent;
+    private boolean expectsMessage;
 
     Link(String nodeId) {
       this.nodeId = nodeId;

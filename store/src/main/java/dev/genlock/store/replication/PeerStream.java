@@ -232,7 +232,7 @@ final class PeerStream {
         previousIndex,
         previousTerm,
         true,
-        hasDisk ? entries : entries.stream().map(LogEntry::copyWithoutSourceRows).toList());
+        hasDisk ? entries : entries.stream().map(LogEntry::getWithoutSourceRows).toList());
   }
 
   private void sendAppend(

@@ -227,6 +227,9 @@ public final class ShardReplica {
     handleCommit();
     owesAck |= append.needsAck();
     sendOwedAck();
+    if (owesAck) {
+      context.links.expectMessage(primaryId);
+    }
   }
 
   private void handleSnapshotChunk(SnapshotChunk chunk) {
@@ -286,10 +289,15 @@ public final class ShardReplica {
 
   private void sendAck(boolean accepted, long index) {
     long rosterVersion = Objects.requireNonNull(roster).version();
-    context.links.send(
-        primaryId,
-        new Ack(
-            state.getShardId(), term, replicaId, rosterVersion, log.hasDisk(), accepted, index));
+    Ack ack =
+        new Ack(state.getShardId(), term, replicaId, rosterVersion, log.hasDisk(), accepted, index);
+    if (log.hasDisk()) {
+      context.links.send(primaryId, ack);
+    } else {
+      // The commit waits for the voters' disks anyway, so this can share the frame of a voter's
+      // ack.
+      context.links.sendDeferrable(primaryId, ack);
+    }
   }
 
   private void sendCommitQuery(long queryId) {

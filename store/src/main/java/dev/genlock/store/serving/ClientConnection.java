@@ -72,10 +72,15 @@ final class ClientConnection implements FrameHandler {
     }
     long costBytes = length + estimateCostBytes(request.body());
     service.queuedBytes.addAndGet(costBytes);
-    protocolTasks.add(
+    Runnable task =
         () ->
             service.handleRequest(
-                this, authorized, () -> service.queuedBytes.addAndGet(-costBytes)));
+                this, authorized, () -> service.queuedBytes.addAndGet(-costBytes));
+    if (request.body() instanceof ClientRequest.Write) {
+      service.materializer.executeBeforeRound(length, task);
+    } else {
+      protocolTasks.add(task);
+    }
   }
 
   /** Counts large replies and decoded objects, which a request's length does not show. */

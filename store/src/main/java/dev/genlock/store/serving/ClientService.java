@@ -35,11 +35,12 @@ public final class ClientService {
   final ServingMetrics metrics;
   final Subscriptions subscriptions;
   final DeferredReads deferredReads;
+  final Materializer materializer;
   final AtomicLong queuedBytes = new AtomicLong();
 
   private final RegistrySession session;
   private final ReplicaSet replicas;
-  private final Materializer materializer;
+
   private final TableMemory memory;
   private final BatchLimits limits;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a shard's log, kept in its encoded form, which is the same on disk and on the wire.
@@ -36,6 +37,7 @@ public final class LogEntry {
   private static final List<TableCommand.Kind> KINDS = List.of(TableCommand.Kind.values());
 
   private final byte[] bytes;
+  private @Nullable LogEntry withoutSourceRows;
 
   /** What an entry changes. Backfill rows are applied first, so view rows override them. */
   public record Content(
@@ -92,11 +94,14 @@ public final class LogEntry {
   }
 
   /** Returns the form that caches receive. */
-  public LogEntry copyWithoutSourceRows() {
-    byte[] copy = Arrays.copyOf(bytes, bytes.length - getInt(SOURCE_BYTES_OFFSET));
-    copy[HAS_SOURCE_ROWS_OFFSET] = 0;
-    LittleEndian.putInt(copy, SOURCE_BYTES_OFFSET, 0);
-    return new LogEntry(copy);
+  public LogEntry getWithoutSourceRows() {
+    if (withoutSourceRows == null) {
+      byte[] copy = Arrays.copyOf(bytes, bytes.length - getInt(SOURCE_BYTES_OFFSET));
+      copy[HAS_SOURCE_ROWS_OFFSET] = 0;
+      LittleEndian.putInt(copy, SOURCE_BYTES_OFFSET, 0);
+      withoutSourceRows = new LogEntry(copy);
+    }
+    return withoutSourceRows;
   }
 
   /** Returns the encoded entry, which must not be modified. */
