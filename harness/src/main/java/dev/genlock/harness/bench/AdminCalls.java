@@ -105,9 +105,13 @@ public final class AdminCalls {
   }
 
   void waitUntilReady(Map<WorkloadView, Integer> generations) {
+    waitUntilReady(generations, () -> {});
+  }
+
+  void waitUntilReady(Map<WorkloadView, Integer> generations, Runnable onPoll) {
     List<String> names = new ArrayList<>();
     generations.forEach((view, number) -> names.add(view.getName() + "@" + number));
-    waitUntilReady(names, states -> {});
+    waitUntilReady(names, _ -> onPoll.run());
   }
 
   /**

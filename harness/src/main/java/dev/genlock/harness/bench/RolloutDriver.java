@@ -1,5 +1,7 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.workload.Workload;
@@ -19,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -27,12 +30,13 @@ import java.util.random.RandomGenerator;
  * Changes definitions on its own thread while the load runs.
  *
  * <p>A periodic change picks a deployment by its traffic and one of its views, backfills the view's
- * next generation, and promotes the view's busiest deployments to manifests that pin it. The mass
- * promotion does that for every view of the smallest entity and all deployments, in one epoch, and
- * then rolls that epoch back.
+ * next generation, and promotes the view's busiest deployments to manifests that pin it. During a
+ * long backfill it also tries that promotion early. The mass promotion does that for every view of
+ * the smallest entity and all deployments, in one epoch, and then rolls that epoch back.
  */
 final class RolloutDriver implements Disturbances, AutoCloseable {
   private static final String MASS_CHANGE_PREFIX = "all ";
+  private static final long EARLY_PROMOTION_INTERVAL_NANOS = 3_000_000_000L;
 
   private final Workload workload;
   private final AdminCalls admin;
@@ -109,10 +113,43 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
             .filter(deployment -> deployment.views().contains(view))
             .limit(workload.getSpec().rollouts().deploymentsPerChange())
             .toList();
-    List<Manifest> created = prepareManifests(List.of(view), deployments);
+    Map<WorkloadView, Integer> generations = applyNextGenerations(List.of(view));
+    List<Manifest> created = createManifests(generations, deployments);
+    long startNanos = System.nanoTime();
+    AtomicInteger refusalCount = new AtomicInteger();
+    admin.waitUntilReady(
+        generations,
+        () -> {
+          if (System.nanoTime() - startNanos
+                  > (refusalCount.get() + 1) * EARLY_PROMOTION_INTERVAL_NANOS
+              && !tryPromote(deployments, created)) {
+            refusalCount.incrementAndGet();
+          }
+        });
     admin.promote(deployments, created);
-    return "%s@%d backfilled and promoted in %d deployments"
-        .formatted(view, ManifestCache.getGeneration(created.getFirst(), view), deployments.size());
+    return "%s@%d backfilled and promoted in %d deployments%s"
+        .formatted(
+            view,
+            generations.get(view),
+            deployments.size(),
+            refusalCount.get() == 0
+                ? ""
+                : ", after " + refusalCount + " promotions were refused as not ready");
+  }
+
+  /**
+   * If the promotion of an incomplete generation succeeded, its readers would get wrong answers.
+   */
+  private boolean tryPromote(List<WorkloadDeployment> deployments, List<Manifest> created) {
+    try {
+      admin.promote(deployments, created);
+      return true;
+    } catch (GenlockException error) {
+      if (error.getCode() != ErrorCode.GENERATION_NOT_READY) {
+        throw error;
+      }
+      return false;
+    }
   }
 
   private String prepareMassPromotion() {
@@ -120,7 +157,9 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
         workload.getViews(
             Collections.min(
                 workload.getEntities(), Comparator.comparingInt(e -> e.spec().keyCount())));
-    massManifests = prepareManifests(views, workload.getDeployments());
+    Map<WorkloadView, Integer> generations = applyNextGenerations(views);
+    admin.waitUntilReady(generations);
+    massManifests = createManifests(generations, workload.getDeployments());
     return "%d views backfilled and %d manifests created"
         .formatted(views.size(), massManifests.size());
   }
@@ -148,16 +187,19 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
     }
   }
 
-  /** Backfills the next generation of each view, and creates the manifests that move to them. */
-  private List<Manifest> prepareManifests(
-      List<WorkloadView> views, List<WorkloadDeployment> deployments) {
+  private Map<WorkloadView, Integer> applyNextGenerations(List<WorkloadView> views) {
     Map<WorkloadView, Integer> generations = new LinkedHashMap<>();
     for (WorkloadView view : views) {
       generations.put(
           view, admin.call(new AdminRequest.GetView(view.getName(), 0)).generation() + 1);
     }
     admin.applyGenerations(generations);
-    admin.waitUntilReady(generations);
+    return generations;
+  }
+
+  /** Creates the manifests that move {@code deployments} to {@code generations}. */
+  private List<Manifest> createManifests(
+      Map<WorkloadView, Integer> generations, List<WorkloadDeployment> deployments) {
     Map<String, Manifest> active = manifests.fetchActive(deployments);
     List<Manifest> created =
         admin.createManifests(
