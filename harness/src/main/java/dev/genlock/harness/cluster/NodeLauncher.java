@@ -66,6 +66,11 @@ final class NodeLauncher {
             node.role(), options, NodeResources.getUsableMemoryBytes(), processorCount);
     List<String> jvmOptions = new ArrayList<>(List.of(marker));
     jvmOptions.addAll(resources.createJvmOptions(options.jvmOptions()));
+    if (node.role() == NodeRole.REGISTRY) {
+      // A few nodes need little of a registry, and the optimizing compiler would take CPUs from
+      // the store nodes during each rollout. See journal/rollout-cost.md.
+      jvmOptions.add("-XX:TieredStopAtLevel=1");
+    }
     jvmOptions.addAll(options.jvmOptions());
     command.addAll(node.hosts().getCommandPrefix(node.getId()));
     command.addAll(JavaCommand.createCommand(jvmOptions));
