@@ -16,19 +16,26 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Drives definitions, rows and rollouts through the commands. Each test has its own view. */
+/**
+ * Drives definitions, rows and rollouts through the commands, under checked load. Each test has its
+ * own view.
+ */
 class RolloutEndToEndTest {
   private static TestCluster cluster;
+  private static CheckedLoad load;
   private final Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
 
   @BeforeAll
   static void startCluster() {
     cluster = new TestCluster();
+    load = new CheckedLoad(cluster, "background", 2);
   }
 
   @AfterAll
-  static void stopCluster() {
-    cluster.close();
+  static void checkHistoryAndStopCluster() {
+    try (TestCluster _ = cluster) {
+      load.close();
+    }
   }
 
   @Test

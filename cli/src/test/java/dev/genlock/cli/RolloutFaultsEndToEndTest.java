@@ -165,6 +165,12 @@ class RolloutFaultsEndToEndTest {
 
   @Test
   void nodeThatWasReadyBeforeItCrashedServesNothingUntilItRejoins() throws IOException {
+    try (CheckedLoad _ = new CheckedLoad(cluster, "rejoining", 2)) {
+      restartOutdatedNodeAlone();
+    }
+  }
+
+  private static void restartOutdatedNodeAlone() throws IOException {
     LocalCluster processes = cluster.getProcesses();
     Instant now = Instant.now();
     cluster.applyView("rejoin", "s");
