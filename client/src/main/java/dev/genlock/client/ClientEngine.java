@@ -40,7 +40,7 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     this.context = context;
     topology = new Topology(seeds, address -> new NodeLink(address, context, network, this));
     home = new HomeSubscription(context, topology, this);
-    routes = new RouteTable(context, home, this::resumeReads);
+    routes = new RouteTable(context, home, this::resumeReads, this::getReadCount);
     reads = new ReadDispatcher(context, topology, routes);
     writes = new WriteDispatcher(context, topology, home::replaceIfOutdated);
     retrier = new RequestRetrier(context, home);
@@ -58,7 +58,9 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     }
   }
 
-  private void resumeReads() {
+  private long getReadCount() { return reads.readCount; }
+
+private void resumeReads() {
     reads.resumeWaitingCalls();
   }
 

@@ -11,12 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Owns the routes of the open readers, and the requests that resolve them at the home. One request
- * is in flight at a time, for all routes that need it. Loop only.
+ * is in flight at a time. Loop only.
+ *
+ * <p>A mass rollout makes a process open hundreds of readers at once. While the client also reads,
+ * their routes are resolved at about 1,000 a second, so that the loop keeps most of its time for
+ * reads. Routes that reads wait for come first. See journal/rollout-cost.md.
  */
 final class RouteTable {
   private static final Logger LOG = LoggerFactory.getLogger(RouteTable.class);
@@ -27,6 +33,9 @@ final class RouteTable {
 
   /** Bounds the time for which one reply, and the readers that it opens, delay reads. */
   private static final int MAX_KEYS_PER_REQUEST = 32;
+
+  private static final int PACED_KEYS_PER_REQUEST = 8;
+  private static final long PAUSE_PER_PACED_KEY_NANOS = 1_000_000L;
 
   /** The newest known state of one route. */
   static final class Entry {
@@ -62,15 +71,22 @@ final class RouteTable {
   private final ClientContext context;
   private final HomeSubscription home;
   private final Runnable onRoutesChanged;
+ private final LongSupplier getReadCount;
   private final Map<RouteKey, Entry> entries = new LinkedHashMap<>();
   private final Set<Entry> unresolvedEntries = new LinkedHashSet<>();
-  private final List<Waiter> waiters = new ArrayList<>();
+  
+/** The unresolved entries that reads wait for. */
+ private final Set<Entry> urgentEntries = new LinkedHashSet<>();
+
+private final List<Waiter> waiters = new ArrayList<>();
   private final Set<RouteKey> releasedKeys = new LinkedHashSet<>();
 
   /** True while a request is scheduled or in flight. */
   private boolean busy;
 
-  RouteTable(ClientContext context, HomeSubscription home, Runnable onRoutesChanged) {
+ private long lastReadCount;
+
+  RouteTable(ClientContext context, HomeSubscription home, Runnable onRoutesChanged, LongSupplier getReadCount) { this.getReadCount = getReadCount;
     this.context = context;
     this.home = home;
     this.onRoutesChanged = onRoutesChanged;
@@ -90,8 +106,7 @@ final class RouteTable {
       return;
     }
     entries.remove(entry.key);
-    unresolvedEntries.remove(entry);
-    waiters.removeIf(waiter -> waiter.entry == entry);
+    unresolvedEntries.remove(entry); urgentEntries.remove(entry); waiters.removeIf(waiter -> waiter.entry == entry);
     if (releasedKeys.isEmpty()) {
       context.loop.schedule(0, this::sendRelease);
     }
@@ -113,6 +128,11 @@ final class RouteTable {
   /** Asks for the route at {@code minimumEpoch} or later, and returns the request's ticket. */
   long requestResolution(Entry entry, long minimumEpoch) {
     entry.minimumEpoch = Math.max(entry.minimumEpoch, minimumEpoch);
+    urgentEntries.add(entry);
+    return enqueue(entry);
+  }
+
+  private long enqueue(Entry entry) {
     unresolvedEntries.add(entry);
     scheduleRequest(0);
     return entry.sentTicket + 1;
@@ -120,7 +140,7 @@ final class RouteTable {
 
   /** Runs {@code callback} once a new request for the route has been answered. */
   void resolve(Entry entry, Runnable callback) {
-    waiters.add(new Waiter(entry, requestResolution(entry, 0), callback));
+    waiters.add(new Waiter(entry, enqueue(entry), callback));
   }
 
   /** Registers every route at a new home. */
@@ -138,15 +158,18 @@ final class RouteTable {
 
   private void sendRequest() {
     NodeLink link = home.findLink();
-    List<Entry> batch = unresolvedEntries.stream().limit(MAX_KEYS_PER_REQUEST).toList();
+    long readCount = getReadCount.getAsLong();
+    boolean paced = urgentEntries.isEmpty() && readCount != lastReadCount;
+    lastReadCount = readCount;
+    List<Entry> batch =
+        Stream.concat(urgentEntries.stream(), unresolvedEntries.stream()).distinct().limit(paced ? PACED_KEYS_PER_REQUEST : MAX_KEYS_PER_REQUEST).toList();
     if (link == null || batch.isEmpty()) {
       busy = false;
       return;
     }
     long minimumEpoch = context.getRequiredEpoch();
     for (Entry entry : batch) {
-      unresolvedEntries.remove(entry);
-      entry.sentTicket++;
+      unresolvedEntries.remove(entry); urgentEntries.remove(entry); entry.sentTicket++;
       minimumEpoch = Math.max(minimumEpoch, Math.max(entry.minimumEpoch, entry.state.epoch()));
       entry.minimumEpoch = 0;
     }
@@ -154,18 +177,23 @@ final class RouteTable {
     link.sendRequest(
         new ClientRequest.ResolveRoutes(keys, minimumEpoch),
         REQUEST_TIMEOUT_NANOS,
-        reply -> handleReply(batch, reply));
+        reply -> handleReply(batch, paced, reply));
   }
 
-  private void handleReply(List<Entry> batch, ClientReply.Body reply) {
+  private void handleReply(List<Entry> batch, boolean paced, ClientReply.Body reply) {
     busy = false;
     if (!(reply instanceof ClientReply.Routes routes)) {
-      batch.stream().filter(entry -> entry.referenceCount > 0).forEach(unresolvedEntries::add);
+      List<Entry> retried = batch.stream().filter(entry -> entry.referenceCount > 0).toList();
+      unresolvedEntries.addAll(retried);
+      if (!paced) {
+        urgentEntries.addAll(retried);
+      }
       scheduleRequest(context.computeBackoffNanos(0, 4 * PAUSE_NANOS, 4 * PAUSE_NANOS));
       return;
     }
     boolean refused = routes.routes().stream().anyMatch(state -> state.refusal() != null);
-    scheduleRequest(refused ? PAUSE_NANOS : 0);
+    long pacingNanos = paced && urgentEntries.isEmpty() ? batch.size() * PAUSE_PER_PACED_KEY_NANOS : 0;
+    scheduleRequest(refused ? PAUSE_NANOS : pacingNanos);
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).resolvedTicket = batch.get(i).sentTicket;
       applyState(batch.get(i), routes.routes().get(i));
