@@ -42,9 +42,6 @@ public final class Materializer {
   /** Bounds the completed backfills that all nodes together report to 50,000 a second. */
   private static final long REPORT_INTERVAL_PER_BACKFILL_NANOS = 20_000;
 
-  /** Backfills leave the loop this much idle time for each unit that they use. */
-  private static final int BACKFILL_IDLE_RATIO = 2;
-
   private final EventLoop loop;
   private final RegistrySession session;
   private final ReplicaSet replicas;
@@ -52,13 +49,12 @@ public final class Materializer {
   private final BooleanSupplier hasFreeMemory;
   private final GenerationIndex generations;
   private final EntryBuilder builder;
+  private final BackfillPacer backfillPacer;
   private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
   private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
   private final RoundScheduler rounds;
   private long nextReportNanos;
   private long earliestReportNanos;
-  private long backfillStartNanos;
-  private long nextBackfillNanos;
 
   public Materializer(
       EventLoop loop,
@@ -79,7 +75,7 @@ public final class Materializer {
     rounds = new RoundScheduler(loop, limits.writeBytes(), this::runRound);
     nextReportNanos = loop.getNanoTime();
     earliestReportNanos = nextReportNanos;
-    nextBackfillNanos = nextReportNanos;
+    backfillPacer = new BackfillPacer(nextReportNanos);
   }
 
   /** Follows a new image, after the replicas have. */
@@ -239,19 +235,12 @@ public final class Materializer {
     writer.announceCommit();
   }
 
-  boolean tryBeginBackfill() {
-    backfillStartNanos = loop.getNanoTime();
-    return backfillStartNanos - nextBackfillNanos >= 0 && hasFreeMemory.getAsBoolean();
+  boolean tryBeginBackfillPage() {
+    return backfillPacer.tryBeginPage(loop.getNanoTime()) && hasFreeMemory.getAsBoolean();
   }
 
-  void endBackfill() {
-    long now = loop.getNanoTime();
-    long usedNanos = Math.min(now - backfillStartNanos, RoundScheduler.MAX_INTERVAL_NANOS);
-    // Credit from up to one round of idle time lets several shards backfill in the same round.
-    long creditLimit = now - RoundScheduler.MAX_INTERVAL_NANOS;
-    nextBackfillNanos =
-        (nextBackfillNanos - creditLimit > 0 ? nextBackfillNanos : creditLimit)
-            + (1 + BACKFILL_IDLE_RATIO) * usedNanos;
+  void endBackfillPage() {
+    backfillPacer.endPage(loop.getNanoTime());
   }
 
   /**

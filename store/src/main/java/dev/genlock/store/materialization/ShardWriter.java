@@ -35,6 +35,7 @@ final class ShardWriter implements Primary.Listener {
   private static final long ENTRY_INTERVAL_PER_PEER_NANOS = 1_000_000;
 
   private static final int UNPACED_PEER_COUNT = 6;
+  private static final int MAX_BACKFILL_PAGES_PER_ENTRY = 6;
 
   private final Materializer materializer;
   private final GenerationIndex generations;
@@ -249,7 +250,7 @@ final class ShardWriter implements Primary.Listener {
     return !commands.isEmpty();
   }
 
-  private int addBackfills(EntryBuilder builder, int maxBytes) {
+  private int addBackfills(EntryBuilder builder, int pageBytes) {
     ShardTable.View first = backfills.peekFirst();
     for (Iterator<ShardTable.View> views = backfills.iterator(); views.hasNext(); ) {
       ShardTable.View view = views.next();
@@ -265,13 +266,19 @@ final class ShardWriter implements Primary.Listener {
     if (view != first) {
       backfillCursor = 0;
     }
-    if (view == null || !materializer.tryBeginBackfill()) {
-      return 0;
+    int pageCount = 0;
+    while (view != null
+        && pageCount < MAX_BACKFILL_PAGES_PER_ENTRY
+        && materializer.tryBeginBackfillPage()) {
+      backfillCursor = builder.addBackfill(getSource(view), view, backfillCursor, pageBytes);
+      materializer.endBackfillPage();
+      pageCount++;
+      if (backfillCursor == RowTable.SCAN_END) {
+        backfillCursor = 0;
+        break;
+      }
     }
-    long cursor = builder.addBackfill(getSource(view), view, backfillCursor, maxBytes);
-    backfillCursor = cursor == RowTable.SCAN_END ? 0 : cursor;
-    materializer.endBackfill();
-    return maxBytes;
+    return pageCount * pageBytes;
   }
 
   private ShardTable.Source getSource(ShardTable.View view) {

@@ -5,7 +5,7 @@ package dev.genlock.store.state;
  * write that reaches its limit.
  *
  * @param writeBytes the source rows that one log entry takes from waiting writes
- * @param backfillBytes the source rows that one log entry backfills
+ * @param backfillBytes the source rows in one page of a backfill; a log entry takes several
  * @param chunkBytes the rows in one chunk of a checkpoint, snapshot or scan
  * @param catchUpBytes the log entries in one message to a joiner
  */

@@ -1,0 +1,50 @@
+package dev.genlock.store.materialization;
+
+/**
+ * Limits the share of a node's protocol loop that computes backfill rows. Applying them takes each
+ * replica about half as long again, and is limited through this share.
+ *
+ * <p>Credit accumulates while entries commit, so the rate does not depend on the commit latency.
+ * The share starts low and grows while backfills continue: a small backfill then barely disturbs
+ * reads, and a large one still ends soon. Time in which the loop waited for a CPU is charged too,
+ * so backfills slow down on a busy machine. See journal/rollout-cost.md.
+ */
+final class BackfillPacer {
+  private static final double INITIAL_SHARE = 1 / 32.0;
+  private static final double MAX_SHARE = 1 / 6.0;
+  private static final long RAMP_NANOS = 10_000_000_000L;
+
+  /** Longer than the stall of a failover, which must not restart the ramp. */
+  private static final long RESET_NANOS = 3_000_000_000L;
+
+  /** Bounds the credit, and the charge for one page, which may include a pause of the process. */
+  private static final long MAX_BURST_NANOS = 4_000_000;
+
+  private long rampStartNanos;
+  private long refillNanos;
+  private long creditNanos;
+
+  BackfillPacer(long nowNanos) {
+    rampStartNanos = nowNanos;
+    refillNanos = nowNanos;
+  }
+
+  /** Returns whether a page may be computed now. If one is, call {@link #endPage} after it. */
+  boolean tryBeginPage(long nowNanos) {
+    if (nowNanos - refillNanos > RESET_NANOS) {
+      rampStartNanos = nowNanos;
+      creditNanos = 0;
+    } else {
+      double rampFraction = Math.min(1, (double) (nowNanos - rampStartNanos) / RAMP_NANOS);
+      double share = INITIAL_SHARE + rampFraction * (MAX_SHARE - INITIAL_SHARE);
+      creditNanos =
+          Math.min(MAX_BURST_NANOS, creditNanos + (long) (share * (nowNanos - refillNanos)));
+    }
+    refillNanos = nowNanos;
+    return creditNanos >= 0;
+  }
+
+  void endPage(long nowNanos) {
+    creditNanos -= Math.min(MAX_BURST_NANOS, nowNanos - refillNanos);
+  }
+}
