@@ -58,9 +58,11 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     }
   }
 
-  private long getReadCount() { return reads.readCount; }
+  private long getReadCount() {
+    return reads.readCount;
+  }
 
-private void resumeReads() {
+  private void resumeReads() {
     reads.resumeWaitingCalls();
   }
 

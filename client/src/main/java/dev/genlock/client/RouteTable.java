@@ -71,22 +71,27 @@ final class RouteTable {
   private final ClientContext context;
   private final HomeSubscription home;
   private final Runnable onRoutesChanged;
- private final LongSupplier getReadCount;
+  private final LongSupplier getReadCount;
   private final Map<RouteKey, Entry> entries = new LinkedHashMap<>();
   private final Set<Entry> unresolvedEntries = new LinkedHashSet<>();
-  
-/** The unresolved entries that reads wait for. */
- private final Set<Entry> urgentEntries = new LinkedHashSet<>();
 
-private final List<Waiter> waiters = new ArrayList<>();
+  /** The unresolved entries that reads wait for. */
+  private final Set<Entry> urgentEntries = new LinkedHashSet<>();
+
+  private final List<Waiter> waiters = new ArrayList<>();
   private final Set<RouteKey> releasedKeys = new LinkedHashSet<>();
 
   /** True while a request is scheduled or in flight. */
   private boolean busy;
 
- private long lastReadCount;
+  private long lastReadCount;
 
-  RouteTable(ClientContext context, HomeSubscription home, Runnable onRoutesChanged, LongSupplier getReadCount) { this.getReadCount = getReadCount;
+  RouteTable(
+      ClientContext context,
+      HomeSubscription home,
+      Runnable onRoutesChanged,
+      LongSupplier getReadCount) {
+    this.getReadCount = getReadCount;
     this.context = context;
     this.home = home;
     this.onRoutesChanged = onRoutesChanged;
@@ -106,7 +111,9 @@ private final List<Waiter> waiters = new ArrayList<>();
       return;
     }
     entries.remove(entry.key);
-    unresolvedEntries.remove(entry); urgentEntries.remove(entry); waiters.removeIf(waiter -> waiter.entry == entry);
+    unresolvedEntries.remove(entry);
+    urgentEntries.remove(entry);
+    waiters.removeIf(waiter -> waiter.entry == entry);
     if (releasedKeys.isEmpty()) {
       context.loop.schedule(0, this::sendRelease);
     }
@@ -162,14 +169,19 @@ private final List<Waiter> waiters = new ArrayList<>();
     boolean paced = urgentEntries.isEmpty() && readCount != lastReadCount;
     lastReadCount = readCount;
     List<Entry> batch =
-        Stream.concat(urgentEntries.stream(), unresolvedEntries.stream()).distinct().limit(paced ? PACED_KEYS_PER_REQUEST : MAX_KEYS_PER_REQUEST).toList();
+        Stream.concat(urgentEntries.stream(), unresolvedEntries.stream())
+            .distinct()
+            .limit(paced ? PACED_KEYS_PER_REQUEST : MAX_KEYS_PER_REQUEST)
+            .toList();
     if (link == null || batch.isEmpty()) {
       busy = false;
       return;
     }
     long minimumEpoch = context.getRequiredEpoch();
     for (Entry entry : batch) {
-      unresolvedEntries.remove(entry); urgentEntries.remove(entry); entry.sentTicket++;
+      unresolvedEntries.remove(entry);
+      urgentEntries.remove(entry);
+      entry.sentTicket++;
       minimumEpoch = Math.max(minimumEpoch, Math.max(entry.minimumEpoch, entry.state.epoch()));
       entry.minimumEpoch = 0;
     }
@@ -192,7 +204,8 @@ private final List<Waiter> waiters = new ArrayList<>();
       return;
     }
     boolean refused = routes.routes().stream().anyMatch(state -> state.refusal() != null);
-    long pacingNanos = paced && urgentEntries.isEmpty() ? batch.size() * PAUSE_PER_PACED_KEY_NANOS : 0;
+    long pacingNanos =
+        paced && urgentEntries.isEmpty() ? batch.size() * PAUSE_PER_PACED_KEY_NANOS : 0;
     scheduleRequest(refused ? PAUSE_NANOS : pacingNanos);
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).resolvedTicket = batch.get(i).sentTicket;

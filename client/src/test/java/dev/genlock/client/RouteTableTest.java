@@ -2,6 +2,8 @@ package dev.genlock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
