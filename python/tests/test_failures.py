@@ -37,7 +37,9 @@ class ScriptedGateway(grpc.GenericRpcHandler):
 @pytest.fixture
 def gateway(monkeypatch):
     gateway = ScriptedGateway()
-    monkeypatch.setattr("genlock._calls.time", SimpleNamespace(monotonic=lambda: gateway.now))
+    monkeypatch.setattr(
+        "genlock._async_client.time", SimpleNamespace(monotonic=lambda: gateway.now)
+    )
     gateway.server.start()
     yield gateway
     gateway.server.stop(None)

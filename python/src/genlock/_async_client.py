@@ -1,54 +1,63 @@
-"""The asyncio client. Its methods are documented on their blocking counterparts."""
+"""The asyncio client, which the blocking client also runs. That one documents the methods."""
 
 import os
+import time
 from collections.abc import Sequence
-from typing import Self, cast
+from typing import Self
 
-import grpc
+import pandas as pd
 
-from genlock import _calls
-from genlock._batch import FeatureBatch
-from genlock._calls import DEFAULT_READ_TIMEOUT, DEFAULT_TIMEOUT, Operation, ReadPlan, Result
-from genlock._columns import Columns
+from genlock import _writes
+from genlock._batch import BatchLayout, FeatureBatch
+from genlock._columns import Columns, convert_columns, pack_column
 from genlock._connection import Connection
-from genlock._errors import convert_rpc_error
+from genlock._errors import GenlockError, create_argument_error
 from genlock._manifest import Manifest
+from genlock._proto import feature_service_pb2 as messages
 
-
-async def _run_operation(connection: Connection, operation: Operation[Result]) -> Result:
-    try:
-        call = next(operation)
-        while True:
-            try:
-                response = await call.method(
-                    call.request, timeout=call.timeout, metadata=connection.metadata
-                )
-            except grpc.RpcError as error:
-                failure = convert_rpc_error(error, connection.url, is_change=call.is_change)
-            else:
-                call = operation.send(response)
-                continue
-            call = operation.throw(failure)
-    except StopIteration as end:
-        return cast(Result, end.value)
+DEFAULT_READ_TIMEOUT = 5.0
+DEFAULT_TIMEOUT = 60.0
 
 
 class AsyncFeatureReader:
     """The asyncio form of ``FeatureReader``."""
 
-    def __init__(self, connection: Connection, plan: ReadPlan) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        reader_id: messages.ReaderId,
+        description: messages.DescribeReaderResponse,
+    ) -> None:
         self._connection = connection
-        self._plan = plan
-        self.feature_names = plan.layout.names
-        self.key_names = plan.key_names
+        self._reader_id = reader_id
+        self._layout = BatchLayout(description)
+        self.feature_names = self._layout.names
+        self.key_names = tuple(key.name for key in description.keys)
 
     async def get_vectors(
         self, entities: Columns, *, timeout: float = DEFAULT_READ_TIMEOUT
     ) -> FeatureBatch:
-        return await _run_operation(self._connection, self._plan.get_vectors(entities, timeout))
+        deadline = time.monotonic() + timeout
+        request = messages.GetVectorsRequest(reader=self._reader_id)
+        index = entities.index if isinstance(entities, pd.DataFrame) else None
+        # A manifest whose views are all global has no keys.
+        vector_count = 1 if index is None else len(index)
+        for name, array in convert_columns(entities, self.key_names).items():
+            pack_column(name, array, request.keys.add())
+            vector_count = len(array)
+        request.vector_count = vector_count
+        while (send_time := time.monotonic()) < deadline:
+            response = await self._connection.call("GetVectors", request, deadline - send_time)
+            batch = FeatureBatch(self._layout, response, vector_count, index)
+            # After its lease, a response may be from a route that has been revoked.
+            if time.monotonic() - send_time < response.lease_micros / 1e6:
+                return batch
+        raise GenlockError("TIMEOUT", f"no response arrived within its lease in {timeout} s")
 
     async def get_active_manifest_id(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> str | None:
-        return await _run_operation(self._connection, self._plan.get_active_manifest_id(timeout))
+        request = messages.DescribeReaderRequest(reader=self._reader_id)
+        description = await self._connection.call("DescribeReader", request, timeout)
+        return description.active_manifest_id or None
 
 
 class AsyncClient:
@@ -65,9 +74,20 @@ class AsyncClient:
         features: Sequence[str] | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> AsyncFeatureReader:
-        operation = _calls.open_reader(self._connection, deployment, manifest, features, timeout)
-        plan = await _run_operation(self._connection, operation)
-        return AsyncFeatureReader(self._connection, plan)
+        if not isinstance(manifest, Manifest):
+            raise create_argument_error(
+                f"manifest is {manifest!r:.80}; expected Manifest.read(path)"
+            )
+        if features is not None and (isinstance(features, str) or not features):
+            raise create_argument_error(
+                f"features is {features!r}; expected a non-empty list of names"
+            )
+        reader_id = messages.ReaderId(
+            deployment=deployment, manifest_id=manifest.id, features=features
+        )
+        request = messages.DescribeReaderRequest(reader=reader_id, manifest_json=manifest.json_text)
+        description = await self._connection.call("DescribeReader", request, timeout)
+        return AsyncFeatureReader(self._connection, reader_id, description)
 
     async def write_rows(
         self,
@@ -77,11 +97,10 @@ class AsyncClient:
         revision: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> int:
-        operation = _calls.write_rows(self._connection, source, rows, revision, timeout)
-        return await _run_operation(self._connection, operation)
+        return await _writes.write_rows(self._connection, source, rows, revision, timeout)
 
     async def close(self) -> None:
-        await self._connection.channel.close()
+        await self._connection.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -97,4 +116,4 @@ def connect_async(
     ca_file: str | os.PathLike[str] | None = None,
 ) -> AsyncClient:
     """Like ``connect``. Call it inside the event loop that will use the client."""
-    return AsyncClient(Connection(grpc.aio, url, token, ca_file))
+    return AsyncClient(Connection(url, token, ca_file, is_blocking=False))

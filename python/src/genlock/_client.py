@@ -1,36 +1,30 @@
 """The blocking client."""
 
 import os
-from collections.abc import Sequence
-from typing import Self, cast
+from collections.abc import Coroutine, Sequence
+from typing import Self, TypeVar, cast
 
-import grpc
-
-from genlock import _calls
+from genlock._async_client import (
+    DEFAULT_READ_TIMEOUT,
+    DEFAULT_TIMEOUT,
+    AsyncClient,
+    AsyncFeatureReader,
+)
 from genlock._batch import FeatureBatch
-from genlock._calls import DEFAULT_READ_TIMEOUT, DEFAULT_TIMEOUT, Operation, ReadPlan, Result
 from genlock._columns import Columns
 from genlock._connection import Connection
-from genlock._errors import convert_rpc_error
 from genlock._manifest import Manifest
 
+_Result = TypeVar("_Result")
 
-def _run_operation(connection: Connection, operation: Operation[Result]) -> Result:
+
+def _run_coroutine(coroutine: Coroutine[object, None, _Result]) -> _Result:
+    """Needs no event loop, because a coroutine on a blocking connection never suspends."""
     try:
-        call = next(operation)
-        while True:
-            try:
-                response = call.method(
-                    call.request, timeout=call.timeout, metadata=connection.metadata
-                )
-            except grpc.RpcError as error:
-                failure = convert_rpc_error(error, connection.url, is_change=call.is_change)
-            else:
-                call = operation.send(response)
-                continue
-            call = operation.throw(failure)
+        coroutine.send(None)
     except StopIteration as end:
-        return cast(Result, end.value)
+        return cast(_Result, end.value)
+    raise AssertionError("the coroutine suspended on a blocking connection")
 
 
 class FeatureReader:
@@ -41,11 +35,10 @@ class FeatureReader:
         key_names: The columns that each read needs.
     """
 
-    def __init__(self, connection: Connection, plan: ReadPlan) -> None:
-        self._connection = connection
-        self._plan = plan
-        self.feature_names = plan.layout.names
-        self.key_names = plan.key_names
+    def __init__(self, reader: AsyncFeatureReader) -> None:
+        self._reader = reader
+        self.feature_names = reader.feature_names
+        self.key_names = reader.key_names
 
     def get_vectors(
         self, entities: Columns, *, timeout: float = DEFAULT_READ_TIMEOUT
@@ -57,18 +50,18 @@ class FeatureReader:
                 ``key_names``. Other columns are ignored.
             timeout: In seconds. It includes repeating a read whose response outlived its lease.
         """
-        return _run_operation(self._connection, self._plan.get_vectors(entities, timeout))
+        return _run_coroutine(self._reader.get_vectors(entities, timeout=timeout))
 
     def get_active_manifest_id(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> str | None:
         """Returns the deployment's active manifest, which tells a server when to swap models."""
-        return _run_operation(self._connection, self._plan.get_active_manifest_id(timeout))
+        return _run_coroutine(self._reader.get_active_manifest_id(timeout=timeout))
 
 
 class Client:
     """A connection to a gateway. Thread-safe. Create it after any ``fork``."""
 
     def __init__(self, connection: Connection) -> None:
-        self._connection = connection
+        self._client = AsyncClient(connection)
 
     def open_reader(
         self,
@@ -83,8 +76,8 @@ class Client:
         Args:
             features: Narrows the manifest's features, as in ``["view:name", "other_view:*"]``.
         """
-        operation = _calls.open_reader(self._connection, deployment, manifest, features, timeout)
-        return FeatureReader(self._connection, _run_operation(self._connection, operation))
+        opening = self._client.open_reader(deployment, manifest, features=features, timeout=timeout)
+        return FeatureReader(_run_coroutine(opening))
 
     def write_rows(
         self,
@@ -107,12 +100,13 @@ class Client:
             revision: Required if the source generation declares one.
             timeout: In seconds, for each request of up to 4 MiB.
         """
-        operation = _calls.write_rows(self._connection, source, rows, revision, timeout)
-        return _run_operation(self._connection, operation)
+        return _run_coroutine(
+            self._client.write_rows(source, rows, revision=revision, timeout=timeout)
+        )
 
     def close(self) -> None:
         """Closes the connection, and with it all readers."""
-        self._connection.channel.close()
+        _run_coroutine(self._client.close())
 
     def __enter__(self) -> Self:
         return self
@@ -135,4 +129,4 @@ def connect(
         ca_file: The PEM certificates to trust for an https URL. Default: ``GENLOCK_CA_FILE``, or
             else gRPC's root certificates.
     """
-    return Client(Connection(grpc, url, token, ca_file))
+    return Client(Connection(url, token, ca_file, is_blocking=True))

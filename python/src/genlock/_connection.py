@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 
 import grpc
 
-from genlock._errors import create_argument_error
+from genlock._errors import convert_rpc_error, create_argument_error
 from genlock._proto import feature_service_pb2 as messages
 
 _DEFAULT_URL = "http://127.0.0.1:7700"
@@ -25,41 +25,57 @@ _CHANNEL_OPTIONS = [
 
 
 class Connection:
-    """A channel of ``grpc`` or ``grpc.aio``, which is the argument ``api``, and its methods."""
+    """A gRPC channel. If ``is_blocking``, its coroutines block instead of suspending."""
 
     def __init__(
         self,
-        api: Any,
         url: str | None,
         token: str | None,
         ca_file: str | os.PathLike[str] | None,
+        *,
+        is_blocking: bool,
     ) -> None:
-        self.url = url or os.environ.get("GENLOCK_URL") or _DEFAULT_URL
-        is_tls, host, port = _parse_url(self.url)
+        self._is_blocking = is_blocking
+        self._url = url or os.environ.get("GENLOCK_URL") or _DEFAULT_URL
+        is_tls, host, port = _parse_url(self._url)
         token = _find_token(token)
         if token and not is_tls and host not in _LOOPBACK_HOSTS:
-            raise create_argument_error(f"url {self.url} would expose the token; use https")
+            raise create_argument_error(f"url {self._url} would expose the token; use https")
         if ca_file and not is_tls:
-            raise create_argument_error(f"ca_file is given, but url {self.url} is not https")
-        self.metadata = (("authorization", f"Bearer {token}"),) if token else None
+            raise create_argument_error(f"ca_file is given, but url {self._url} is not https")
+        self._metadata = (("authorization", f"Bearer {token}"),) if token else None
         target = f"dns:///[{host}]:{port}" if ":" in host else f"dns:///{host}:{port}"
+        api: Any = grpc if is_blocking else grpc.aio
         if is_tls:
             ca_file = ca_file or os.environ.get("GENLOCK_CA_FILE")
             certificates = _read_file("ca_file", ca_file) if ca_file else None
             credentials = grpc.ssl_channel_credentials(certificates)
-            self.channel = api.secure_channel(target, credentials, _CHANNEL_OPTIONS)
+            self._channel = api.secure_channel(target, credentials, _CHANNEL_OPTIONS)
         else:
-            self.channel = api.insecure_channel(target, _CHANNEL_OPTIONS)
-        self.describe_reader = self._create_method("DescribeReader")
-        self.get_vectors = self._create_method("GetVectors")
-        self.write_rows = self._create_method("WriteRows")
+            self._channel = api.insecure_channel(target, _CHANNEL_OPTIONS)
+        self._methods = {
+            name: self._channel.unary_unary(
+                f"/genlock.v1.FeatureService/{name}",
+                getattr(messages, f"{name}Request").SerializeToString,
+                getattr(messages, f"{name}Response").FromString,
+            )
+            for name in ("DescribeReader", "GetVectors", "WriteRows")
+        }
 
-    def _create_method(self, name: str) -> Any:
-        return self.channel.unary_unary(
-            f"/genlock.v1.FeatureService/{name}",
-            getattr(messages, f"{name}Request").SerializeToString,
-            getattr(messages, f"{name}Response").FromString,
-        )
+    async def call(
+        self, method: str, request: Any, timeout: float, *, is_change: bool = False
+    ) -> Any:
+        """Returns the response of ``method``, or raises ``GenlockError``."""
+        try:
+            result = self._methods[method](request, timeout=timeout, metadata=self._metadata)
+            return result if self._is_blocking else await result
+        except grpc.RpcError as error:
+            raise convert_rpc_error(error, self._url, is_change=is_change) from None
+
+    async def close(self) -> None:
+        result = self._channel.close()
+        if not self._is_blocking:
+            await result
 
 
 def _parse_url(url: str) -> tuple[bool, str, int]:
