@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds dist/genlock-VERSION.tar.gz: the command, the deployment files, the docs, and a Maven
-# repository with the Java client.
+# Builds dist/genlock-VERSION.tar.gz: the command, the deployment files, the docs, the Python
+# package, and a Maven repository with the Java client.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
@@ -11,10 +11,13 @@ rm -rf "$staging"
 mkdir -p "$staging"
 
 distribution=$(GENLOCK_PRINT_DISTRIBUTION=1 ./genlock)
-cp -r "$distribution/bin" "$distribution/lib" LICENSE README.md deploy docs "$staging"
+cp -r "$distribution/bin" "$distribution/lib" LICENSE ./*.md deploy docs journal "$staging"
+# With these, the README's commands also work in the archive.
+ln -s bin/genlock "$staging/genlock"
+tar -c --exclude=__pycache__ examples python/{pyproject.toml,src} | tar -x -C "$staging"
 ./mvnw -B -q -Dquick -Dmaven.test.skip -Dmaven.install.skip -pl client -am deploy \
   "-DaltDeploymentRepository=release::file://$staging/maven"
 
-tar -C dist -czf "dist/$name.tar.gz" "$name"
+tar -C dist --owner=0 --group=0 -czf "dist/$name.tar.gz" "$name"
 rm -rf "$staging"
 echo "dist/$name.tar.gz"
