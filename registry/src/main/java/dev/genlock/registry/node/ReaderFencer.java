@@ -58,10 +58,11 @@ final class ReaderFencer {
     confirmations.clear();
   }
 
-  void runTick(ClusterImage image) {
+  /** Returns true if there are failed readers, and this node's own grants still cover them all. */
+  boolean runTick(ClusterImage image) {
     // Earlier leaders granted only requests that were sent before the takeover.
     if (loop.getNanoTime() - takeoverNanos < LeaseTimes.READER_FENCE_NANOS) {
-      return;
+      return false;
     }
     if (image.epoch() != examinedEpoch) {
       examinedEpoch = image.epoch();
@@ -70,7 +71,7 @@ final class ReaderFencer {
     }
     RegistryMessage.WitnessReport own = witness.report(query, image);
     if (own.fenced().isEmpty()) {
-      return;
+      return !query.processes().isEmpty();
     }
     // The leader's own grants count alone, so it must be among the majority.
     own.fenced().forEach(reader -> confirmations.putIfAbsent(reader, new HashSet<>()));
@@ -80,6 +81,7 @@ final class ReaderFencer {
         connections.computeIfAbsent(address, this::connect).send(MessageCodec.encodeFrame(query));
       }
     }
+    return false;
   }
 
   private void handleReport(RegistryMessage.WitnessReport report) {

@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RegistryNode implements LogListener {
   static final long TICK_NANOS = 50_000_000L;
+  private static final long FENCE_POLL_NANOS = 5_000_000L;
 
   private static final Logger LOG = LoggerFactory.getLogger(RegistryNode.class);
   private static final int MAX_HELD_MESSAGE_COUNT = 8192;
@@ -69,6 +70,7 @@ public final class RegistryNode implements LogListener {
   private @Nullable Address leaderAddress;
   private @Nullable Leader leader;
   private boolean takeoverPending;
+  private boolean fencePollScheduled;
 
   /** Creates a node that also runs the catalog's slow work on {@code loop}. */
   public RegistryNode(
@@ -108,7 +110,7 @@ public final class RegistryNode implements LogListener {
                 leader.submitUnlessPending(command);
               }
             });
-    leaseGranter = new LeaseGranter(state, proposer, history, clock, witness);
+    leaseGranter = new LeaseGranter(loop, state, proposer, history, clock, witness);
     connectedNodes = new ConnectedNodes(loop);
     catalog =
         createCatalog.apply(
@@ -239,11 +241,25 @@ public final class RegistryNode implements LogListener {
     long fencedEpoch = history.advanceFencedEpoch();
     if (leader != null) {
       leader.runTick(fencedEpoch);
-      if (hasConfiguredVoters()) {
-        readerFencer.runTick(getImage());
-      }
+      runFencer();
     } else {
       startTakeover();
+    }
+  }
+
+  /** Writes wait for the fence, so its end is polled more often than the tick. */
+  private void runFencer() {
+    if (leader == null || !hasConfiguredVoters()) {
+      return;
+    }
+    if (readerFencer.runTick(getImage()) && !fencePollScheduled) {
+      fencePollScheduled = true;
+      loop.schedule(
+          FENCE_POLL_NANOS,
+          () -> {
+            fencePollScheduled = false;
+            runFencer();
+          });
     }
   }
 

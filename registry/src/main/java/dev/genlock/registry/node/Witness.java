@@ -54,10 +54,12 @@ final class Witness {
 
   /**
    * Notes a grant under {@code image}. One that shows the process as failed lets it read nothing.
+   * The lease counts from when the request was sent, which was before {@code arrivalNanos}.
    */
-  void recordGrant(ProcessRef process, ClusterImage image) {
+  void recordGrant(ProcessRef process, ClusterImage image, long arrivalNanos) {
     if (isLive(process, image)) {
-      grantNanosByProcess.put(process, loop.getNanoTime());
+      grantNanosByProcess.merge(
+          process, arrivalNanos, (first, second) -> first - second > 0 ? first : second);
     }
   }
 
@@ -72,7 +74,7 @@ final class Witness {
             < changeEpochsByNodeId.getOrDefault(request.nodeId(), snapshotEpoch)) {
       return null;
     }
-    recordGrant(process, image);
+    recordGrant(process, image, loop.getNanoTime());
     return new RegistryMessage.WitnessGrant(
         request.requestId(), settings.address(), settings.registryAddresses().size());
   }
