@@ -11,14 +11,17 @@ package dev.genlock.store.materialization;
  */
 final class BackfillPacer {
   private static final double INITIAL_SHARE = 1 / 32.0;
-  private static final double MAX_SHARE = 1 / 6.0;
+  private static final double MAX_SHARE = 1 / 5.0;
   private static final long RAMP_NANOS = 10_000_000_000L;
 
   /** Longer than the stall of a failover, which must not restart the ramp. */
   private static final long RESET_NANOS = 3_000_000_000L;
 
-  /** Bounds the credit, and the charge for one page, which may include a pause of the process. */
-  private static final long MAX_BURST_NANOS = 4_000_000;
+  /** Enough for the entries that follow a commit which waited for a slow disk sync. */
+  private static final long MAX_CREDIT_NANOS = 16_000_000;
+
+  /** The time of a page may include a pause of the process. */
+  private static final long MAX_CHARGE_NANOS = 4_000_000;
 
   private long rampStartNanos;
   private long refillNanos;
@@ -38,13 +41,13 @@ final class BackfillPacer {
       double rampFraction = Math.min(1, (double) (nowNanos - rampStartNanos) / RAMP_NANOS);
       double share = INITIAL_SHARE + rampFraction * (MAX_SHARE - INITIAL_SHARE);
       creditNanos =
-          Math.min(MAX_BURST_NANOS, creditNanos + (long) (share * (nowNanos - refillNanos)));
+          Math.min(MAX_CREDIT_NANOS, creditNanos + (long) (share * (nowNanos - refillNanos)));
     }
     refillNanos = nowNanos;
     return creditNanos >= 0;
   }
 
   void endPage(long nowNanos) {
-    creditNanos -= Math.min(MAX_BURST_NANOS, nowNanos - refillNanos);
+    creditNanos -= Math.min(MAX_CHARGE_NANOS, nowNanos - refillNanos);
   }
 }

@@ -35,7 +35,7 @@ final class ShardWriter implements Primary.Listener {
   private static final long ENTRY_INTERVAL_PER_PEER_NANOS = 1_000_000;
 
   private static final int UNPACED_PEER_COUNT = 6;
-  private static final int MAX_BACKFILL_PAGES_PER_ENTRY = 6;
+  private static final int MAX_BACKFILL_PAGES_PER_ENTRY = 8;
 
   private final Materializer materializer;
   private final GenerationIndex generations;

@@ -16,7 +16,7 @@ class BackfillPacerTest {
   void shareGrowsWhileBackfillsContinueAndRestartsAfterAnIdlePeriod() {
     assertThat(measureShare(SECOND, MILLISECOND)).isBetween(0.03, 0.05);
     measureShare(10 * SECOND, MILLISECOND);
-    assertThat(measureShare(SECOND, MILLISECOND)).isBetween(0.16, 0.17);
+    assertThat(measureShare(SECOND, MILLISECOND)).isBetween(0.19, 0.21);
 
     nowNanos += 10 * SECOND;
 
@@ -27,7 +27,7 @@ class BackfillPacerTest {
   void slowCommitsDoNotLowerTheShare() {
     measureShare(10 * SECOND, MILLISECOND);
 
-    assertThat(measureShare(SECOND, 15 * MILLISECOND)).isBetween(0.16, 0.17);
+    assertThat(measureShare(5 * SECOND, 40 * MILLISECOND)).isBetween(0.19, 0.21);
   }
 
   @Test
