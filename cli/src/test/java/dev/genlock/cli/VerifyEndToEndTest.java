@@ -36,6 +36,8 @@ class VerifyEndToEndTest {
 
     assertThat(report.get("failures")).isEmpty();
     assertThat(report.at("/call_counts/Read.OK").asLong()).isGreaterThan(100);
+    assertThat(report.at("/call_counts/Load.OK").asLong()).isPositive();
+    assertThat(report.at("/call_counts/SessionCall.OK").asLong()).isPositive();
     List<String> accountedFaults = new ArrayList<>(report.get("skipped_faults").propertyNames());
     report
         .get("rounds")

@@ -50,7 +50,7 @@ final class CallCommand implements Callable<Integer> {
 
   @Option(
       names = "--operator",
-      description = "Also create definitions, promote and roll back. Exactly one process must.")
+      description = "Also define, load, stream, promote and roll back. Exactly one process must.")
   boolean operator;
 
   @Option(names = "--gateway", paramLabel = "URL", description = "Also read through this gateway.")
@@ -95,6 +95,7 @@ final class CallCommand implements Callable<Integer> {
         new CallerGroup(settings, CallerLoad.fromWorkload(workload.readSpec()))) {
       if (operator) {
         callers.startOperator(_ -> {});
+        callers.startPipelines();
       }
       if (gatewayUrl != null) {
         callers.startGatewayReader(gatewayUrl);

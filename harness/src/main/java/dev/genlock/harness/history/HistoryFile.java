@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  * refuses it.
  */
 public final class HistoryFile implements Consumer<Operation>, AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String END_LINE = "{\"end\":true}";
   private static final JsonMapper MAPPER =
       JsonMapper.builder().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();
@@ -41,9 +41,9 @@ public final class HistoryFile implements Consumer<Operation>, AutoCloseable {
     long lineNumber = 1;
     try (BufferedReader input = Files.newBufferedReader(path)) {
       Header header = MAPPER.readValue(Objects.toString(input.readLine(), ""), Header.class);
-      if (header.formatVersion != FORMAT_VERSION) {
+      if (header.formatVersion < 1 || header.formatVersion > FORMAT_VERSION) {
         throw GenlockException.invalidArgument(
-            "%s:1: formatVersion is %d, expected %d"
+            "%s:1: formatVersion is %d, expected 1 to %d"
                 .formatted(path, header.formatVersion, FORMAT_VERSION));
       }
       List<Operation> operations = new ArrayList<>();

@@ -63,6 +63,30 @@ public record Operation(
       @Nullable String manifestId)
       implements Call {}
 
+  /**
+   * A call of a stream writer. The rows of a WRITE are also recorded as a {@link Write}.
+   *
+   * @param session grows with each attempt to open a session
+   * @param position the one that a CHECKPOINT sends, or that an OPEN resumes at
+   */
+  public record SessionCall(Kind kind, int session, long position) implements Call {
+    /** What was asked of the session. */
+    public enum Kind {
+      OPEN,
+      WRITE,
+      CHECKPOINT
+    }
+  }
+
+  /**
+   * An initial load, from the definition of its source to a read of all its keys.
+   *
+   * @param servedRowCount the rows that the view returned with the expected values
+   */
+  public record Load(
+      GenerationName source, boolean readyBeforeSeal, int rowCount, int servedRowCount)
+      implements Call {}
+
   /** A numbered view generation. */
   public record Generation(String view, int number, String fingerprint) {}
 

@@ -20,6 +20,8 @@ public record Violation(Promise promise, String message, @Nullable Operation ope
     P6,
     /** An admitted manifest is served until it is revoked. */
     P7,
+    /** A writer session resumes at its last checkpoint, and fences the one that it replaces. */
+    WRITER_SESSION,
     /** Calls succeed once the faults have ended. */
     LIVENESS
   }

@@ -125,16 +125,20 @@ public record Caller(
   /** Calls the registry until the outcome is known, and records that. A refusal yields empty. */
   public <R> CompletableFuture<Optional<R>> callAdmin(AdminRequest<R> request) {
     long invokeNanos = clock.getAsLong();
-    AdminOptions options =
-        AdminOptions.DEFAULT
-            .withCaller(name)
-            .withIdempotencyKey(name + "-" + Long.toHexString(getRandom().nextLong()));
+    AdminOptions options = createAdminOptions();
     return retryCall(() -> client.callAdminAsync(request, options), ErrorCode::isRetryable)
         .handle(
             (reply, failure) -> {
               recordCall(invokeNanos, describeCall(request, reply), failure);
               return Optional.ofNullable(reply);
             });
+  }
+
+  /** Returns options with a new idempotency key. */
+  AdminOptions createAdminOptions() {
+    return AdminOptions.DEFAULT
+        .withCaller(name)
+        .withIdempotencyKey(name + "-" + Long.toHexString(getRandom().nextLong()));
   }
 
   private static Admin describeCall(AdminRequest<?> request, @Nullable Object reply) {

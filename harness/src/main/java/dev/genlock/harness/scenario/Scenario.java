@@ -66,6 +66,12 @@ public final class Scenario {
     startActor(caller, new Writer(caller, schema, settings, key -> announceKey(caller, key)));
   }
 
+  /** Starts a writer session and initial loads. A history may have one caller that does. */
+  public void startPipelines(Caller caller) {
+    startActor(caller, new StreamJob(caller, schema, settings));
+    startActor(caller, new Loader(caller, schema, settings));
+  }
+
   /** Ends the random calls early, so that no later write conceals a lost one. */
   public void stopRandomCalls() {
     stopped = true;

@@ -32,7 +32,7 @@ public final class ScenarioSchema implements ValueOracle {
         - name: %2$s
           entities: [%1$s]
           timestamp_field: event_time
-          initial_load: none
+          initial_load: %7$s
           max_lag: never
           revision: %3$s
           columns:
@@ -51,14 +51,26 @@ public final class ScenarioSchema implements ValueOracle {
 
   private final String prefix;
   private final List<View> views;
+  private final View loadedView;
 
   /**
    * A view of the scenario.
    *
    * @param maxStalenessSeconds 0 for never
    * @param revised whether each generation has its own generation of the source
+   * @param loaded whether the source needs an initial load
    */
-  record View(String name, String source, String entity, int maxStalenessSeconds, boolean revised) {
+  record View(
+      String name,
+      String source,
+      String entity,
+      int maxStalenessSeconds,
+      boolean revised,
+      boolean loaded) {
+    View(String name, String source, String entity, int maxStalenessSeconds, boolean revised) {
+      this(name, source, entity, maxStalenessSeconds, revised, false);
+    }
+
     GenerationName getSourceGeneration(int generation) {
       return new GenerationName(source, revised ? generation : 1);
     }
@@ -79,6 +91,8 @@ public final class ScenarioSchema implements ValueOracle {
             new View(prefix + "_session", prefix + "_user_stats", prefix + "_user", 3, false),
             new View(prefix + "_demand", prefix + "_zone_stats", prefix + "_zone", 0, false),
             new View(prefix + "_risk", prefix + "_risk_scores", prefix + "_user", 0, true));
+    loadedView =
+        new View(prefix + "_history", prefix + "_exports", prefix + "_user", 0, true, true);
   }
 
   @Override
@@ -119,7 +133,15 @@ public final class ScenarioSchema implements ValueOracle {
     return views;
   }
 
+  /** Returns the view that only the loader uses. It is not among {@link #getViews}. */
+  View getLoadedView() {
+    return loadedView;
+  }
+
   View getView(String name) {
+    if (loadedView.name.equals(name)) {
+      return loadedView;
+    }
     for (View view : views) {
       if (view.name.equals(name)) {
         return view;
@@ -154,7 +176,8 @@ public final class ScenarioSchema implements ValueOracle {
         getRevision(view.getSourceGeneration(generation)),
         view.name,
         view.maxStalenessSeconds == 0 ? "never" : view.maxStalenessSeconds + "s",
-        generation);
+        generation,
+        view.loaded ? "required" : "none");
   }
 
   /** Returns a row in the form that a source writer takes. */

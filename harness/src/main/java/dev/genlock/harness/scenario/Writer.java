@@ -33,6 +33,11 @@ final class Writer implements Actor {
   private final Map<GenerationName, CompletableFuture<SourceWriter>> writers = new HashMap<>();
   private final Map<String, RowWrite> lastRowsBySource = new HashMap<>();
 
+  /** Sends rows as a source writer or a writer session does. */
+  interface Sender {
+    CompletableFuture<Void> send(List<? extends Map<String, ?>> rows);
+  }
+
   /** {@code onKeySaved} receives one key of each acknowledged write. */
   Writer(Caller caller, ScenarioSchema schema, ScenarioSettings settings, LongConsumer onKeySaved) {
     this.onKeySaved = onKeySaved;
@@ -69,6 +74,11 @@ final class Writer implements Actor {
     long key = caller.pickKey(settings.keyCount());
     long leadMicros = caller.getRandom().nextLong(12_000_000);
     return writeRows(view, generation, () -> List.of(createRow(key, leadMicros, false)));
+  }
+
+  /** Writes one row through {@code sender}. The result fails if the write does. */
+  CompletableFuture<Void> writeRow(View view, long key, Sender sender) {
+    return sendRows(view, view.getSourceGeneration(1), List.of(createRow(key, 0, false)), sender);
   }
 
   private CompletableFuture<Void> writeRandomRows() {
@@ -109,26 +119,38 @@ final class Writer implements Actor {
   private CompletableFuture<Void> writeRows(
       View view, int generation, Supplier<List<RowWrite>> createRows) {
     GenerationName source = view.getSourceGeneration(generation);
-    return writers
-        .computeIfAbsent(source, this::openWriter)
+    return getSourceWriter(source)
         .thenCompose(
-            writer -> {
-              List<RowWrite> rows = createRows.get();
-              long invokeNanos = caller.clock().getAsLong();
-              return writer
-                  .writeAsync(
-                      rows.stream()
-                          .map(row -> ScenarioSchema.createRow(source, view.getKeyField(), row))
-                          .toList())
-                  .handle(
-                      (_, failure) -> {
-                        caller.recordCall(invokeNanos, new Write(source, rows), failure);
-                        if (failure == null) {
-                          onKeySaved.accept(rows.getLast().key());
-                        }
-                        return null;
-                      });
+            writer ->
+                sendRows(view, source, createRows.get(), writer::writeAsync)
+                    .handle(
+                        (_, failure) -> {
+                          // Rethrows an exception that is not a failed call.
+                          var _ = Caller.getCode(failure);
+                          return null;
+                        }));
+  }
+
+  /** Sends and records a write. The result fails if the write does. */
+  private CompletableFuture<Void> sendRows(
+      View view, GenerationName source, List<RowWrite> rows, Sender sender) {
+    long invokeNanos = caller.clock().getAsLong();
+    return sender
+        .send(
+            rows.stream()
+                .map(row -> ScenarioSchema.createRow(source, view.getKeyField(), row))
+                .toList())
+        .whenComplete(
+            (_, failure) -> {
+              caller.recordCall(invokeNanos, new Write(source, rows), failure);
+              if (failure == null) {
+                onKeySaved.accept(rows.getLast().key());
+              }
             });
+  }
+
+  CompletableFuture<SourceWriter> getSourceWriter(GenerationName source) {
+    return writers.computeIfAbsent(source, this::openWriter);
   }
 
   /** Waits until the operator has defined the source. */

@@ -28,6 +28,7 @@ import java.util.function.LongSupplier;
 /** The scenario's callers in this process, with their clients and their history file. */
 public final class CallerGroup implements AutoCloseable {
   static final String GATEWAY_READER_ROLE = "http-reader";
+
   private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(90);
 
   private final Settings settings;
@@ -75,6 +76,11 @@ public final class CallerGroup implements AutoCloseable {
     awaitPhase(
         scenario.startOperator(createCaller("operator", historyFile.andThen(observer))),
         "the setup");
+  }
+
+  /** Starts the history's one writer session and its loads, after the operator. */
+  public void startPipelines() {
+    scenario.startPipelines(createCaller("pipelines", historyFile));
   }
 
   public void startGatewayReader(URI gatewayUrl) {

@@ -135,6 +135,7 @@ public final class Verification {
                 settings.maxFaultDuration(),
                 progress);
         callers.startOperator(injector::observeOperatorCall);
+        callers.startPipelines();
         callers.startGatewayReader(cluster.getUrl());
         runPhase(
             failures,

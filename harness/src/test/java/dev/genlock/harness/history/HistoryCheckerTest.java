@@ -13,6 +13,7 @@ import dev.genlock.harness.history.Operation.QuietPeriod;
 import dev.genlock.harness.history.Operation.Read;
 import dev.genlock.harness.history.Operation.RowRead;
 import dev.genlock.harness.history.Operation.RowWrite;
+import dev.genlock.harness.history.Operation.SessionCall.Kind;
 import dev.genlock.harness.history.Operation.Write;
 import dev.genlock.harness.history.Violation.Promise;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -72,6 +73,55 @@ class HistoryCheckerTest {
     read(7, 8, present(1, row(1)));
     read(7, 8, present(1, row(2)));
     assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void acceptsEitherResumePositionAfterACheckpointWithUnknownOutcome() {
+    callSession(4, Kind.OPEN, 1, 0, null);
+    callSession(5, Kind.CHECKPOINT, 1, 1, null);
+    callSession(6, Kind.CHECKPOINT, 1, 2, ErrorCode.OUTCOME_UNKNOWN);
+    callSession(7, Kind.OPEN, 2, 2, null);
+    callSession(8, Kind.CHECKPOINT, 2, 3, ErrorCode.OUTCOME_UNKNOWN);
+    callSession(9, Kind.OPEN, 3, 2, null);
+    callSession(10, Kind.WRITE, 2, 2, ErrorCode.WRITER_FENCED);
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void reportsLostCheckpoint() {
+    callSession(4, Kind.OPEN, 1, 0, null);
+    callSession(5, Kind.CHECKPOINT, 1, 1, null);
+    callSession(6, Kind.OPEN, 2, 0, null);
+    assertThat(check()).containsExactly(Promise.WRITER_SESSION);
+  }
+
+  @Test
+  void reportsReplacedSessionThatIsNotFenced() {
+    callSession(4, Kind.OPEN, 1, 0, null);
+    callSession(5, Kind.OPEN, 2, 0, null);
+    callSession(6, Kind.WRITE, 1, 0, null);
+    assertThat(check()).containsExactly(Promise.WRITER_SESSION);
+  }
+
+  @Test
+  void reportsCheckpointThatPassedAFailedWrite() {
+    callSession(4, Kind.OPEN, 1, 0, null);
+    callSession(5, Kind.WRITE, 1, 0, ErrorCode.OUTCOME_UNKNOWN);
+    callSession(6, Kind.CHECKPOINT, 1, 1, null);
+    assertThat(check()).containsExactly(Promise.WRITER_SESSION);
+  }
+
+  @Test
+  void reportsLoadThatIsReadyEarlyOrIncomplete() {
+    GenerationName source = new GenerationName("exports", 1);
+    add(4, 5, new Operation.Load(source, false, 10, 10), null);
+    add(6, 7, new Operation.Load(source, true, 10, 10), null);
+    add(8, 9, new Operation.Load(source, false, 10, 9), null);
+    assertThat(check()).containsExactlyInAnyOrder(Promise.P4, Promise.P3);
+  }
+
+  private void callSession(int second, Kind kind, int session, long position, ErrorCode error) {
+    add(second, second, new Operation.SessionCall(kind, session, position), error);
   }
 
   @Test
