@@ -3,47 +3,52 @@ package dev.genlock.harness.bench;
 import java.util.function.DoublePredicate;
 
 /**
- * Finds the highest rate that passes a full run. Short probes double or halve the rate until they
- * bracket the limit, and then bisect it. Full runs start just below the best probe and step down
- * until one passes, so the result is a rate that was held and never an interpolation.
+ * Finds the highest rate that passes a full run. Short probes locate the limit roughly, and full
+ * runs then bracket and bisect it, so the result is a rate that was held and never an
+ * interpolation.
  */
 final class CapacitySearch {
-  private static final double BRACKET_RATIO = 1.1;
-  private static final double FIRST_CONFIRMATION_FRACTION = 0.97;
-  private static final int MAX_CONFIRMATION_COUNT = 7;
-  private static final int MAX_DOUBLING_COUNT = 12;
-  private static final int MAX_HALVING_COUNT = 5;
+  private static final double BRACKET_RATIO = 1.11;
+  private static final int MAX_PROBE_COUNT = 16;
+  private static final int MAX_FULL_RUN_COUNT = 8;
+
+  /** Full runs add rollouts and more windows, so they pass at a lower rate than probes. */
+  private static final double FIRST_FULL_RUN_FRACTION = 0.9;
 
   private CapacitySearch() {}
 
-  /** Returns the confirmed rate, or 0 if none passed. */
+  /** Returns the highest rate that passed a full run, or 0 if none did. */
   static double findCapacity(
       double initialRate, DoublePredicate passesProbe, DoublePredicate passesFullRun) {
-    double rate = findProbedLimit(initialRate, passesProbe) * FIRST_CONFIRMATION_FRACTION;
-    for (int attempt = 0; rate > 0 && attempt < MAX_CONFIRMATION_COUNT; attempt++) {
-      double roundedRate = Math.max(1, Math.rint(rate));
-      if (passesFullRun.test(roundedRate)) {
-        return roundedRate;
-      }
-      // The steps grow, because a probe can miss a disturbance that only a far lower rate absorbs.
-      rate *= 0.9 - 0.05 * attempt;
-    }
-    return 0;
+    // One stall fails a short probe, and would send the search far below the limit.
+    DoublePredicate passesEitherProbe = rate -> passesProbe.test(rate) || passesProbe.test(rate);
+    double probedRate = findLimit(initialRate, 2, MAX_PROBE_COUNT, passesEitherProbe);
+    return probedRate == 0
+        ? 0
+        : findLimit(probedRate * FIRST_FULL_RUN_FRACTION, 1.1, MAX_FULL_RUN_COUNT, passesFullRun);
   }
 
-  private static double findProbedLimit(double initialRate, DoublePredicate passesProbe) {
+  /** Steps by a ratio that grows up to 2 until it has a passed and a failed rate, then bisects. */
+  private static double findLimit(
+      double initialRate, double firstStepRatio, int maxTestCount, DoublePredicate passes) {
     double passed = 0;
     double failed = Double.POSITIVE_INFINITY;
-    double rate = initialRate;
-    while (failed / passed > BRACKET_RATIO
-        && rate >= initialRate / (1 << MAX_HALVING_COUNT)
-        && rate <= initialRate * (1 << MAX_DOUBLING_COUNT)) {
-      if (passesProbe.test(rate)) {
+    double stepRatio = firstStepRatio;
+    double rate = Math.rint(initialRate);
+    for (int i = 0;
+        i < maxTestCount && rate > passed && rate < failed && failed / passed > BRACKET_RATIO;
+        i++) {
+      if (passes.test(rate)) {
         passed = rate;
       } else {
         failed = rate;
       }
-      rate = passed == 0 ? rate / 2 : Math.min(rate * 2, Math.sqrt(passed * failed));
+      rate =
+          Math.rint(
+              passed == 0
+                  ? rate / stepRatio
+                  : Double.isInfinite(failed) ? rate * stepRatio : Math.sqrt(passed * failed));
+      stepRatio = Math.min(2, stepRatio * stepRatio);
     }
     return passed;
   }
