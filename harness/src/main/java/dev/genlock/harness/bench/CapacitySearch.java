@@ -21,7 +21,7 @@ final class CapacitySearch {
   static double findCapacity(
       double initialRate, DoublePredicate passesProbe, DoublePredicate passesFullRun) {
     // One stall fails a short probe, and would send the search far below the limit.
-    DoublePredicate passesEitherProbe = rate -> passesProbe.test(rate) || passesProbe.test(rate);
+    DoublePredicate passesEitherProbe = passesProbe.or(passesProbe);
     double probedRate = findLimit(initialRate, 2, MAX_PROBE_COUNT, passesEitherProbe);
     return probedRate == 0
         ? 0

@@ -294,7 +294,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       preambleReceived = true;
       offset = PREAMBLE_BYTES;
     }
-    int firstOffset = offset;
+    long receivedNanos = loop.getNanoTime();
+    int frameCount = 0;
     while (end - offset >= Integer.BYTES && closeReason == null) {
       int length = LittleEndian.getInt(buffer, offset);
       if (length <= 0 || length > MAX_FRAME_BYTES) {
@@ -309,10 +310,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           closeAfterError(error);
         }
         offset += Integer.BYTES + length;
+        frameCount++;
       }
     }
     // Also after a failure, because the handler may hold offsets into the shared buffer.
-    if (offset > firstOffset) {
+    if (frameCount > 0) {
+      loop.recordFrames(frameCount, receivedNanos);
       receiver.onBatchEnd();
     }
     return offset;

@@ -63,7 +63,7 @@ final class StoreIncarnation implements AutoCloseable {
             .join();
     List<EventLoop> readLoops = new ArrayList<>();
     for (int i = 0; i < settings.readThreadCount(); i++) {
-      readLoops.add(network.createLoop("genlock-read-" + i));
+      readLoops.add(network.createModeratedLoop("genlock-read-" + i));
     }
     network.listen(
         new Address(settings.bindHost(), settings.node().peerAddress().port()),
