@@ -57,7 +57,13 @@ final class RowLoader {
     for (int i = 0; i < count; i++) {
       RowTable rows = tables[i].getRows();
       long byteCount = rows.getByteCount();
-      rows.put(hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
+      if (tables[i] instanceof ShardTable.Source) {
+        rows.putUnshared(
+            hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
+      } else {
+        rows.put(
+            hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
+      }
       state.addByteCount(tables[i], rows.getByteCount() - byteCount);
     }
   }

@@ -34,7 +34,10 @@ public abstract sealed class ShardTable {
         : null;
   }
 
-  /** A source generation's newest rows, and the progress of its writers. */
+  /**
+   * A source generation's newest rows, and the progress of its writers. Read loops never read its
+   * rows.
+   */
   public static final class Source extends ShardTable {
     private static final int MAX_ACTIVITY_INTERVALS = 16;
 

@@ -4,23 +4,33 @@ import static dev.genlock.store.table.AddressSpace.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates the records of one table, so that dropping the table frees whole blocks.
  *
  * <p>Records are cut from blocks that grow with the heap. Sizes are rounded up to 8 bytes, and
- * above 256 bytes to one of 16 steps per doubling. A freed record joins the list of its size class,
- * linked through its first 8 bytes. Free records never merge: {@link RowTable} replaces a heap that
- * holds too many of them.
+ * above 256 bytes to one of 16 steps per doubling. A freed record joins the stack of its size
+ * class, which is an array, because following a link in a free record would be a cache miss for
+ * each write. Records that overflow the stack are linked through their first 8 bytes. Free records
+ * never merge: {@link RowTable} replaces a heap that holds too many of them.
  */
 final class RecordHeap {
   private static final int MIN_BLOCK_ORDER = 9;
   private static final int MAX_BLOCK_ORDER = 18;
   private static final int MAX_EXACT_SIZE = 256;
   private static final long[] EMPTY = {};
+  private static final long[][] NO_STACKS = {};
+
+  // A stack starts with its record count and the head of its overflow list.
+  private static final int COUNT_INDEX = 0;
+  private static final int OVERFLOW_INDEX = 1;
+  private static final int STACK_HEADER_LENGTH = 2;
+  private static final int MIN_STACK_LENGTH = 14;
+  private static final int MAX_STACK_LENGTH = 16 * MIN_STACK_LENGTH;
 
   private final TableMemory memory;
-  private long[] freeListsByClass = EMPTY;
+  private long[] @Nullable [] freeStacksByClass = NO_STACKS;
 
   /** Each element is a block's offset, with its order in the low bits. */
   private long[] blocks = EMPTY;
@@ -38,9 +48,14 @@ final class RecordHeap {
   long allocateRecord(int size) {
     int roundedSize = roundSize(size);
     int sizeClass = getSizeClass(roundedSize);
-    if (sizeClass < freeListsByClass.length && freeListsByClass[sizeClass] != 0) {
-      long record = freeListsByClass[sizeClass];
-      freeListsByClass[sizeClass] = MEMORY.get(JAVA_LONG_UNALIGNED, record);
+    long[] stack = sizeClass < freeStacksByClass.length ? freeStacksByClass[sizeClass] : null;
+    if (stack != null && stack[COUNT_INDEX] > 0) {
+      freeBytes -= roundedSize;
+      return stack[STACK_HEADER_LENGTH + (int) --stack[COUNT_INDEX]];
+    }
+    if (stack != null && stack[OVERFLOW_INDEX] != 0) {
+      long record = stack[OVERFLOW_INDEX];
+      stack[OVERFLOW_INDEX] = MEMORY.get(JAVA_LONG_UNALIGNED, record);
       freeBytes -= roundedSize;
       return record;
     }
@@ -56,11 +71,26 @@ final class RecordHeap {
   void freeRecord(long record, int size) {
     int roundedSize = roundSize(size);
     int sizeClass = getSizeClass(roundedSize);
-    if (sizeClass >= freeListsByClass.length) {
-      freeListsByClass = Arrays.copyOf(freeListsByClass, sizeClass + 1);
+    if (sizeClass >= freeStacksByClass.length) {
+      freeStacksByClass = Arrays.copyOf(freeStacksByClass, sizeClass + 1);
     }
-    MEMORY.set(JAVA_LONG_UNALIGNED, record, freeListsByClass[sizeClass]);
-    freeListsByClass[sizeClass] = record;
+    long[] stack = freeStacksByClass[sizeClass];
+    if (stack == null) {
+      stack = new long[MIN_STACK_LENGTH];
+      freeStacksByClass[sizeClass] = stack;
+    }
+    int index = STACK_HEADER_LENGTH + (int) stack[COUNT_INDEX];
+    if (index == MAX_STACK_LENGTH) {
+      MEMORY.set(JAVA_LONG_UNALIGNED, record, stack[OVERFLOW_INDEX]);
+      stack[OVERFLOW_INDEX] = record;
+    } else {
+      if (index == stack.length) {
+        stack = Arrays.copyOf(stack, 2 * index);
+        freeStacksByClass[sizeClass] = stack;
+      }
+      stack[index] = record;
+      stack[COUNT_INDEX]++;
+    }
     freeBytes += roundedSize;
   }
 

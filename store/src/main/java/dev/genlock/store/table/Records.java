@@ -12,7 +12,8 @@ import java.nio.ByteOrder;
 
 /**
  * The layout of a record: a 4-byte header (11 bits of key length, 21 bits of row length), the key
- * and the row. A record is immutable from its publication until it is reclaimed.
+ * and the row. A record that another thread may read is immutable from its publication until it is
+ * reclaimed.
  */
 final class Records {
   static final int HEADER_SIZE = Integer.BYTES;
@@ -49,6 +50,10 @@ final class Records {
       int rowLength) {
     MEMORY.set(JAVA_INT_UNALIGNED, record, rowLength << KEY_LENGTH_BITS | keyLength);
     MemorySegment.copy(key, keyOffset, MEMORY, JAVA_BYTE, record + HEADER_SIZE, keyLength);
+    overwriteRow(record, keyLength, row, rowOffset, rowLength);
+  }
+
+  static void overwriteRow(long record, int keyLength, byte[] row, int rowOffset, int rowLength) {
     MemorySegment.copy(
         row, rowOffset, MEMORY, JAVA_BYTE, record + HEADER_SIZE + keyLength, rowLength);
   }

@@ -101,6 +101,26 @@ public final class RowTable {
   }
 
   /**
+   * Like {@link #put}, for a table that only the owner thread reads. A row of unchanged length is
+   * overwritten in place, which touches no new memory.
+   */
+  public void putUnshared(
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength) {
+    long record = index.findRecord(computePosition(hash), key, keyOffset, keyLength);
+    if (record != 0 && Records.getRowLength(Records.readHeader(record)) == rowLength) {
+      Records.overwriteRow(record, keyLength, row, rowOffset, rowLength);
+    } else {
+      put(hash, key, keyOffset, keyLength, row, rowOffset, rowLength);
+    }
+  }
+
+  /**
    * Copies the key's row to {@code output} if it fits there.
    *
    * @return the row's length, whether or not it was copied, or -1 if the key is absent

@@ -50,7 +50,11 @@ class RowTableTest {
       byte[] key = Arrays.copyOf(encodeKey(id), id % 100 == 0 ? id % 1025 : 8 + id % 13);
       byte[] row = new byte[random.nextInt(step % 5000 == 0 ? 1 << 20 : 50 + step / 300)];
       random.nextBytes(row);
-      putRow(key, row);
+      if (step % 2 == 0) {
+        putRow(key, row);
+      } else {
+        table.putUnshared(computeHash(key), key, 0, key.length, row, 0, row.length);
+      }
       expected.put(ByteBuffer.wrap(key), row);
       if (step % 500 == 0) {
         memory.reclaim();
@@ -159,6 +163,19 @@ class RowTableTest {
     }
     assertThat(memory.getUsedBytes()).isLessThan(2 * table.getByteCount());
     assertThat(getRow(encodeKey(77))).hasSize(256);
+  }
+
+  @Test
+  void overwritesReuseMoreRecordsThanAFreeStackHolds() {
+    fillTable(3000, 64);
+    fillTable(3000, 64);
+    reclaimAll();
+    long usedBytes = memory.getUsedBytes();
+    for (int pass = 0; pass < 10; pass++) {
+      fillTable(3000, 64);
+      reclaimAll();
+    }
+    assertThat(memory.getUsedBytes()).isEqualTo(usedBytes);
   }
 
   @Test
