@@ -195,7 +195,10 @@ final class FakeNode {
       ClientRequest request = MessageCodec.decodeFrame(frame, 0, frame.length, ClientRequest.class);
       cluster.requests.add(request.body());
       ClientReply.Body scripted = cluster.script.apply(request.body());
-      reply(request.requestId(), scripted != null ? scripted : answer(request.body()));
+      ClientReply.Body body = scripted != null ? scripted : answer(request.body());
+      deliver(
+          MessageCodec.encodeFrame(new ClientReply(request.requestId(), body)),
+          request.body() instanceof ClientRequest.Write ? replyDelayMillis * 1_000_000 : 0);
     }
 
     private ClientReply.Body answer(ClientRequest.Body body) {

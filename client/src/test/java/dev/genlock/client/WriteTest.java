@@ -104,6 +104,20 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
+  void sendsLaterCallsWhileEarlierOnesAwaitTheirCommit() {
+    SourceWriter writer = openWriter();
+    awaitResult(writer.writeAsync(List.of(createRow(1, 0))));
+    getNode("a").replyDelayMillis = 100;
+
+    for (int call = 0; call < 6; call++) {
+      var unused = writer.writeAsync(List.of(createRow(1, 0)));
+      loop.runForMillis(3);
+    }
+
+    assertThat(getNode("a").savedWrites).hasSize(7);
+  }
+
+  @Test
   void sendsNothingIfOneRowIsInvalid() {
     SourceWriter writer = openWriter();
     loop.wallClockErrorMicros = TimeUnit.HOURS.toMicros(1);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,6 +137,34 @@ class DiskStorageTest {
     assertThat(recoverState(directory).get(2)).containsExactly("checkpoint 1 h");
     assertThat(listFiles(directory, ".log")).hasSizeLessThan(9);
     assertThat(listFiles(directory, ".checkpoint")).hasSize(2);
+  }
+
+  @Test
+  void reusedSegmentsNeverRecoverTheirOldRecords() throws IOException {
+    boolean endedInOldContent = false;
+    int index = 0;
+    for (int restart = 0; restart < 30; restart++) {
+      List<String> expected = new ArrayList<>();
+
+      try (DiskFixture fixture = new DiskFixture(directory)) {
+        // Entries of one size put old and new records at the same offsets.
+        for (int count = 0; count < 12; count++) {
+          fixture.appendEntry(1, ++index, "%200d".formatted(index));
+        }
+        fixture.writeCheckpoint(1, index, "h");
+        expected.add("checkpoint " + index + " h");
+        for (int count = 0; count <= restart % 7; count++) {
+          fixture.appendEntry(1, ++index, "%200d".formatted(index));
+          expected.add("%d %200d".formatted(index, index));
+        }
+      }
+      Path lastSegment = listFiles(directory, ".log").getLast();
+      long segmentBytes = Files.size(lastSegment);
+      assertThat(recoverState(directory).get(1)).isEqualTo(expected);
+      endedInOldContent |= Files.size(lastSegment) < segmentBytes;
+    }
+    assertThat(endedInOldContent).isTrue();
+    assertThat(listFiles(directory, ".spare")).hasSizeLessThanOrEqualTo(6);
   }
 
   @Test

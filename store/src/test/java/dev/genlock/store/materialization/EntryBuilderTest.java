@@ -161,6 +161,21 @@ class EntryBuilderTest {
     }
   }
 
+  @Test
+  void byteCountsFollowWritesAndDrops() {
+    startView();
+    for (int time = 1; time <= 20; time++) {
+      write(OLD_SOURCE_ID, time % 7, time, 60);
+    }
+    assertThat(state.getViewByteCount())
+        .isPositive()
+        .isEqualTo(state.findTable(VIEW_ID).getRows().getByteCount());
+    commit(() -> builder.addCommand(new TableCommand(TableCommand.Kind.DROP_TABLE, VIEW_ID, 0, 0)));
+    assertThat(state.getViewByteCount()).isZero();
+    assertThat(state.getSourceByteCount())
+        .isEqualTo(state.findTable(OLD_SOURCE_ID).getRows().getByteCount());
+  }
+
   private ShardState createState() {
     return new ShardState(1, memory, new SplittableRandom(1).split(), true);
   }
