@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointFile {
   /** Small syncs keep the log's sync from queueing behind one large writeback. */
-  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
 
   private final DataDirectory directory;
   private final long fileId;

@@ -314,8 +314,8 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
       return;
     }
     long startPosition = index.getStartPosition();
-    // The log grows back to its limit, and by two segments more before the next deletion.
-    long segmentLimit = index.getWeightLimit(minLogWeight) / segmentWeight + 2;
+    // The log grows back to its limit, and by up to two thirds more during the next checkpoints.
+    long segmentLimit = index.getWeightLimit(minLogWeight) * 5 / 3 / segmentWeight + 1;
     int spareLimit = (int) Math.max(1, segmentLimit - index.listSegmentPositions().size());
     Runnable deletion =
         () -> {

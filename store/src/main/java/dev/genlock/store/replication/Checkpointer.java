@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * log's growth, which spreads their CPU and disk time and still outruns the log.
  */
 final class Checkpointer {
-  private static final int LOG_RATE_MULTIPLE = 3;
+  private static final double LOG_RATE_MULTIPLE = 1.5;
   private static final long MIN_BYTES_PER_TICK = 512 << 10;
 
   private final ReplicaContext context;
@@ -38,7 +38,8 @@ final class Checkpointer {
   void tick() {
     bytesPerTick =
         Math.max(
-            MIN_BYTES_PER_TICK, LOG_RATE_MULTIPLE * (context.appendedBytes - lastAppendedBytes));
+            MIN_BYTES_PER_TICK,
+            (long) (LOG_RATE_MULTIPLE * (context.appendedBytes - lastAppendedBytes)));
     lastAppendedBytes = context.appendedBytes;
     if (job != null && job.isCurrent()) {
       return;
