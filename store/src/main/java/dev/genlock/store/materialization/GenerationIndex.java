@@ -41,6 +41,7 @@ final class GenerationIndex {
   private final ArrayDeque<Integer> unfencedViewIds = new ArrayDeque<>();
   private boolean unknownViewsAreFenced;
   private long wholeImageCount;
+private int compilingCount;
 
   /** A source generation and the older ones that its writes feed. */
   record Source(
@@ -81,6 +82,10 @@ final class GenerationIndex {
 
   Collection<View> getViews() {
     return views.values();
+  }
+
+  boolean isCompiling() {
+    return compilingCount > 0;
   }
 
   /** Returns whether no lease can still admit a read of the view. */
@@ -186,9 +191,11 @@ final class GenerationIndex {
     if (replaced != null) {
       view.evaluator = replaced.evaluator;
     } else {
-      compiler.compile(
+      compilingCount++;
+compiler.compile(
           generation.definition(),
           transform -> {
+compilingCount--;
             View current = views.get(generation.id());
             if (current != null) {
               current.evaluator = transform.createEvaluator();

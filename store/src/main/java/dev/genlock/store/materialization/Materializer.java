@@ -95,6 +95,11 @@ public final class Materializer {
     }
   }
 
+  /** Returns whether a view of the image still lacks its compiled transform. */
+  public boolean isCompiling() {
+    return generations.isCompiling();
+  }
+
   /**
    * Runs {@code task}, which submits a write of {@code byteCount} bytes, on the loop in time for
    * the next round. Unlike {@link EventLoop#execute}, it does not wake a busy node's loop.

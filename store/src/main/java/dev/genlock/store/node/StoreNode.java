@@ -1,5 +1,7 @@
 package dev.genlock.store.node;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.protocol.control.NodeMessage;
@@ -34,7 +36,8 @@ import java.util.function.Consumer;
  * the node by stopping its loops.
  */
 public final class StoreNode {
-  private static final int RECLAIM_STEPS_PER_TICK = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
+private static final int RECLAIM_STEPS_PER_TICK = 5;
 
   private final StoreNodeSettings settings;
   private final Host host;
@@ -44,6 +47,7 @@ public final class StoreNode {
   private final Materializer materializer;
   private final ReshardParticipant resharding;
   private final ClientService clients;
+private boolean hasCompiledFirstImage;
 
   /**
    * The environment of a node.
@@ -144,7 +148,11 @@ public final class StoreNode {
           switch (message) {
             case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
             case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
-            default -> replicas.receive(sender, message);
+            default -> {
+              if (mayJoinShards()) {
+                replicas.receive(sender, message);
+              }
+            }
           }
         });
   }
@@ -158,6 +166,18 @@ public final class StoreNode {
   public void announceStop(String reason) {
     session.send(
         new NodeMessage.Stopped(settings.nodeId(), session.getSelf().incarnation(), reason));
+  }
+
+  /**
+   * A new process ignores its peers, which repeat their messages, until it has compiled the
+   * transforms of its first image. Otherwise it would be made a primary that cannot write yet.
+   */
+  private boolean mayJoinShards() {
+    if (!hasCompiledFirstImage && session.getImage().epoch() > 0 && !materializer.isCompiling()) {
+      hasCompiledFirstImage = true;
+      LOG.info("compiled the transforms of epoch {}; joining shards", session.getImage().epoch());
+    }
+    return hasCompiledFirstImage;
   }
 
   private void tick() {
