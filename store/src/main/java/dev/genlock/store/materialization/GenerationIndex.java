@@ -41,7 +41,7 @@ final class GenerationIndex {
   private final ArrayDeque<Integer> unfencedViewIds = new ArrayDeque<>();
   private boolean unknownViewsAreFenced;
   private long wholeImageCount;
-private int compilingCount;
+  private int compilingCount;
 
   /** A source generation and the older ones that its writes feed. */
   record Source(
@@ -192,10 +192,10 @@ private int compilingCount;
       view.evaluator = replaced.evaluator;
     } else {
       compilingCount++;
-compiler.compile(
+      compiler.compile(
           generation.definition(),
           transform -> {
-compilingCount--;
+            compilingCount--;
             View current = views.get(generation.id());
             if (current != null) {
               current.evaluator = transform.createEvaluator();

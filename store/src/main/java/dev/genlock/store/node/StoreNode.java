@@ -1,7 +1,5 @@
 package dev.genlock.store.node;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.protocol.control.NodeMessage;
@@ -29,6 +27,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One incarnation of a store node. All of its state belongs to one protocol loop; only reads run on
@@ -37,7 +37,7 @@ import java.util.function.Consumer;
  */
 public final class StoreNode {
   private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
-private static final int RECLAIM_STEPS_PER_TICK = 5;
+  private static final int RECLAIM_STEPS_PER_TICK = 5;
 
   private final StoreNodeSettings settings;
   private final Host host;
@@ -47,7 +47,7 @@ private static final int RECLAIM_STEPS_PER_TICK = 5;
   private final Materializer materializer;
   private final ReshardParticipant resharding;
   private final ClientService clients;
-private boolean hasCompiledFirstImage;
+  private boolean hasCompiledFirstImage;
 
   /**
    * The environment of a node.
