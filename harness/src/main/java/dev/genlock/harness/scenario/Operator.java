@@ -179,7 +179,19 @@ final class Operator implements Actor {
             .callAdmin(new Apply(List.of(file)))
             .thenAccept(
                 reply -> {
-                  int number = reply.orElseThrow().views().getFirst().generation();
+                  int number =
+                      reply
+                          .orElseThrow(
+                              () ->
+                                  new IllegalStateException(
+                                      "the definition of "
+                                          + view.name()
+                                          + "@"
+                                          + generation
+                                          + " was refused; the history has the error code"))
+                          .views()
+                          .getFirst()
+                          .generation();
                   if (number != generation) {
                     throw new IllegalStateException(
                         view.name() + " got generation " + number + ", expected " + generation);

@@ -118,6 +118,23 @@ class DefinitionTest extends CatalogFixture {
   }
 
   @Test
+  void runningBackfillReservesOnlyTheRowsThatItHasNotWritten() {
+    applyAndBackfill(formatPrep(1));
+    saveRow(1, getNow()).getFirst().rowCount = 100_000;
+    advanceTime(MINUTE);
+    BeginLoad load = new BeginLoad("stats", 1, 1, 0);
+    long availableBytes = call(load).availableBytes();
+
+    apply(formatPrep(60));
+    assertThat(call(load).availableBytes()).isLessThan(availableBytes);
+
+    // The fake nodes now report every row of the view, and unchanged memory use.
+    advanceTime(MINUTE);
+    assertThat(getState("prep", 2)).isEqualTo(BACKFILLING);
+    assertThat(call(load).availableBytes()).isEqualTo(availableBytes);
+  }
+
+  @Test
   void sourcesShareAKeyspaceOnlyIfTheirKeysAreEqual() {
     apply(formatPrep(1));
     apply(SOURCE.replace("stats", "orders"));

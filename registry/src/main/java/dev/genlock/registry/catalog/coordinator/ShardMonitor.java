@@ -2,7 +2,9 @@ package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.transport.EventLoop;
@@ -13,6 +15,7 @@ import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +44,7 @@ final class ShardMonitor {
 
   private final Leader leader;
   private final SortedMap<Integer, Long> rowCounts = new TreeMap<>();
+  private final SortedMap<Integer, Long> backfilledRowCounts = new TreeMap<>();
 
   /** The keyspaces whose sources are being surveyed, with the survey that is due afterwards. */
   private final Map<Set<Integer>, SourceSurvey> nextSurveys = new HashMap<>();
@@ -121,7 +125,8 @@ final class ShardMonitor {
     rowCounts.keySet().retainAll(leader.host.getImage().sources().keySet());
     SortedMap<Integer, Long> nonZeroCounts = new TreeMap<>(rowCounts);
     nonZeroCounts.values().removeIf(rowCount -> rowCount == 0);
-    return new MemoryReport(freeBytes, nonZeroCounts);
+    return new MemoryReport(freeBytes, nonZeroCounts)
+        .withBackfilledRows(leader.createEditor(), backfilledRowCounts);
   }
 
   /** Commits the part of {@code evidence} that changes the replicated progress, if any does. */
@@ -162,9 +167,21 @@ final class ShardMonitor {
     if (leader.isClosed()) {
       return;
     }
+    List<Integer> backfillingIds =
+        leader.host.getImage().views().values().stream()
+            .filter(view -> view.state() == GenerationState.BACKFILLING)
+            .map(ViewGeneration::id)
+            .toList();
+    backfilledRowCounts.keySet().retainAll(new HashSet<>(backfillingIds));
     var _ =
-        survey(ShardSurvey.Scope.ofSources(null))
-            .thenCompose(this::recordEvidence)
+        survey(new ShardSurvey.Scope(null, backfillingIds, false, false, List.of()))
+            .thenCompose(
+                evidence -> {
+                  evidence
+                      .views()
+                      .forEach(view -> backfilledRowCounts.put(view.viewId(), view.rowCount()));
+                  return recordEvidence(evidence);
+                })
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Adds up the memory that new rows need on each store node, and refuses what does not fit. */
@@ -31,13 +32,26 @@ final class MemoryEstimator {
     this.editor = editor;
     this.report = report;
     for (ViewGeneration view : editor.image.views.getAll().values()) {
-      if (view.state() == GenerationState.BACKFILLING
-          && !editor.backfilledEpochs.containsKey(view.id())) {
+      if (isRunning(view)) {
         addBackfill(view);
       }
     }
     reservedByNode.putAll(requiredByNode);
     requiredByNode.clear();
+  }
+
+  /** Implements {@link MemoryReport#withBackfilledRows}. */
+  SortedMap<String, Long> creditBackfilledRows(Map<Integer, Long> rowCountsByViewId) {
+    rowCountsByViewId.forEach(
+        (viewId, rowCount) -> {
+          ViewGeneration view = editor.image.views.find(viewId);
+          if (view != null && isRunning(view)) {
+            addViewRows(view, Math.min(rowCount, report.getRowCount(view.sourceId())));
+          }
+        });
+    SortedMap<String, Long> freeBytes = new TreeMap<>(report.freeBytes());
+    freeBytes.replaceAll((nodeId, bytes) -> bytes + requiredByNode.getOrDefault(nodeId, 0L));
+    return freeBytes;
   }
 
   /** Adds a row for each row of the view's source, and returns the bytes over all replicas. */
@@ -85,6 +99,11 @@ final class MemoryEstimator {
                         getAvailableBytes(nodeId) >> 20));
           }
         });
+  }
+
+  private boolean isRunning(ViewGeneration view) {
+    return view.state() == GenerationState.BACKFILLING
+        && !editor.backfilledEpochs.containsKey(view.id());
   }
 
   private long getAvailableBytes(String nodeId) {

@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.Map;
 import java.util.SortedMap;
 
 /**
@@ -9,6 +11,16 @@ import java.util.SortedMap;
  * @param rowCounts by the id of each source generation
  */
 public record MemoryReport(SortedMap<String, Long> freeBytes, SortedMap<Integer, Long> rowCounts) {
+  /**
+   * Counts the rows that running backfills have written as free. Each such backfill reserves its
+   * whole size, which includes them.
+   */
+  public MemoryReport withBackfilledRows(
+      CatalogEditor editor, Map<Integer, Long> rowCountsByViewId) {
+    return new MemoryReport(
+        new MemoryEstimator(editor, this).creditBackfilledRows(rowCountsByViewId), rowCounts);
+  }
+
   public long getRowCount(int sourceId) {
     return rowCounts.getOrDefault(sourceId, 0L);
   }
