@@ -349,6 +349,7 @@ class GatewayServerTest {
       textBlock =
           """
           /v1/vectors => {'deployment': => invalid JSON at line 1
+          /v1/vectors => {'entities':[{'a':NaN}]} => write it in quotes, or write null
           /v1/vectors => [] => expected an object
           /v1/vectors => {'deployment':'a','manifest':'b'} => field entities is missing
           /v1/vectors => {'deployment':'a','manifest':'b','entities':[null]} => entities contains null

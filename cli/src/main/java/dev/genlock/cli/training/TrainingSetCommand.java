@@ -95,13 +95,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
                 Set.copyOf(nullTexts),
                 outputFile,
                 manifestCopy));
-    for (TrainingSetResult.Feature feature : result.features()) {
-      if (feature.statusCounts().getOrDefault(FeatureStatus.PRESENT, 0L) == 0) {
-        output.printMessage(
-            "warning: %s has no value in any row: %s"
-                .formatted(feature.name(), feature.statusCounts()));
-      }
-    }
+    result.warnings().forEach(warning -> output.printMessage("warning: " + warning));
     output.printResult(result, () -> formatResult(result, manifestCopy));
     return ExitCodes.SUCCESS;
   }

@@ -53,6 +53,9 @@ public final class JsonCodec {
 
   /** Parses {@code json}, or throws INVALID_ARGUMENT with the line, field and cause. */
   public static <T> T read(byte[] json, Class<T> type) {
+    if (json.length == 0) {
+      throw GenlockException.invalidArgument("expected JSON, but found no text");
+    }
     try {
       T value = MAPPER.readValue(json, type);
       if (value == null) {
@@ -101,7 +104,9 @@ public final class JsonCodec {
     }
     // The parser appends the location of an unclosed bracket, with the name of one of its options.
     return Objects.toString(exception.getOriginalMessage())
-        .replaceFirst(" \\([^(]* at \\[Source: .*", "");
+        .replaceFirst(" \\([^(]* at \\[Source: .*", "")
+        .replaceFirst(
+            ": enable `\\w+\\.ALLOW_NON_NUMERIC_NUMBERS`.*", "; write it in quotes, or write null");
   }
 
   private static String describeType(Class<?> type) {

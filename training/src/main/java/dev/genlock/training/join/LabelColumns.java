@@ -1,5 +1,6 @@
 package dev.genlock.training.join;
 
+import static dev.genlock.core.error.GenlockException.formatValue;
 import static java.util.stream.Collectors.joining;
 
 import dev.genlock.core.definition.ValueType;
@@ -36,14 +37,23 @@ final class LabelColumns {
         ELSE 'VARCHAR'
       END""";
 
+  /** Yields a value that is not a number, if most values consist of digits and separators. */
+  @SuppressWarnings("InlineFormatString")
+  private static final String FIND_NON_NUMBER =
+      """
+      SELECT min(%1$s) FILTER (try_cast(%1$s AS DOUBLE) IS NULL) AS example FROM %2$s
+      HAVING example IS NOT NULL
+        AND 2 * count_if(regexp_full_match(%1$s, '[-+]?[0-9][0-9.,\\pZ]*')) > count(%1$s)""";
+
   private LabelColumns() {}
 
-  /** Requires {@code entities} to have at least one other column. */
+  /** Requires {@code entities} to have at least one other column. Adds to {@code warnings}. */
   static Selection createSelection(
-      DuckDatabase database, EntityRows entities, Set<String> nullTexts) throws SQLException {
+      DuckDatabase database, EntityRows entities, Set<String> nullTexts, List<String> warnings)
+      throws SQLException {
     return entities.getFiles().stream().allMatch(DataFiles::isParquet)
         ? selectParquet(entities)
-        : selectText(database, entities, nullTexts);
+        : selectText(database, entities, nullTexts, warnings);
   }
 
   private static Selection selectParquet(EntityRows entities) {
@@ -60,7 +70,8 @@ final class LabelColumns {
 
   /** Reads the files again with the same reader, so that it skips the same lines. */
   private static Selection selectText(
-      DuckDatabase database, EntityRows entities, Set<String> nullTexts) throws SQLException {
+      DuckDatabase database, EntityRows entities, Set<String> nullTexts, List<String> warnings)
+      throws SQLException {
     List<String> names = entities.getOtherColumns();
     List<Field> fields = new ArrayList<>(names.stream().map(Field::createUntyped).toList());
     fields.addAll(entities.getFields());
@@ -78,7 +89,20 @@ final class LabelColumns {
       database.runQuery(
           "SELECT " + INFER_TYPE.formatted(column) + " FROM " + TABLE,
           row -> columns.add(new Selection.Column(name, column + "::" + row.getString(1))));
+      warnIfMostlyNumbers(database, name, column, warnings);
     }
     return new Selection(TABLE, columns);
+  }
+
+  /** A label such as {@code 1,5} or {@code n/a} turns a whole column of numbers into text. */
+  private static void warnIfMostlyNumbers(
+      DuckDatabase database, String name, String column, List<String> warnings)
+      throws SQLException {
+    database.runQuery(
+        FIND_NON_NUMBER.formatted(column, TABLE),
+        row ->
+            warnings.add(
+                "column %s is text, because %s is not a number such as -1234.5; correct it, or use --null-value"
+                    .formatted(formatValue(name), formatValue(row.getString(1)))));
   }
 }

@@ -7,6 +7,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestFeature;
+import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
@@ -74,19 +75,26 @@ public final class TrainingSetBuilder {
     int lookupsPerRow = sources.stream().mapToInt(s -> listKeyFields(s).size()).max().orElse(1);
     EntityRows entities = new EntityRows(database, request, lookupsPerRow);
     List<Selection> selections = new ArrayList<>(List.of(entities.writeTable(database)));
+    List<String> warnings = new ArrayList<>();
     if (!entities.getOtherColumns().isEmpty()) {
-      selections.add(LabelColumns.createSelection(database, entities, request.nullTexts()));
+      selections.add(
+          LabelColumns.createSelection(database, entities, request.nullTexts(), warnings));
     }
     String query = createQuery(selections);
     for (SourceUse source : sources) {
       joinSource(source, entities);
     }
     writeOutputs(query, entities.getRowCount());
+    List<TrainingSetResult.Feature> features =
+        manifest.features().stream().map(feature -> getView(feature).summarize(feature)).toList();
+    for (TrainingSetResult.Feature feature : features) {
+      if (feature.statusCounts().getOrDefault(FeatureStatus.PRESENT, 0L) == 0) {
+        warnings.add(
+            "%s has no value in any row: %s".formatted(feature.name(), feature.statusCounts()));
+      }
+    }
     return new TrainingSetResult(
-        entities.getRowCount(),
-        historyRowCount.sum(),
-        manifest.id(),
-        manifest.features().stream().map(feature -> getView(feature).summarize(feature)).toList());
+        entities.getRowCount(), historyRowCount.sum(), manifest.id(), features, warnings);
   }
 
   private void checkOutputs(List<SourceUse> sources) throws IOException {

@@ -103,6 +103,25 @@ class TrainingSetBuilderTest {
   }
 
   @Test
+  void numericLabelsThatBecomeTextAreReported() throws Exception {
+    TrainingSetResult result =
+        build(
+            "entities.csv",
+            """
+            id;event_time;tip;minutes;zip;note;day
+            1;2020-01-01 10:00;1,5;3;007;late;2020-01-01
+            1;2020-01-01 10:00;2,5;n/a;010;2;2020-01-02
+            1;2020-01-01 10:00;3,5;4;011;cold;2020-01-03
+            """);
+
+    assertThat(result.warnings())
+        .satisfiesExactly(
+            warning -> assertThat(warning).startsWith("column \"tip\" is text, because \"1,5\""),
+            warning ->
+                assertThat(warning).startsWith("column \"minutes\" is text, because \"n/a\""));
+  }
+
+  @Test
   void jsonLabelsAreCopied() throws Exception {
     build(
         "entities.jsonl", "{\"id\": \"1\", \"event_time\": \"2020-01-01 10:00\", \"tip\": 1.5}\n");
