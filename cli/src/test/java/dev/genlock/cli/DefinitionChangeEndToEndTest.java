@@ -192,6 +192,8 @@ class DefinitionChangeEndToEndTest extends CheckedClusterTest {
     cluster.runForJson("promote", name, flexible);
     String[] keys = {"pickup_zone_id=7", "dropoff_zone_id=8"};
     assertThat(readVector(flexible, keys)).isEqualTo("@1 90, @1 10");
+    assertThat(cluster.runCommand("get", name, flexible, keys[0], keys[1]).stdout())
+        .contains("pickup=" + name + "@1:wait", "dropoff=" + name + "@1:wait");
 
     cluster.runForJson("promote", name + "@2");
     assertThat(readVector(flexible, keys)).isEqualTo("@2 180, @2 20");

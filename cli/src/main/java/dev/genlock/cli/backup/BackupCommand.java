@@ -43,9 +43,7 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     BackupIndex index;
-    try (GenlockClient client =
-            GenlockClient.connect(
-                gatewayOptions.fetchStoreAddresses(), gatewayOptions.getClientOptions());
+    try (GenlockClient client = gatewayOptions.connectToStores();
         RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       index = writeBackup(client, bar);
     }

@@ -68,9 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
         directory.readRows(source.table(), _ -> {});
         bar.addRows(source.rowCount());
       }
-      try (GenlockClient client =
-          GenlockClient.connect(
-              gatewayOptions.fetchStoreAddresses(), gatewayOptions.getClientOptions())) {
+      try (GenlockClient client = gatewayOptions.connectToStores()) {
         client.callAdmin(
             new AdminRequest.BeginRestore(index.id(), catalog, skippedGenerationCount));
         bar.startPhase("Writing", index.countRows());

@@ -1,6 +1,7 @@
 package dev.genlock.cli.command;
 
 import dev.genlock.client.ClientOptions;
+import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.cluster.ClusterOptions;
 import java.util.List;
@@ -26,20 +27,16 @@ public final class GatewayOptions {
     return client;
   }
 
-  /**
-   * Returns the default options with this command's credentials, for {@code GenlockClient.connect}.
-   */
-  public ClientOptions getClientOptions() {
-    return ClientOptions.DEFAULT.withCredentials(getClient().getCredentials());
-  }
-
-  /** Returns the store nodes' client addresses, for {@code GenlockClient.connect}. */
-  public List<Address> fetchStoreAddresses() {
-    return getClient()
-        .get("/v1/cluster")
-        .path("store_nodes")
-        .valueStream()
-        .map(node -> Address.parse(node.path("address").asString()))
-        .toList();
+  /** Connects to the store nodes that the gateway lists, with this command's credentials. */
+  public GenlockClient connectToStores() {
+    List<Address> addresses =
+        getClient()
+            .get("/v1/cluster")
+            .path("store_nodes")
+            .valueStream()
+            .map(node -> Address.parse(node.path("address").asString()))
+            .toList();
+    return GenlockClient.connect(
+        addresses, ClientOptions.DEFAULT.withCredentials(getClient().getCredentials()));
   }
 }

@@ -32,6 +32,11 @@ public final class Output {
   @Option(names = "--json", description = "Print the result, or the error, as JSON on stdout.")
   private boolean json;
 
+  /** Returns text such as "1 row" or "2 rows". */
+  public static String formatCount(long count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
+  }
+
   public boolean isJson() {
     return json;
   }

@@ -1,6 +1,7 @@
 package dev.genlock.cli.definition;
 
 import dev.genlock.cli.command.ByteSizes;
+import dev.genlock.cli.command.Output;
 import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import java.util.List;
@@ -38,11 +39,10 @@ final class DefinitionsReport {
       return text + "No new generations.";
     }
     return text
-        + "%s %d new generation%s. Estimated memory: %s of %s free."
+        + "%s %s. Estimated memory: %s of %s free."
             .formatted(
                 applied ? "Registered" : "Would register",
-                newCount,
-                newCount == 1 ? "" : "s",
+                Output.formatCount(newCount, "new generation"),
                 ByteSizes.format(reply.requiredBytes()),
                 ByteSizes.format(reply.availableBytes()));
   }

@@ -9,6 +9,6 @@ final class CoverageOption {
       names = "--min-coverage",
       paramLabel = "RATIO",
       description =
-          "The lowest accepted ratio of fresh rows, new generation to replaced one. Default: 0.9.")
+          "The lowest accepted ratio of fresh rows, new generation to replaced one. Default: 0.9 for promote, and no check for admit.")
   @Nullable Double minCoverage;
 }

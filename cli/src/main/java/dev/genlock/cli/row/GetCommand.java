@@ -98,8 +98,9 @@ public final class GetCommand extends GatewayCommand {
         JsonNode value = vector.path("values").path(index);
         table.addRow(
             keys,
-            "%s@%d:%s"
+            "%s%s@%d:%s"
                 .formatted(
+                    feature.hasNonNull("alias") ? feature.path("alias").asString() + "=" : "",
                     feature.path("view").asString(),
                     feature.path("generation").asInt(),
                     feature.path("name").asString()),

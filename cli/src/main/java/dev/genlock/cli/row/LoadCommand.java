@@ -92,9 +92,7 @@ public final class LoadCommand implements Callable<Integer> {
             createdTimeColumn,
             Set.copyOf(nullTexts));
     LoadResult result;
-    try (GenlockClient client =
-            GenlockClient.connect(
-                gatewayOptions.fetchStoreAddresses(), gatewayOptions.getClientOptions());
+    try (GenlockClient client = gatewayOptions.connectToStores();
         LoadProgressBar bar = new LoadProgressBar()) {
       result =
           FileLoader.loadFiles(
@@ -120,22 +118,18 @@ public final class LoadCommand implements Callable<Integer> {
         new StringBuilder(
             "Loaded %s from %s into %s, and sealed the load.%n"
                 .formatted(
-                    formatCount(result.rowCount(), "row"),
-                    formatCount(result.fileCount(), "file"),
+                    Output.formatCount(result.rowCount(), "row"),
+                    Output.formatCount(result.fileCount(), "file"),
                     generation));
     if (mode == LoadMode.REPLACE) {
       text.append(
           "Deleted %s that the files lack.%n"
-              .formatted(formatCount(result.deletedRowCount(), "stored row")));
+              .formatted(Output.formatCount(result.deletedRowCount(), "stored row")));
     }
     if (!result.ignoredColumns().isEmpty()) {
       text.append("Ignored the columns that the source does not declare: ");
       text.append(String.join(", ", result.ignoredColumns()).replaceAll("\\p{Cntrl}", " "));
     }
     return text.toString();
-  }
-
-  private static String formatCount(long count, String noun) {
-    return count + " " + noun + (count == 1 ? "" : "s");
   }
 }

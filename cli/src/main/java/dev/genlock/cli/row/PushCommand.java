@@ -84,11 +84,10 @@ public final class PushCommand extends GatewayCommand {
     output.printResult(
         reply,
         () ->
-            "%s %d row%s to %s."
+            "%s %s to %s."
                 .formatted(
                     dryRun ? "Would save" : "Saved",
-                    rowCount,
-                    rowCount == 1 ? "" : "s",
+                    Output.formatCount(rowCount, "row"),
                     generation));
   }
 
