@@ -53,3 +53,16 @@ The first `TransferLimit` counted with `peekData`, and its test showed that noth
 
 Jazzer ran 6,340,636 inputs in 201 s on `DecoderFuzzTarget` and found nothing. It does not reach the read frame parser, which needs a running node;
 3,000 seeded mutations cover that. 40 requests of each administrative kind with boundary values caused no internal error.
+
+## Review of two rewritten tests
+
+Each test was run against a build with its protection removed.
+
+| Test | Removed | Result |
+|---|---|---|
+| `TransferLimitTest`, which was changed to wait for the server's count instead of the client's | The plain publisher | It fails. Its assertions had not changed. |
+| `unreadRepliesCannotFillTheMemory`, which was changed to wait for a closed connection instead of a log line | Unsent replies in the port's budget | A connection still closed, with nothing in the log, so that condition alone passed. The test now also requires a new log line with the limit as the reason, and fails. |
+
+Its first form was weak too: another test of the class writes the same line to the same log.
+
+A gRPC body was counted while it arrived, but decompressed and parsed before it reserved its share of the handlers' budget. `GrpcMemoryLimit` now reserves first.
