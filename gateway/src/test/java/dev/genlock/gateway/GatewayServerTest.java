@@ -113,8 +113,8 @@ class GatewayServerTest {
     try (GenlockClient client = gateway.connectClient()) {
       FeatureReader reader =
           client.openReader("paused", client.callAdmin(new AdminRequest.GetManifest(id)));
-      PreparedRead read =
-          new PreparedRead(
+      PreparedRead<byte[]> read =
+          new PreparedRead<>(
               reader, reader.convertKeys(List.of(Map.of("shop_id", 7))), _ -> new byte[0]);
       assertArrayEquals(new byte[0], read.executeAsync(Runnable::run, Runnable::run).join());
       BlockingQueue<Runnable> eventLoop = new LinkedBlockingQueue<>();

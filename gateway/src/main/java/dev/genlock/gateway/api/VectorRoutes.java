@@ -42,7 +42,7 @@ public final class VectorRoutes {
     router.addPost(AdminRoutes.VIEW_PATH + "/vectors", List.of(), this::readViewVectors);
   }
 
-  private @Nullable PreparedRead prepareVectors(ApiRequest request, boolean mayBlock) {
+  private @Nullable PreparedRead<byte[]> prepareVectors(ApiRequest request, boolean mayBlock) {
     VectorsBody body = request.parseBody(VectorsBody.class);
     String deployment = requireField("deployment", body.deployment());
     String manifestId = requireField("manifest", body.manifest());
@@ -82,10 +82,10 @@ public final class VectorRoutes {
     }
   }
 
-  private PreparedRead prepareRead(
+  private PreparedRead<byte[]> prepareRead(
       ApiRequest request, FeatureReader reader, List<Map<String, Object>> entities) {
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(entities.size(), reader.getFeatures().size()));
-    return new PreparedRead(reader, reader.convertKeys(entities), json::encode);
+    return new PreparedRead<>(reader, reader.convertKeys(entities), json::encode);
   }
 }

@@ -49,7 +49,7 @@ public final class FeastReadRoutes {
                     request.getPathParameter("deployment"), request.getPathParameter("manifest"))));
   }
 
-  private @Nullable PreparedRead prepareRead(
+  private @Nullable PreparedRead<byte[]> prepareRead(
       ApiRequest request, boolean mayBlock, @Nullable RouteKey statedRoute) {
     RouteKey route =
         FeastReaders.authorizeRoute(
@@ -69,7 +69,7 @@ public final class FeastReadRoutes {
       return null;
     }
     FeastRead read = new FeastRead(selection, body.entities(), request::reserveMemory);
-    return new PreparedRead(
+    return new PreparedRead<>(
         read.getReader(),
         read.getKeys(),
         batch -> FeastJson.encode(read, batch, body.includeFeatureViewVersionMetadata()));

@@ -16,6 +16,7 @@ import dev.genlock.gateway.feast.proto.GetOnlineFeaturesResponseMetadata;
 import dev.genlock.gateway.feast.proto.ServingServiceGrpc;
 import dev.genlock.gateway.feast.proto.Value;
 import dev.genlock.gateway.grpc.GrpcCalls;
+import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.protocol.serving.RouteKey;
 import io.grpc.stub.StreamObserver;
@@ -51,7 +52,10 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
   public void getOnlineFeatures(
       GetOnlineFeaturesRequest request, StreamObserver<GetOnlineFeaturesResponse> observer) {
     String header = ServiceRequestContext.current().request().headers().get(ROUTE_HEADER);
-    calls.run(observer, call -> readFeatures(call, parseRoute(header), request));
+    calls.runRead(
+        request,
+        observer,
+        call -> mayBlock -> prepareRead(call, parseRoute(header), request, mayBlock));
   }
 
   private static @Nullable RouteKey parseRoute(@Nullable String header) {
@@ -67,21 +71,27 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
     return new RouteKey(parts[0], parts[1]);
   }
 
-  private GetOnlineFeaturesResponse readFeatures(
-      GrpcCalls.Call call, @Nullable RouteKey statedRoute, GetOnlineFeaturesRequest request) {
+  private @Nullable PreparedRead<GetOnlineFeaturesResponse> prepareRead(
+      GrpcCalls.Call call,
+      @Nullable RouteKey statedRoute,
+      GetOnlineFeaturesRequest request,
+      boolean mayBlock) {
     RouteKey route =
         FeastReaders.authorizeRoute(
             call.principal(),
             statedRoute,
             "the metadata " + ROUTE_HEADER + ": DEPLOYMENT/MANIFEST_ID");
-    FeastSelection selection =
-        readers.getSelection(
+    FeastReaders.Features features =
+        FeastReaders.Features.of(
             route,
-            FeastReaders.Features.of(
-                route,
-                request.hasFeatureService() ? request.getFeatureService() : null,
-                List.copyOf(request.getFeatures().getValList()),
-                request.getFullFeatureNames()));
+            request.hasFeatureService() ? request.getFeatureService() : null,
+            List.copyOf(request.getFeatures().getValList()),
+            request.getFullFeatureNames());
+    FeastSelection selection =
+        mayBlock ? readers.getSelection(route, features) : readers.findSelection(route, features);
+    if (selection == null) {
+      return null;
+    }
     Map<String, List<?>> entities = new LinkedHashMap<>();
     request
         .getEntitiesMap()
@@ -90,10 +100,14 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
                 entities.put(
                     name, column.getValList().stream().map(FeastValues::decodeKey).toList()));
     FeastRead read = new FeastRead(selection, entities, call.memory()::growTo);
-    FeatureBatch batch = read.getReader().getVectors(read.getKeys());
-    return addColumns(read, batch)
-        .setMetadata(createMetadata(read, batch, request.getIncludeFeatureViewVersionMetadata()))
-        .build();
+    boolean includeVersions = request.getIncludeFeatureViewVersionMetadata();
+    return new PreparedRead<>(
+        read.getReader(),
+        read.getKeys(),
+        batch ->
+            addColumns(read, batch)
+                .setMetadata(createMetadata(read, batch, includeVersions))
+                .build());
   }
 
   private static GetOnlineFeaturesResponseMetadata createMetadata(

@@ -5,7 +5,6 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.KeyBatch;
@@ -14,6 +13,7 @@ import dev.genlock.client.SourceWriter;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.gateway.v1.DescribeReaderRequest;
 import dev.genlock.gateway.v1.DescribeReaderResponse;
@@ -62,7 +62,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
 
   @Override
   public void getVectors(GetVectorsRequest request, StreamObserver<GetVectorsResponse> observer) {
-    calls.run(observer, call -> readVectors(call, request));
+    calls.runRead(request, observer, call -> mayBlock -> prepareRead(call, request, mayBlock));
   }
 
   @Override
@@ -70,17 +70,18 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     calls.run(observer, call -> saveRows(call, request));
   }
 
-  private FeatureReader getReader(GrpcCalls.Call call, ReaderId id) {
+  /** Unless {@code mayBlock}, it returns null if the reader is not cached. */
+  private @Nullable FeatureReader findReader(GrpcCalls.Call call, ReaderId id, boolean mayBlock) {
     call.principal().checkRead(id.getDeployment(), id.getManifestId());
-    return readers.getReader(
-        id.getDeployment(),
-        id.getManifestId(),
-        id.getFeaturesCount() == 0 ? null : id.getFeaturesList());
+    List<String> features = id.getFeaturesCount() == 0 ? null : id.getFeaturesList();
+    return mayBlock
+        ? readers.getReader(id.getDeployment(), id.getManifestId(), features)
+        : readers.findReader(id.getDeployment(), id.getManifestId(), features);
   }
 
   private DescribeReaderResponse createDescription(
       GrpcCalls.Call call, DescribeReaderRequest request) {
-    FeatureReader reader = getReader(call, request.getReader());
+    FeatureReader reader = Objects.requireNonNull(findReader(call, request.getReader(), true));
     if (!request.getManifestJson().isEmpty()) {
       checkManifest(request.getManifestJson(), reader.getManifest().id());
     }
@@ -105,16 +106,25 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     }
   }
 
-  private GetVectorsResponse readVectors(GrpcCalls.Call call, GetVectorsRequest request) {
-    FeatureReader reader = getReader(call, request.getReader());
+  private @Nullable PreparedRead<GetVectorsResponse> prepareRead(
+      GrpcCalls.Call call, GetVectorsRequest request, boolean mayBlock) {
+    FeatureReader reader = findReader(call, request.getReader(), mayBlock);
+    if (reader == null) {
+      return null;
+    }
     long valueCount =
         checkValueCount(
             request.getVectorCount(), reader.getFeatures().size(), MAX_READ_VALUE_COUNT);
     call.memory().growTo(valueCount * HEAP_BYTES_PER_READ_VALUE);
-    FeatureBatch batch = reader.getVectors(convertKeys(reader, request));
-    // The request arrived after it was sent, so the caller's lease ends no later than this one.
-    long leaseMicros = Math.max(0, batch.getLeaseEndNanos() - call.arrivalNanos()) / 1000;
-    return packers.get(reader).pack(batch).setLeaseMicros(leaseMicros).build();
+    return new PreparedRead<>(
+        reader,
+        convertKeys(reader, request),
+        batch -> {
+          // The request arrived after it was sent, so the caller's lease ends no later than this
+          // one.
+          long leaseMicros = Math.max(0, batch.getLeaseEndNanos() - call.arrivalNanos()) / 1000;
+          return packers.get(reader).pack(batch).setLeaseMicros(leaseMicros).build();
+        });
   }
 
   private static KeyBatch convertKeys(FeatureReader reader, GetVectorsRequest request) {

@@ -1,5 +1,7 @@
 package dev.genlock.gateway.grpc;
 
+import com.google.protobuf.MessageLite;
+import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -7,21 +9,27 @@ import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.GrpcErrors;
 import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.protocol.security.Principal;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.Timer;
+import io.netty.channel.EventLoop;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the unary calls of the gateway's gRPC services, as {@link Router} runs HTTP requests: each
- * on a virtual thread, within the same memory budget, and counted in the same timer.
+ * Runs the unary calls of the gateway's gRPC services, as {@link Router} runs HTTP requests: within
+ * the same memory budget, and counted in the same timer.
  */
 public final class GrpcCalls {
   private static final Logger LOG = LoggerFactory.getLogger(GrpcCalls.class);
@@ -36,6 +44,7 @@ public final class GrpcCalls {
   private record TimerKey(String path, Status.Code status) {}
 
   private final Router router;
+  private final Executor executor = Thread::startVirtualThread;
   private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
 
   public GrpcCalls(Router router) {
@@ -44,41 +53,73 @@ public final class GrpcCalls {
 
   /** Answers a call with the result of {@code handler}, which may block. */
   public <R> void run(StreamObserver<R> observer, Function<Call, R> handler) {
+    start(
+        observer, (call, _) -> CompletableFuture.supplyAsync(() -> handler.apply(call), executor));
+  }
+
+  /** Answers a call that reads vectors. A small read needs no virtual thread. */
+  public <R> void runRead(
+      MessageLite request,
+      StreamObserver<R> observer,
+      Function<Call, PreparedRead.Preparer<R>> handler) {
+    start(
+        observer,
+        (call, eventLoop) ->
+            PreparedRead.start(
+                request.getSerializedSize(), handler.apply(call), eventLoop, executor));
+  }
+
+  private <R> void start(
+      StreamObserver<R> observer, BiFunction<Call, Executor, CompletableFuture<R>> handler) {
     ServiceRequestContext context = ServiceRequestContext.current();
     MemoryBudget.Reservation memory = GrpcMemoryLimit.takeReservation(context);
     if (memory == null) {
       return;
     }
     Call call = new Call(Authentication.getPrincipal(context), memory, System.nanoTime());
-    Thread.startVirtualThread(
-        () -> {
-          Status.Code status = Status.Code.OK;
-          try {
-            R response = handler.apply(call);
-            context
-                .eventLoop()
-                .execute(
-                    () -> {
-                      observer.onNext(response);
-                      observer.onCompleted();
-                    });
-          } catch (RuntimeException e) {
-            StatusRuntimeException failure = convertFailure(context.path(), e);
-            status = failure.getStatus().getCode();
-            context.eventLoop().execute(() -> observer.onError(failure));
-          } finally {
-            // The response occupies the heap until the caller has received it.
-            context.log().whenComplete().thenRun(memory::release);
+    EventLoop eventLoop = context.eventLoop().withoutContext();
+    // A response must not wait in the loop's queue after its lease was checked there.
+    Executor onEventLoop =
+        task -> {
+          if (eventLoop.inEventLoop()) {
+            task.run();
+          } else {
+            eventLoop.execute(task);
           }
-          timers
-              .computeIfAbsent(
-                  new TimerKey(context.path(), status),
-                  key -> router.createTimer(key.path(), key.status().name()))
-              .record(System.nanoTime() - call.arrivalNanos(), TimeUnit.NANOSECONDS);
-        });
+        };
+    var _ =
+        CompletableFuture.completedFuture(call)
+            .thenCompose(_ -> handler.apply(call, eventLoop))
+            .whenCompleteAsync(
+                (response, error) -> finishCall(context, call, observer, response, error),
+                onEventLoop);
   }
 
-  private static StatusRuntimeException convertFailure(String path, RuntimeException failure) {
+  private <R> void finishCall(
+      ServiceRequestContext context,
+      Call call,
+      StreamObserver<R> observer,
+      R response,
+      @Nullable Throwable error) {
+    // The response occupies the heap until the caller has received it.
+    context.log().whenComplete().thenRun(call.memory()::release);
+    StatusRuntimeException failure =
+        error == null ? null : convertFailure(context.path(), Exceptions.peel(error));
+    timers
+        .computeIfAbsent(
+            new TimerKey(
+                context.path(), failure == null ? Status.Code.OK : failure.getStatus().getCode()),
+            key -> router.createTimer(key.path(), key.status().name()))
+        .record(System.nanoTime() - call.arrivalNanos(), TimeUnit.NANOSECONDS);
+    if (failure == null) {
+      observer.onNext(response);
+      observer.onCompleted();
+    } else {
+      observer.onError(failure);
+    }
+  }
+
+  private static StatusRuntimeException convertFailure(String path, Throwable failure) {
     if (failure instanceof GenlockException known) {
       return GrpcErrors.createException(known.getCode(), known.getMessage());
     }

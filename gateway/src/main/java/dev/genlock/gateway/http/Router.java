@@ -18,7 +18,6 @@ import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,7 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class Router {
   public static final int MAX_BODY_SIZE = 16 << 20;
   public static final String TIMER_NAME = "genlock.gateway.requests";
-  private static final int MAX_EVENT_LOOP_BODY_SIZE = 16 << 10;
   private static final int MIN_RESERVED_BYTES = 64 << 10;
 
   /** An upper estimate of the heap that one byte of JSON takes once it is parsed into maps. */
@@ -58,10 +56,10 @@ public final class Router {
     Object handle(ApiRequest request);
   }
 
-  /** Prepares a read. Unless {@code mayBlock}, it returns null if its reader is not cached. */
+  /** A {@link PreparedRead.Preparer} for any request of a route. */
   @FunctionalInterface
   public interface ReadHandler {
-    @Nullable PreparedRead prepare(ApiRequest request, boolean mayBlock);
+    @Nullable PreparedRead<byte[]> prepare(ApiRequest request, boolean mayBlock);
   }
 
   /** Starts to compute the reply of a {@link Handler}. It runs on {@code eventLoop}. */
@@ -104,22 +102,15 @@ public final class Router {
     add(HttpMethod.POST, path, parameters, handler);
   }
 
-  /**
-   * Adds a POST route that reads vectors. A small read needs no virtual thread, which saves two
-   * thread switches (journal/gateway-reads.md).
-   */
+  /** Adds a POST route that reads vectors. A small read needs no virtual thread. */
   public void addRead(String path, List<String> parameters, ReadHandler handler) {
     AsyncHandler asyncHandler =
-        (request, eventLoop) -> {
-          PreparedRead read =
-              request.getBody().length <= MAX_EVENT_LOOP_BODY_SIZE
-                  ? handler.prepare(request, false)
-                  : null;
-          return read != null
-              ? read.executeAsync(eventLoop, executor)
-              : CompletableFuture.supplyAsync(
-                  () -> Objects.requireNonNull(handler.prepare(request, true)).execute(), executor);
-        };
+        (request, eventLoop) ->
+            PreparedRead.start(
+                request.getBody().length,
+                mayBlock -> handler.prepare(request, mayBlock),
+                eventLoop,
+                executor);
     builder.route().post(path).build(new RouteService(path, parameters, asyncHandler));
   }
 

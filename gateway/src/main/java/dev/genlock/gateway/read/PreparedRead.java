@@ -4,25 +4,49 @@ import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.KeyBatch;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** A read that is parsed and authorized, and the function that encodes its result as JSON. */
-public record PreparedRead(
-    FeatureReader reader, KeyBatch keys, Function<FeatureBatch, byte[]> encoder) {
+/** A read that is parsed and authorized, and the function that encodes its result as a reply. */
+public record PreparedRead<R>(
+    FeatureReader reader, KeyBatch keys, Function<FeatureBatch, R> encoder) {
+  private static final int MAX_EVENT_LOOP_REQUEST_SIZE = 16 << 10;
+
   /** Bounds the time for which encoding delays the other connections of an event loop. */
   private static final int MAX_EVENT_LOOP_VALUE_COUNT = 2000;
 
   private static final int ASSUMED_LIST_LENGTH = 100;
 
+  /** Prepares a read. Unless {@code mayBlock}, it returns null if its reader is not cached. */
+  @FunctionalInterface
+  public interface Preparer<R> {
+    @Nullable PreparedRead<R> prepare(boolean mayBlock);
+  }
+
+  /**
+   * Prepares and executes a read. Call it on {@code eventLoop}, where a small read stays, which
+   * saves two thread switches (journal/gateway-reads.md).
+   */
+  public static <R> CompletableFuture<R> start(
+      int requestSize, Preparer<R> preparer, Executor eventLoop, Executor blockingExecutor) {
+    PreparedRead<R> read =
+        requestSize <= MAX_EVENT_LOOP_REQUEST_SIZE ? preparer.prepare(false) : null;
+    return read != null
+        ? read.executeAsync(eventLoop, blockingExecutor)
+        : CompletableFuture.supplyAsync(
+            () -> Objects.requireNonNull(preparer.prepare(true)).execute(), blockingExecutor);
+  }
+
   /** Waits for the result, and returns the reply. */
-  public byte[] execute() {
+  public R execute() {
     return encoder.apply(reader.getVectors(keys));
   }
 
   /** Encodes a small result on {@code eventLoop}, and a large one on {@code blockingExecutor}. */
-  public CompletableFuture<byte[]> executeAsync(Executor eventLoop, Executor blockingExecutor) {
+  public CompletableFuture<R> executeAsync(Executor eventLoop, Executor blockingExecutor) {
     if (estimateValueCount() > MAX_EVENT_LOOP_VALUE_COUNT) {
       return CompletableFuture.supplyAsync(this::execute, blockingExecutor);
     }
