@@ -63,3 +63,17 @@ def test_credentials_come_from_the_environment(secure_cluster, manifest, monkeyp
 
     with genlock.connect() as client:
         assert client.open_reader("model", manifest).get_active_manifest_id() == manifest.id
+
+
+def test_replaced_token_file_is_used_once_the_old_token_is_refused(
+    secure_cluster, manifest, monkeypatch, tmp_path
+):
+    token_file = tmp_path / "token"
+    token_file.write_text("expired")
+    monkeypatch.setenv("GENLOCK_TOKEN_FILE", str(token_file))
+
+    with connect(secure_cluster, None) as client:
+        with pytest.raises(genlock.GenlockError, match="UNAUTHENTICATED"):
+            client.open_reader("model", manifest)
+        token_file.write_text(secure_cluster.issue_token("reader:model"))
+        assert client.open_reader("model", manifest).get_active_manifest_id() == manifest.id

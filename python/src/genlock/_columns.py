@@ -34,6 +34,9 @@ _PANDAS_TYPES = {
     pa.int64(): pd.Int64Dtype(),
 }
 
+# Arrow gives each column to a thread, which costs more than converting a short column.
+_MIN_THREADED_ROW_COUNT = 50_000
+
 NUMERIC_DTYPES: dict[str, np.dtype[Any]] = {
     "bool": np.dtype("?"),
     "int32": np.dtype("<i4"),
@@ -150,5 +153,7 @@ def unpack_values(values: messages.Values) -> pa.Array:
 
 def convert_table(table: pa.Table) -> pd.DataFrame:
     """Converts feature columns. Reads and training sets share it, and so have the same dtypes."""
-    frame: pd.DataFrame = table.to_pandas(types_mapper=_PANDAS_TYPES.get)
+    frame: pd.DataFrame = table.to_pandas(
+        types_mapper=_PANDAS_TYPES.get, use_threads=table.num_rows >= _MIN_THREADED_ROW_COUNT
+    )
     return frame

@@ -38,12 +38,11 @@ class Connection:
         self._is_blocking = is_blocking
         self._url = url or os.environ.get("GENLOCK_URL") or _DEFAULT_URL
         is_tls, host, port = _parse_url(self._url)
-        token = _find_token(token)
-        if token and not is_tls and host not in _LOOPBACK_HOSTS:
-            raise create_argument_error(f"url {self._url} would expose the token; use https")
+        self._explicit_token = token
+        self._may_send_token = is_tls or host in _LOOPBACK_HOSTS
+        self._metadata = self._create_metadata()
         if ca_file and not is_tls:
             raise create_argument_error(f"ca_file is given, but url {self._url} is not https")
-        self._metadata = (("authorization", f"Bearer {token}"),) if token else None
         target = f"dns:///[{host}]:{port}" if ":" in host else f"dns:///{host}:{port}"
         api: Any = grpc if is_blocking else grpc.aio
         if is_tls:
@@ -62,15 +61,29 @@ class Connection:
             for name in ("DescribeReader", "GetVectors", "WriteRows")
         }
 
+    def _create_metadata(self) -> tuple[tuple[str, str], ...]:
+        token = _find_token(self._explicit_token)
+        if token and not self._may_send_token:
+            raise create_argument_error(f"url {self._url} would expose the token; use https")
+        return (("authorization", f"Bearer {token}"),) if token else ()
+
     async def call(
         self, method: str, request: Any, timeout: float, *, is_change: bool = False
     ) -> Any:
         """Returns the response of ``method``, or raises ``GenlockError``."""
-        try:
-            result = self._methods[method](request, timeout=timeout, metadata=self._metadata)
-            return result if self._is_blocking else await result
-        except grpc.RpcError as error:
-            raise convert_rpc_error(error, self._url, is_change=is_change) from None
+        while True:
+            metadata = self._metadata
+            try:
+                result = self._methods[method](request, timeout=timeout, metadata=metadata)
+                return result if self._is_blocking else await result
+            except grpc.RpcError as error:
+                failure = convert_rpc_error(error, self._url, is_change=is_change)
+            if failure.code != "UNAUTHENTICATED":
+                raise failure
+            # The method did not run, so the call is repeated if the token file was replaced.
+            self._metadata = self._create_metadata()
+            if self._metadata == metadata:
+                raise failure
 
     async def close(self) -> None:
         result = self._channel.close()
