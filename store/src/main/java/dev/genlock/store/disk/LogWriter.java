@@ -1,5 +1,6 @@
 package dev.genlock.store.disk;
 
+import dev.genlock.store.scheduling.ThreadPriority;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ final class LogWriter implements AutoCloseable {
   /** The log counts as busy for this long after a group of {@link #MIN_BUSY_CALLBACK_COUNT}. */
   private static final long BUSY_NANOS = 20_000_000;
 
+  private static final long TIME_SLICE_NANOS = 100_000;
   private static final int MIN_BUSY_CALLBACK_COUNT = 6;
 
   private sealed interface Command {}
@@ -95,6 +97,7 @@ final class LogWriter implements AutoCloseable {
 
   private void run() {
     try {
+      ThreadPriority.raisePriority(TIME_SLICE_NANOS);
       try {
         List<Command> group = new ArrayList<>();
         do {

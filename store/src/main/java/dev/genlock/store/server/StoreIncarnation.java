@@ -9,6 +9,7 @@ import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.node.StoreNode;
+import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.serving.JitWarmup;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.transform.ViewTransform;
@@ -29,6 +30,8 @@ final class StoreIncarnation implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreIncarnation.class);
   private static final long STOP_MESSAGE_DELAY_NANOS = 20_000_000;
 
+  private static final long PROTOCOL_TIME_SLICE_NANOS = 1_000_000;
+
   private final NettyNetwork network;
   private final EventLoop loop;
   private final TableMemory memory = new TableMemory();
@@ -47,6 +50,7 @@ final class StoreIncarnation implements AutoCloseable {
   /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
   void start(StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
     network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
+    loop.execute(() -> ThreadPriority.raisePriority(PROTOCOL_TIME_SLICE_NANOS));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
     StoreNode.Host host =

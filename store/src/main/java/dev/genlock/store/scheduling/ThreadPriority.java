@@ -1,0 +1,74 @@
+package dev.genlock.store.scheduling;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a thread of the commit path preempt the read loops when it wakes. A commit passes through
+ * six such wake-ups, and on busy CPUs each otherwise waits for the end of a read loop's time slice.
+ * See journal/write-path.md.
+ *
+ * <p>The nice value needs {@code CAP_SYS_NICE} or {@code RLIMIT_NICE}. The short time slice needs
+ * no privilege, and takes effect from Linux 6.12. Other systems keep their defaults.
+ */
+public final class ThreadPriority {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
+  private static final int NICE = -10;
+
+  // The layout of struct sched_attr.
+  private static final int ATTRIBUTES_SIZE = 48;
+  private static final int FLAGS_OFFSET = 8;
+  private static final int NICE_OFFSET = 16;
+  private static final int RUNTIME_OFFSET = 24;
+
+  /** Threads that the caller starts later do not inherit its priority. */
+  private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+
+  private ThreadPriority() {}
+
+  /** Raises the calling thread's priority as far as the process is allowed to. */
+  public static void raisePriority(long timeSliceNanos) {
+    long callNumber =
+        switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
+          case "Linux amd64" -> 314;
+          case "Linux aarch64" -> 274;
+          default -> 0;
+        };
+    if (callNumber != 0 && !trySetAttributes(callNumber, NICE, timeSliceNanos)) {
+      LOG.info(
+          "thread {} may not use nice value {}, so writes are slower while all CPUs are busy",
+          Thread.currentThread().getName(),
+          NICE);
+      trySetAttributes(callNumber, 0, timeSliceNanos);
+    }
+  }
+
+  /** Calls {@code sched_setattr}, for which older C libraries have no function. */
+  private static boolean trySetAttributes(long callNumber, int nice, long timeSliceNanos) {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle syscall =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("syscall"),
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_SIZE, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_SIZE);
+      attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+      attributes.set(JAVA_INT, NICE_OFFSET, nice);
+      attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSliceNanos);
+      return (long) syscall.invokeExact(callNumber, 0L, attributes, 0L) == 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call sched_setattr", e);
+    }
+  }
+}
