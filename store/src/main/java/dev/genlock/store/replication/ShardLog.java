@@ -127,7 +127,8 @@ final class ShardLog {
   }
 
   PendingKeys collectPendingKeys() {
-    return PendingKeys.collect(uncommitted);
+    PendingKeys current = state.getPendingKeys();
+    return current.getEntries().equals(uncommitted) ? current : PendingKeys.collect(uncommitted);
   }
 
   /** Adds an entry read from this node's disk at start. */

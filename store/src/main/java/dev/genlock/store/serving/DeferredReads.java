@@ -133,7 +133,7 @@ final class DeferredReads {
   private void answer(
       ServingView view, byte[] request, ReadPlanner.Plan plan, ReadExecutor.ReplySink sink) {
     if (plan == ReadPlanner.Plan.PLANNED) {
-      executor.execute(view, request);
+      executor.execute(view, request, () -> {});
     } else {
       executor.sendError(view, ReadExecutor.getRequestId(request, 0), plan.errorCode, sink);
     }

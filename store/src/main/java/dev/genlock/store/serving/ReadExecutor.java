@@ -54,13 +54,20 @@ final class ReadExecutor {
     memoryReader = memory.registerReader();
   }
 
-  /** Answers the planned requests. */
-  void execute(ServingView view, byte[] buffer) {
+  /**
+   * Answers the planned requests.
+   *
+   * @param pendingCheck runs {@link ReadPlanner#checkRequest} for each. Off the protocol loop no
+   *     other code may do that, because a row that becomes pending is overwritten in place as soon
+   *     as the reads that had entered the table memory have left.
+   */
+  void execute(ServingView view, byte[] buffer, Runnable pendingCheck) {
     if (planner.requestCount == 0) {
       return;
     }
     memoryReader.enter();
     try {
+      pendingCheck.run();
       copyRows(buffer);
     } finally {
       memoryReader.exit();

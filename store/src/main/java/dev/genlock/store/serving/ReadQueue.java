@@ -88,6 +88,12 @@ final class ReadQueue {
       }
     }
     planner.findTables();
+    executor.execute(view, frames, () -> checkPendingKeys(view, frames));
+    return next;
+  }
+
+  private void checkPendingKeys(ServingView view, byte[] frames) {
+    ReadPlanner planner = executor.planner;
     for (int i = 0; i < planner.requestCount; i++) {
       ReadPlanner.Plan plan = planner.checkRequest(i, true);
       if (plan != ReadPlanner.Plan.PLANNED) {
@@ -96,7 +102,5 @@ final class ReadQueue {
             .deferOrRefuse(view, plan, frames, offsets[index], offsets[index + 1] - offsets[index]);
       }
     }
-    executor.execute(view, frames);
-    return next;
   }
 }

@@ -152,9 +152,13 @@ public final class LogEntry {
         LittleEndian.getLong(bytes, offset + 9));
   }
 
-  RowBlockReader readAllRows() {
-    int offset = getRowsOffset();
-    return new RowBlockReader(bytes, offset, bytes.length - offset);
+  RowBlockReader readBackfillRows() {
+    return new RowBlockReader(bytes, getRowsOffset(), getInt(BACKFILL_BYTES_OFFSET));
+  }
+
+  RowBlockReader readSourceRows() {
+    int length = getInt(SOURCE_BYTES_OFFSET);
+    return new RowBlockReader(bytes, bytes.length - length, length);
   }
 
   /** Reads the view rows that writes produced. Backfill rows are not among them. */

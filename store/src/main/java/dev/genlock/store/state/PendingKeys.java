@@ -9,11 +9,13 @@ import java.util.List;
  * in an open-addressing array: a collision only sends a read to the primary needlessly.
  */
 public final class PendingKeys {
-  public static final PendingKeys NONE = new PendingKeys(new long[1]);
+  public static final PendingKeys NONE = new PendingKeys(new long[1], List.of());
 
   private final long[] slots;
+  private final List<LogEntry> entries;
 
-  private PendingKeys(long[] slots) {
+  private PendingKeys(long[] slots, List<LogEntry> entries) {
+    this.entries = entries;
     this.slots = slots;
   }
 
@@ -35,7 +37,12 @@ public final class PendingKeys {
         slots[findSlot(slots, element)] = element;
       }
     }
-    return new PendingKeys(slots);
+    return new PendingKeys(slots, List.copyOf(entries));
+  }
+
+  /** Returns the entries whose keys this set holds. */
+  public List<LogEntry> getEntries() {
+    return entries;
   }
 
   public boolean contains(int viewId, long keyHash) {

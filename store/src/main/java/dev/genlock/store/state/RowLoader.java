@@ -20,11 +20,25 @@ final class RowLoader {
   private final int[] rowOffsets = new int[WINDOW_ROWS];
   private final int[] rowLengths = new int[WINDOW_ROWS];
 
+  private final boolean[] unshared = new boolean[WINDOW_ROWS];
   private final RowPrefetcher prefetcher = new RowPrefetcher();
+  private final ShardState state;
+  private int count;
 
-  void load(ShardState state, byte[] bytes, RowBlockReader rows) {
-    int count = 0;
-    while (rows.next()) {
+  RowLoader(ShardState state) {
+    this.state = state;
+  }
+
+  /**
+   * Puts the rows, apart from a last window, and returns their count. All calls up to a {@link
+   * #flush} must read one array.
+   *
+   * @param areUnshared true if no other thread can be reading the rows that these replace
+   */
+  int addRows(RowBlockReader rows, boolean areUnshared) {
+    byte[] bytes = rows.getBuffer();
+    int rowCount = 0;
+    for (; rows.next(); rowCount++) {
       ShardTable table = state.findTableForRow(rows.getTableId());
       if (table == null) {
         continue;
@@ -41,23 +55,25 @@ final class RowLoader {
       keyLengths[count] = rows.getKeyLength();
       rowOffsets[count] = rows.getRowOffset();
       rowLengths[count] = rows.getRowLength();
+      unshared[count] = areUnshared;
       if (++count == WINDOW_ROWS) {
-        putWindow(state, bytes, count);
-        count = 0;
+        flush(bytes);
       }
     }
-    putWindow(state, bytes, count);
+    return rowCount;
   }
 
-  private void putWindow(ShardState state, byte[] bytes, int count) {
-    for (int i = 0; i < count; i++) {
+  void flush(byte[] bytes) {
+    int windowRowCount = count;
+    count = 0;
+    for (int i = 0; i < windowRowCount; i++) {
       prefetcher.addKey(tables[i].getRows(), hashes[i]);
     }
     prefetcher.flush();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < windowRowCount; i++) {
       RowTable rows = tables[i].getRows();
       long byteCount = rows.getByteCount();
-      if (tables[i] instanceof ShardTable.Source) {
+      if (unshared[i]) {
         rows.putUnshared(
             hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
       } else {

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The node's protocol loop makes every change. Read loops call only the methods marked
  * thread-safe. A reader must check {@link #getPendingKeys} before it reads a row: a key is added
  * before the entry is acknowledged and removed only after the entry is applied.
+ *
+ * <p>A reader must not read a pending row, and must enter the {@link TableMemory} before its check.
+ * Once the readers that could have missed the pending keys have left, the rows of an entry are
+ * therefore unshared, and are overwritten in place. Otherwise they are copied.
  */
 public final class ShardState {
   private final int shardId;
@@ -25,11 +29,12 @@ public final class ShardState {
   private final RandomGenerator random;
   private final TreeMap<Integer, ShardTable.Source> sources = new TreeMap<>();
   private final TreeMap<Integer, ShardTable.View> views = new TreeMap<>();
-  private final RowLoader loader = new RowLoader();
+  private final RowLoader loader = new RowLoader(this);
   private final LongAdder readKeyCount = new LongAdder();
   private volatile AtomicReferenceArray<@Nullable ShardTable> tablesById =
       new AtomicReferenceArray<>(0);
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
+  private long pendingKeysEpoch;
   private boolean keepsSources;
   private long writtenRowCount;
   private long viewByteCount;
@@ -66,6 +71,7 @@ public final class ShardState {
   public void setPendingKeys(PendingKeys keys) {
     if (pendingKeys != keys) {
       pendingKeys = keys;
+      pendingKeysEpoch = memory.endEpoch();
     }
   }
 
@@ -100,10 +106,12 @@ public final class ShardState {
   }
 
   public void apply(LogEntry entry) {
-    loader.load(this, entry.getBytes(), entry.readAllRows());
-    for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
-      writtenRowCount++;
-    }
+    boolean areViewRowsUnshared =
+        pendingKeys.getEntries().contains(entry) && memory.haveReadersLeft(pendingKeysEpoch);
+    loader.addRows(entry.readBackfillRows(), false);
+    writtenRowCount += loader.addRows(entry.readViewRows(), areViewRowsUnshared);
+    loader.addRows(entry.readSourceRows(), true);
+    loader.flush(entry.getBytes());
     for (int i = 0; i < entry.getCommandCount(); i++) {
       TableCommand command = entry.getCommand(i);
       switch (command.kind()) {
@@ -141,7 +149,8 @@ public final class ShardState {
 
   /** Adds a chunk of a {@link StateScan}. */
   public void loadChunk(byte[] chunk) {
-    loader.load(this, chunk, new RowBlockReader(chunk, 0, chunk.length));
+    loader.addRows(new RowBlockReader(chunk), false);
+    loader.flush(chunk);
   }
 
   /** Turns a voter's state into a cache's. */

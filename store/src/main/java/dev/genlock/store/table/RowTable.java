@@ -101,7 +101,7 @@ public final class RowTable {
   }
 
   /**
-   * Like {@link #put}, for a table that only the owner thread reads. A row of unchanged length is
+   * Like {@link #put}, for a row that no other thread can be reading. A row of unchanged length is
    * overwritten in place, which touches no new memory.
    */
   public void putUnshared(

@@ -65,6 +65,19 @@ public final class TableMemory implements AutoCloseable {
     return reader;
   }
 
+  /**
+   * Ends the epoch and returns it. Readers that enter later see all earlier writes of the owner.
+   */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner thread writes.
+  public long endEpoch() {
+    return epoch++;
+  }
+
+  /** Returns whether every reader that entered in or before {@code endedEpoch} has left. */
+  public boolean haveReadersLeft(long endedEpoch) {
+    return getOldestReaderEpoch() > endedEpoch;
+  }
+
   /** Frees and compacts a bounded amount of memory. Call it about every 10 ms. */
   public void reclaim() {
     RowTable table = compactionQueue.peek();
@@ -127,8 +140,7 @@ public final class TableMemory implements AutoCloseable {
 
   private void sealBatch() {
     if (openBatch.itemCount > 0) {
-      openBatch.epoch = epoch;
-      epoch = openBatch.epoch + 1;
+      openBatch.epoch = endEpoch();
       sealedBatches.add(openBatch);
       openBatch = new RetiredBatch(openBatch.itemCount);
     }
@@ -139,11 +151,7 @@ public final class TableMemory implements AutoCloseable {
     if (sealedBatches.isEmpty()) {
       return;
     }
-    VarHandle.fullFence();
-    long oldestEpoch = NOT_READING;
-    for (Reader reader : readers) {
-      oldestEpoch = Math.min(oldestEpoch, reader.state.get(Reader.EPOCH_INDEX));
-    }
+    long oldestEpoch = getOldestReaderEpoch();
     for (int batchIndex = 0; batchIndex < maxBatchCount; batchIndex++) {
       RetiredBatch batch = sealedBatches.peek();
       if (batch == null || batch.epoch >= oldestEpoch) {
@@ -152,6 +160,15 @@ public final class TableMemory implements AutoCloseable {
       sealedBatches.remove();
       usedBytes -= batch.freeItems();
     }
+  }
+
+  private long getOldestReaderEpoch() {
+    VarHandle.fullFence();
+    long oldestEpoch = NOT_READING;
+    for (Reader reader : readers) {
+      oldestEpoch = Math.min(oldestEpoch, reader.state.get(Reader.EPOCH_INDEX));
+    }
+    return oldestEpoch;
   }
 
   /** Protects one thread's reads. Calls do not nest. */
