@@ -1,0 +1,93 @@
+# Tuning the write path
+
+Write p99 at 100,000 rows/s was 70 to 220 ms against a target of 25 ms, and had never been profiled.
+
+Unless stated, the runs use the dense workload with 300,000 customers, 12 server and 12 client CPUs of a 32-vCPU AMD EPYC virtual
+machine, and temporary timers in the code. Variants were switched at run time on one cluster, for 8 to 20 s each and **once each**, so
+medians and CPU figures mean more than p99. A call writes 100 rows to 12 shards, so it waits for the slowest of all six nodes.
+
+## Where the time went
+
+The starting code at 450,000 vectors/s:
+
+| Stage | p50, ms | p99, ms |
+|---|---|---|
+| In the client, behind the two messages that a shard may have in flight | 7.0 | 59 |
+| From the read loop to the protocol loop | 1.0 | 22 |
+| At the primary, behind the uncommitted entry and the next round | 10.4 | 48 |
+| From the append to the commit | 13.2 | 52 |
+| of which one voter's disk append, and in that the sync | 4.2, 1.4 | 19, 8.9 |
+| From the protocol loop back to the read loop | 0.3 | 11 |
+| The call | 60 | 291 |
+
+The disk was not the cause: the device answered in 0.2 ms. The protocol loops ran on 2.05 CPUs and waited for a CPU for 2.7, and the log
+threads ran on 0.7 and waited for 1.8. A row then waited for three such commits in a row. About seven times a second some node also spent
+10 to 100 ms in one registry message. The protocol loops' profile was flat and made of cache misses: 31% applying rows, 20% in the
+network, 11% building entries, 5% scanning for checkpoints.
+
+## Options
+
+**A wider client window.** 16 messages per shard instead of 2, flushed together every 2 ms. The wait in the client went from 7.0 to 0.8 ms,
+and the messages from 4,500 to 10,600 a second. Without the 2 ms there were 11,600, and no clear change in latency. Decoding one on a read
+loop had cost 46 µs, 31% of it to parse a `@Nullable` annotation again; that is now cached.
+
+**Rounds and syncs**, at 350,000 vectors/s with raised priorities:
+
+| Variant | Write p50, ms | Syncs/s | Peer frames/s | Protocol, log CPUs |
+|---|---|---|---|---|
+| Before: rounds every 3 ms, window of 2 (another run) | 25 to 33 | about 2,700 | | 2.46, 1.13 |
+| Aligned every 5 ms, 1 ms linger before a sync, deferred cache acks; twice | 24.0, 24.7 | 1,400, 1,380 | 9,800, 9,500 | 2.48, 0.74; 2.50, 0.70 |
+| No linger | 25.9 | 2,570 | 9,700 | 2.53, 0.72 |
+| Not aligned | 23.8 | 1,510 | 9,800 | 2.48, 0.76 |
+| No deferred acks (no checkpoint ran) | 20.3 | 1,480 | 10,800 | 2.45, 0.62 |
+| Aligned every 8 ms | 20.4 | 1,180 | 9,400 | 2.39, 0.52 |
+
+I expected alignment and deferred acks to halve the frames and syncs. At 5 ms they did nothing measurable, because a commit took 7 ms and
+the shards fell out of step. A longer interval was faster, since a commit then ends before the next round. It is 8 ms for a busy node, and
+2 or 4 ms after a round of one or two entries, so that a single sequential writer is not slowed.
+
+**Overwriting spare segments.** Six threads, 30 kB and `fdatasync` each, on ext4:
+
+| | p50, µs | p99, µs | CPU, µs |
+|---|---|---|---|
+| Append | 957 | 1,937 | 233 |
+| Overwrite (chosen) | 528 | 958 | 118 |
+| Append, `O_DIRECT` | 840 | 2,535 | 153 |
+| Overwrite, `O_DIRECT` | 600 | 1,260 | 83 |
+
+`O_DIRECT` would take the log out of the page cache, which restarts and catch-up read. Zero-filling new segments would double the bytes
+written while the log grows, so only a log that has been through a checkpoint gains. The format is unchanged: a segment is cut to its size
+before the next begins. Deleting a segment had taken up to 42 ms, because the file system discards its blocks; files now shrink by 2 MiB at a time.
+
+**Pacing checkpoints.** Every shard has entries in the oldest segment, so all become due together, and were written at up to 200 MB/s. At
+three times the log's rate, the slowest call of a second still took 44 to 53 ms while they ran, and 30 to 37 ms otherwise. The multiple is
+1.5, which lets the log exceed its limit by two thirds.
+
+**Replacing a row.** 2,000 tables of 3,000 rows, runs of 8 rows per table, prefetched, four alternating rounds on a busy machine:
+
+| | CPU per row, ns |
+|---|---|
+| New record from a linked free list (before) | 567 to 694 |
+| New record from an array of free records | 548 to 623 |
+| In place | 242 to 262 |
+
+The free list was 10% of the protocol loop, but with the array most of those misses moved to the stores into the record, and the cluster's
+CPU did not change measurably. So rows are overwritten in place where no reader can see it. No read loop reads source rows. View rows are
+pending before they are applied, and reads skip pending rows, so it suffices that the reads from before the publication have ended. If one
+has not, the entry is copied as before, and nobody waits. A sequence lock was rejected: readers would spin while the writer waits for a CPU.
+
+**Thread priorities** of the protocol loop and the log thread, at 300,000 vectors/s without rollouts:
+
+| | Write p50, p99, ms | Read p99, ms | Run-queue wait of protocol, log, in CPUs |
+|---|---|---|---|
+| Default, four times | 26 to 30, 71 to 94 | 3.7 to 5.3 | 2.2 to 2.3, 1.1 to 1.2 |
+| Time slices of 1 and 0.1 ms, twice | 22 to 25, 62 to 148 | 3.8 to 4.5 | 2.2, 0.7 |
+| Those slices and nice -10 | 15, 28 | 4.3 | 1.2, 0.3 |
+| The same, and slices of 0.3 ms for the read loops | 19, 40 | 5.0 | 1.6, 0.4 |
+
+**Status reports** summed the bytes of about 10,000 tables, which was a fifth of the time in registry messages. Each shard now keeps its totals.
+
+## Not built
+
+- Several uncommitted entries per shard. Once a commit is shorter than the interval, the wait for the previous entry has a median of 0.3 ms.
+- A binary write frame. CBOR still costs the read loops about 0.2 CPUs, but a new frame type would need a new wire version.
