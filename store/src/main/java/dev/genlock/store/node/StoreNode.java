@@ -149,7 +149,7 @@ public final class StoreNode {
             case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
             case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
             default -> {
-              if (mayJoinShards()) {
+              if (hasCompiledFirstImage) {
                 replicas.receive(sender, message);
               }
             }
@@ -172,16 +172,16 @@ public final class StoreNode {
    * A new process ignores its peers, which repeat their messages, until it has compiled the
    * transforms of its first image. Otherwise it would be made a primary that cannot write yet.
    */
-  private boolean mayJoinShards() {
+  private void checkFirstCompilation() {
     if (!hasCompiledFirstImage && session.getImage().epoch() > 0 && !materializer.isCompiling()) {
       hasCompiledFirstImage = true;
       LOG.info("compiled the transforms of epoch {}; joining shards", session.getImage().epoch());
     }
-    return hasCompiledFirstImage;
   }
 
   private void tick() {
     host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
+    checkFirstCompilation();
     replicas.tick();
     resharding.tick();
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
@@ -206,6 +206,7 @@ public final class StoreNode {
         }
         replicas.updateImage(session.getImage(), changedShardIds);
         materializer.updateImage(session.getImage(), deltas);
+        checkFirstCompilation();
       }
       clients.updateLease(previous, deltas);
     }
