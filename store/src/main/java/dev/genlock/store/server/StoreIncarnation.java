@@ -50,7 +50,7 @@ final class StoreIncarnation implements AutoCloseable {
   /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
   void start(StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
     network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
-    loop.execute(() -> ThreadPriority.raisePriority(PROTOCOL_TIME_SLICE_NANOS));
+    ThreadPriority.raiseUnlessBusy(loop, PROTOCOL_TIME_SLICE_NANOS);
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
     StoreNode.Host host =
