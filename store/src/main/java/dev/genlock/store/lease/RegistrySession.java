@@ -66,7 +66,7 @@ public final class RegistrySession {
   }
 
   private record RenewalWaiter(
-      long firstRequestId, long deadlineNanos, Consumer<Boolean> callback) {}
+      long firstRequestId, long sufficientEpoch, long deadlineNanos, Consumer<Boolean> callback) {}
 
   private record AdminCall(
       Address address, long deadlineNanos, Consumer<byte @Nullable []> callback) {}
@@ -146,8 +146,17 @@ public final class RegistrySession {
    * before this call, or false after a timeout, which the lease can outlast.
    */
   public void runAfterRenewal(Consumer<Boolean> callback) {
+    runAfterRenewal(Long.MAX_VALUE, callback);
+  }
+
+  /**
+   * Also passes true as soon as the image reaches {@code sufficientEpoch}, which a grant in flight
+   * may do.
+   */
+  public void runAfterRenewal(long sufficientEpoch, Consumer<Boolean> callback) {
     renewalWaiters.add(
-        new RenewalWaiter(nextRequestId, loop.getNanoTime() + RENEWAL_TIMEOUT_NANOS, callback));
+        new RenewalWaiter(
+            nextRequestId, sufficientEpoch, loop.getNanoTime() + RENEWAL_TIMEOUT_NANOS, callback));
     renewSoon();
   }
 
@@ -268,13 +277,16 @@ public final class RegistrySession {
     image = next;
     lease = lease.renew(image.epoch(), sentNanos, loop.getNanoTime(), grant.clusterTimeMicros());
     listener.onLease(previous, applied);
-    releaseRenewalWaiters(waiter -> waiter.firstRequestId <= grant.requestId(), true);
+    releaseRenewalWaiters(
+        waiter ->
+            waiter.firstRequestId <= grant.requestId() || waiter.sufficientEpoch <= image.epoch(),
+        true);
   }
 
   private void releaseRenewalWaiters(Predicate<RenewalWaiter> condition, boolean renewed) {
-    while (!renewalWaiters.isEmpty() && condition.test(renewalWaiters.getFirst())) {
-      renewalWaiters.removeFirst().callback.accept(renewed);
-    }
+    List<RenewalWaiter> released = renewalWaiters.stream().filter(condition).toList();
+    renewalWaiters.removeIf(condition);
+    released.forEach(waiter -> waiter.callback.accept(renewed));
   }
 
   private void failAdminCalls(Predicate<AdminCall> condition) {

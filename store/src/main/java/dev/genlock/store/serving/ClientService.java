@@ -105,6 +105,7 @@ public final class ClientService {
   void handleRequest(ClientConnection client, ClientRequest request, Runnable onDone) {
     if (needsRenewal(request.body())) {
       session.runAfterRenewal(
+          request.body() instanceof ClientRequest.Write write ? write.epoch() : Long.MAX_VALUE,
           renewed -> {
             if (renewed) {
               answer(client, request, onDone);
