@@ -127,7 +127,7 @@ final class RecordHeap {
     blockBytes += 1L << order;
   }
 
-  private static int roundSize(int size) {
+  static int roundSize(int size) {
     int step = size <= MAX_EXACT_SIZE ? 8 : Integer.highestOneBit(size) >> 4;
     return (size + step - 1) & -step;
   }

@@ -48,12 +48,13 @@ final class Records {
       byte[] row,
       int rowOffset,
       int rowLength) {
-    MEMORY.set(JAVA_INT_UNALIGNED, record, rowLength << KEY_LENGTH_BITS | keyLength);
+
     MemorySegment.copy(key, keyOffset, MEMORY, JAVA_BYTE, record + HEADER_SIZE, keyLength);
     overwriteRow(record, keyLength, row, rowOffset, rowLength);
   }
 
   static void overwriteRow(long record, int keyLength, byte[] row, int rowOffset, int rowLength) {
+    MEMORY.set(JAVA_INT_UNALIGNED, record, rowLength << KEY_LENGTH_BITS | keyLength);
     MemorySegment.copy(
         row, rowOffset, MEMORY, JAVA_BYTE, record + HEADER_SIZE + keyLength, rowLength);
   }

@@ -101,8 +101,8 @@ public final class RowTable {
   }
 
   /**
-   * Like {@link #put}, for a row that no other thread can be reading. A row of unchanged length is
-   * overwritten in place, which touches no new memory.
+   * Like {@link #put}, for a row that no other thread can be reading. A record of unchanged size
+   * class is overwritten in place, which touches no new memory.
    */
   public void putUnshared(
       long hash,
@@ -113,10 +113,19 @@ public final class RowTable {
       int rowOffset,
       int rowLength) {
     long record = index.findRecord(computePosition(hash), key, keyOffset, keyLength);
-    if (record != 0 && Records.getRowLength(Records.readHeader(record)) == rowLength) {
-      Records.overwriteRow(record, keyLength, row, rowOffset, rowLength);
-    } else {
+    int header = record == 0 ? 0 : Records.readHeader(record);
+    int oldSize = Records.getSize(header);
+    int growth = rowLength - Records.getRowLength(header);
+    if (record == 0
+        || rowLength > MAX_ROW_LENGTH
+        || RecordHeap.roundSize(oldSize) != RecordHeap.roundSize(oldSize + growth)) {
       put(hash, key, keyOffset, keyLength, row, rowOffset, rowLength);
+      return;
+    }
+    Objects.checkFromIndexSize(rowOffset, rowLength, row.length);
+    Records.overwriteRow(record, keyLength, row, rowOffset, rowLength);
+    if (growth != 0) {
+      byteCount += growth;
     }
   }
 
