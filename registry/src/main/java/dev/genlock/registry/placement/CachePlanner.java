@@ -20,8 +20,11 @@ import java.util.TreeMap;
  * <p>A vector has a key in several keyspaces. If every node reads all of them but the largest, the
  * node that holds the vector's key of the largest answers alone. So each other keyspace that is
  * being read is cached on every node, the smallest first, while memory lasts and the cost of
- * applying its writes everywhere is low or repaid by the saved messages. In a cluster larger than
- * {@link #MAX_READER_COUNT}, and for the other keyspaces, only hot shards get caches.
+ * applying its writes everywhere is low or repaid by the saved messages. A cluster larger than
+ * {@link #MAX_READER_COUNT} caches them together on that many nodes, and a vector then needs at
+ * most two messages. Those nodes receive a message of every vector, so this ends where it would
+ * load them more than one message per keyspace loads each node. From there on, and for the other
+ * keyspaces, only hot shards get caches.
  *
  * <p>Demand must persist before a cache is added, and must be absent far longer before one is
  * removed, because a copy costs more than an idle cache.
@@ -78,21 +81,61 @@ final class CachePlanner {
             .orElse(null);
     double meanNodeReadRate =
         keyspaces.stream().mapToDouble(KeyspaceLoad::readRate).sum() / Math.max(1, nodes.size());
+    long readKeyspaceCount =
+        keyspaces.stream().filter(keyspace -> keyspace.readRate >= MIN_READ_RATE).count();
+    boolean savesMessages = nodes.size() < MAX_READER_COUNT * readKeyspaceCount;
+    List<NodeInfo> cacheNodes = chooseCacheNodes(draft, nodes);
     boolean smallerIsIncomplete = false;
     for (KeyspaceLoad keyspace : keyspaces) {
       boolean everywhere =
           !keyspace.equals(largest)
-              && isWorthCaching(keyspace, nodes.size())
-              && fitsEverywhere(keyspace, nodes, draft, load);
+              && savesMessages
+              && isWorthCaching(keyspace, cacheNodes.size())
+              && fitsEverywhere(keyspace, cacheNodes, draft, load);
       boolean incomplete = false;
       for (Roster roster : keyspace.rosters) {
         int readerCount =
-            everywhere ? nodes.size() : countReadersForRate(roster, load, meanNodeReadRate);
+            everywhere
+                ? countReadersWith(draft.getTarget(roster), cacheNodes)
+                : countReadersForRate(roster, load, meanNodeReadRate);
         boolean mayAdd = !everywhere || !smallerIsIncomplete;
-        incomplete |= resize(draft, load, roster, nodes, readerCount, mayAdd, nowNanos);
+        incomplete |=
+            resize(
+                draft,
+                load,
+                roster,
+                everywhere ? cacheNodes : nodes,
+                readerCount,
+                mayAdd,
+                nowNanos);
       }
       smallerIsIncomplete |= everywhere && incomplete;
     }
+  }
+
+  /** Takes nodes from each zone in turn, first those that have the most caches already. */
+  private static List<NodeInfo> chooseCacheNodes(PlacementDraft draft, List<NodeInfo> nodes) {
+    if (nodes.size() <= MAX_READER_COUNT) {
+      return nodes;
+    }
+    Map<String, Integer> cacheCounts = new HashMap<>();
+    for (Roster roster : draft.getImage().rosters().values()) {
+      draft.getTarget(roster).caches().forEach(id -> cacheCounts.merge(id, 1, Integer::sum));
+    }
+    List<NodeInfo> sorted = new ArrayList<>(nodes);
+    sorted.sort(Comparator.comparingInt(node -> -cacheCounts.getOrDefault(node.id(), 0)));
+    Map<String, Integer> zoneSizes = new HashMap<>();
+    Map<String, Integer> ranksInZone = new HashMap<>();
+    sorted.forEach(
+        node -> ranksInZone.put(node.id(), zoneSizes.merge(node.zone(), 1, Integer::sum)));
+    sorted.sort(Comparator.comparingInt(node -> ranksInZone.getOrDefault(node.id(), 0)));
+    return sorted.subList(0, MAX_READER_COUNT);
+  }
+
+  private static int countReadersWith(Roster.Target target, List<NodeInfo> cacheNodes) {
+    return target.voters().size()
+        + target.caches().size()
+        + (int) cacheNodes.stream().filter(node -> !target.contains(node.id())).count();
   }
 
   private void measureNodes(PlacementDraft draft, ClusterLoad load) {
@@ -133,8 +176,7 @@ final class CachePlanner {
    * applies every write n - r more times.
    */
   private static boolean isWorthCaching(KeyspaceLoad keyspace, int nodeCount) {
-    return nodeCount <= MAX_READER_COUNT
-        && keyspace.readRate >= MIN_READ_RATE
+    return keyspace.readRate >= MIN_READ_RATE
         && (keyspace.writeRate <= CHEAP_WRITE_RATE
             || keyspace.readRate * MESSAGE_COST_IN_ROWS >= keyspace.writeRate * nodeCount);
   }

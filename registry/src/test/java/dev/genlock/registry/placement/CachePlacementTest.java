@@ -2,9 +2,12 @@ package dev.genlock.registry.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.Roster;
 import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -43,6 +46,30 @@ class CachePlacementTest {
 
       assertThat(getReaderCounts(CUSTOMERS)).containsOnly(3);
     }
+  }
+
+  @Test
+  void largerClusterCachesTheSmallKeyspacesTogetherOnFortyEightNodesOfAllZones() {
+    loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 0, 0));
+    startCluster(54);
+
+    registry.loop.runUntil(120_000, () -> Collections.min(getReaderCounts(RESTAURANTS)) >= 48);
+    registry.loop.runForMillis(5000);
+
+    Set<String> completeIds = new HashSet<>(registry.stores.keySet());
+    registry.getRosters().stream()
+        .filter(roster -> roster.keyspaceId() >= RESTAURANTS)
+        .forEach(
+            roster ->
+                completeIds.retainAll(
+                    roster.readers().stream().map(Roster.Reader::nodeId).toList()));
+    assertThat(
+            completeIds.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        id -> registry.getImage().nodes().get(id).zone(), Collectors.counting()))
+                .values())
+        .containsExactly(16L, 16L, 16L);
   }
 
   @Test
@@ -118,7 +145,11 @@ class CachePlacementTest {
     for (FakeStoreNode store : registry.stores.values()) {
       store.memoryUsedBytes = MIB * Integer.parseInt(store.getRegistration().nodeId().substring(1));
       store.getShardLoad =
-          roster -> new FakeStoreNode.ShardLoad(0, roster.shardId() <= 3 ? 100_000 : 500, 0);
+          roster ->
+              new FakeStoreNode.ShardLoad(
+                  0,
+                  roster.shardId() <= 3 ? 100_000 : roster.keyspaceId() == CUSTOMERS ? 2000 : 0,
+                  0);
     }
 
     registry.loop.runForMillis(10_000);
