@@ -44,6 +44,15 @@ final class ManifestCache {
     List<String> names = deployments.stream().map(WorkloadDeployment::name).toList();
     Map<String, Manifest> active = new HashMap<>();
     StatusReply status = client.callAdmin(new AdminRequest.GetStatus(List.of(), List.of(), names));
+    // Each query waits for a barrier, so one at a time would take a minute for 1,200 manifests.
+    List<AdminRequest.GetManifest> requests =
+        status.deployments().stream()
+            .map(StatusReply.Deployment::activeManifest)
+            .filter(id -> id != null && !manifestsById.containsKey(id))
+            .distinct()
+            .map(AdminRequest.GetManifest::new)
+            .toList();
+    new AdminCalls(client).callAll(requests).forEach(this::add);
     for (StatusReply.Deployment deployment : status.deployments()) {
       String id = deployment.activeManifest();
       if (id != null) {
