@@ -32,22 +32,32 @@ final class VoterPlanner {
     this.layout = new VoterLayout(draft.getImage().nodes().values(), rosters);
   }
 
-  /** Replaces the voters in {@code leavingIds}, as far as other nodes can take them. */
+  /**
+   * Replaces the voters in {@code leavingIds}, as far as other nodes can take them. A shard that
+   * has a primary but no live majority cannot commit, so it replaces enough failed voters at once.
+   */
   void replaceVoters(Set<String> leavingIds) {
     for (Roster roster : rosters) {
       Roster.Target target = draft.getTarget(roster);
-      if (Collections.disjoint(target.voters(), leavingIds)) {
+      if (Collections.disjoint(target.voters(), leavingIds)
+          && !needsVoterToCommit(roster, target.voters())) {
         continue;
       }
       layout.removeTarget(roster.keyspaceId(), target);
       List<String> voters = target.voters();
       for (String nodeId : target.voters()) {
-        if (leavingIds.contains(nodeId)) {
+        if (leavingIds.contains(nodeId)
+            || (!draft.getImage().isLive(nodeId) && needsVoterToCommit(roster, voters))) {
           voters = Objects.requireNonNullElse(replaceVoter(roster, voters, nodeId), voters);
         }
       }
       setVoters(roster, voters, PlacementDraft.Purpose.REPAIR);
     }
+  }
+
+  private boolean needsVoterToCommit(Roster roster, List<String> voters) {
+    return voters.stream().filter(draft.getImage()::isLive).count() <= voters.size() / 2
+        && draft.hasPrimary(roster);
   }
 
   /** Makes the balancing moves that the throttle admits. */

@@ -93,6 +93,20 @@ class VoterPlacementTest {
   }
 
   @Test
+  void shardWithoutALiveMajorityReplacesOneVoterAtOnce() {
+    startCluster(9, 1);
+    List<String> voters = registry.getRoster(1).durable();
+    voters.subList(0, 2).forEach(id -> registry.stores.get(id).kill());
+
+    registry.loop.runForMillis(3000);
+
+    assertThat(registry.getRoster(1).target().voters())
+        .filteredOn(registry::isLive)
+        .hasSize(2)
+        .contains(voters.get(2));
+  }
+
+  @Test
   void fillsNewNodesWithWholeReplicaSets() {
     startCluster(3, 4);
 
