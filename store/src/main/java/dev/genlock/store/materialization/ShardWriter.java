@@ -32,7 +32,7 @@ final class ShardWriter implements Primary.Listener {
    * Each entry costs the primary three messages per peer, so a shard with many caches batches for
    * longer.
    */
-  private static final long ENTRY_INTERVAL_PER_PEER_NANOS = 1_000_000;
+  private static final long ENTRY_INTERVAL_PER_PEER_NANOS = 2_000_000;
 
   private static final int UNPACED_PEER_COUNT = 6;
   private static final int MAX_BACKFILL_PAGES_PER_ENTRY = 8;
@@ -170,7 +170,8 @@ final class ShardWriter implements Primary.Listener {
     if (Math.abs(nowNanos - lastEntryNanos) < intervalNanos && !hasFullBatch(limits)) {
       return false;
     }
-    lastEntryNanos = nowNanos;
+    // Intervals begin at the same instants in all shards, so that their entries share frames.
+    lastEntryNanos = nowNanos - Math.floorMod(nowNanos, Math.max(1, intervalNanos));
     return true;
   }
 
