@@ -85,9 +85,34 @@ has not, the entry is copied as before, and nobody waits. A sequence lock was re
 | Those slices and nice -10 | 15, 28 | 4.3 | 1.2, 0.3 |
 | The same, and slices of 0.3 ms for the read loops | 19, 40 | 5.0 | 1.6, 0.4 |
 
+Once the read loops batched their work and left CPUs idle, the difference was smaller. At 400,000 vectors/s, in seconds without a checkpoint
+or rollout, the slowest call took 25 to 35 ms with default priorities and 20 to 42 ms with raised ones, and the medians were 16.7 and 14.4 ms.
+
+At 500,000 rows/s the protocol loops are always runnable, and at nice -10 they starved the read loops: read p99 at 100,000 vectors/s was 16
+to 36 ms. A loop that runs for over 60% of 100 ms therefore returns to nice 0, until it has stayed under 45% for half a second.
+
+**Writes after an epoch change.** The slowest calls, 100 to 130 ms, came in the seconds of a rollout. A write from a client that had seen a
+newer epoch waited for a lease request sent after its arrival. It now goes ahead with the first grant that brings its epoch. This was not timed alone.
+
 **Status reports** summed the bytes of about 10,000 tables, which was a fifth of the time in registry messages. Each shard now keeps its totals.
+
+## 500,000 rows/s with two generations
+
+With 100,000 vectors/s and 5 writing clients, for 10 s each:
+
+| View rows | Acknowledged rows/s | Write p50, p99, s | Protocol loops, CPUs | µs per row |
+|---|---|---|---|---|
+| In place; before and after the next line | 505,000; 517,000 | 0.22, 1.8; 0.30, 1.4 | 4.69; 4.70 | 9.3; 9.1 |
+| Copied | 444,000 | 0.76, 2.1 | 4.79 | 10.8 |
+
+The loops waited for a CPU for the rest of their time, so the rate is at the limit of one loop per node, and any disturbance leaves a backlog. The
+[roofline](roofline.md) is 6.4 µs. The profile: 42% applying rows, of which 17 points are prefetched misses and 10 are copies of rows whose
+strings changed length; 19% building entries; 11% network; 6% checkpoints; 4% pending keys; 3% validation. After it, rows were also overwritten
+in place within their size class.
 
 ## Not built
 
+- Several protocol loops per node, each owning some shards. It is the way past 500,000 rows/s, but the lease, the table memory and the
+  log all have one owner today.
 - Several uncommitted entries per shard. Once a commit is shorter than the interval, the wait for the previous entry has a median of 0.3 ms.
 - A binary write frame. CBOR still costs the read loops about 0.2 CPUs, but a new frame type would need a new wire version.
