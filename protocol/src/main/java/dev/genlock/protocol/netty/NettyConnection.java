@@ -294,8 +294,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       preambleReceived = true;
       offset = PREAMBLE_BYTES;
     }
-    long receivedNanos = loop.getNanoTime();
-    int frameCount = 0;
+    int firstOffset = offset;
     while (end - offset >= Integer.BYTES && closeReason == null) {
       int length = LittleEndian.getInt(buffer, offset);
       if (length <= 0 || length > MAX_FRAME_BYTES) {
@@ -310,12 +309,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           closeAfterError(error);
         }
         offset += Integer.BYTES + length;
-        frameCount++;
       }
     }
     // Also after a failure, because the handler may hold offsets into the shared buffer.
-    if (frameCount > 0) {
-      loop.recordFrames(frameCount, receivedNanos);
+    if (offset > firstOffset) {
       receiver.onBatchEnd();
     }
     return offset;

@@ -11,9 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One Netty thread. A pass reads each ready socket once and writes the frames that this produced,
@@ -26,7 +24,6 @@ final class NettyEventLoop implements EventLoop {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final Executor executor;
-  private final @Nullable PassModerator moderator;
   private final Thread.UncaughtExceptionHandler uncaughtExceptionHandler;
   private final RandomGenerator random = new SplittableRandom();
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
@@ -37,9 +34,7 @@ final class NettyEventLoop implements EventLoop {
   NettyEventLoop(
       String threadName,
       IoHandlerFactory ioHandlerFactory,
-      @Nullable PassModerator moderator,
       Thread.UncaughtExceptionHandler uncaughtExceptionHandler) {
-    this.moderator = moderator;
     this.uncaughtExceptionHandler = uncaughtExceptionHandler;
     this.executor =
         new Executor(
@@ -100,12 +95,6 @@ final class NettyEventLoop implements EventLoop {
     return receiveBuffer;
   }
 
-  void recordFrames(int frameCount, long receivedNanos) {
-    if (moderator != null) {
-      moderator.recordFrames(frameCount, receivedNanos);
-    }
-  }
-
   void scheduleFlush(NettyConnection connection) {
     unflushedConnections.add(connection);
   }
@@ -158,12 +147,6 @@ final class NettyEventLoop implements EventLoop {
       runQueuedTasks(taskCount);
       flushConnections();
       afterRunningAllTasks();
-      if (moderator != null) {
-        long sleepNanos = moderator.endPass(getNanoTime());
-        if (sleepNanos > 0 && !hasBacklog) {
-          LockSupport.parkNanos(sleepNanos);
-        }
-      }
       return taskCount > 0;
     }
 

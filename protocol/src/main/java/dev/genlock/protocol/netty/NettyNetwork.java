@@ -74,22 +74,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** Starts a loop on a new thread, which runs until this network is closed. */
   public EventLoop createLoop(String threadName) {
-    return createLoop(threadName, null);
-  }
-
-  /**
-   * As {@link #createLoop}, but a busy loop may delay frames by up to 1 ms to handle more at once.
-   */
-  public EventLoop createModeratedLoop(String threadName) {
-    return createLoop(threadName, new PassModerator());
-  }
-
-  private EventLoop createLoop(String threadName, @Nullable PassModerator moderator) {
     NettyEventLoop loop =
         new NettyEventLoop(
             threadName,
             useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            moderator,
             (thread, error) -> uncaughtExceptionHandler.uncaughtException(thread, error));
     createdLoops.add(loop);
     return loop;

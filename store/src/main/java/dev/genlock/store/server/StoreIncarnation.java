@@ -67,7 +67,7 @@ final class StoreIncarnation implements AutoCloseable {
             .join();
     List<EventLoop> readLoops = new ArrayList<>();
     for (int i = 0; i < settings.readThreadCount(); i++) {
-      readLoops.add(network.createModeratedLoop("genlock-read-" + i));
+      readLoops.add(network.createLoop("genlock-read-" + i));
     }
     network.listen(
         new Address(settings.bindHost(), settings.node().peerAddress().port()),
