@@ -75,6 +75,12 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
+    if (role != NodeRole.REGISTRY) {
+      // Compiled code then covers branches that have not run yet. Otherwise the first rollout or
+      // fault
+      // discards it, and reads run in the interpreter; see journal/read-batching.md.
+      options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    }
     if (options.contains(ZGC_OPTION)) {
       // ZGC otherwise spreads over the whole heap, and each first touch of a page is a fault.
       options.add("-XX:SoftMaxHeapSize=" + Math.max(GIB, getHeapBytes() / 3) / MIB + "m");
