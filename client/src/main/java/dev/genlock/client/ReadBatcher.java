@@ -74,6 +74,11 @@ final class ReadBatcher {
       timer.requestFiring(deadlineNanos);
       return;
     }
+    flush();
+  }
+
+  /** Sends the buffered frames now. */
+  void flush() {
     bufferingLinks.forEach(NodeLink::flushReads);
     bufferingLinks.clear();
     bufferedCount = 0;

@@ -516,6 +516,7 @@ final class ReadDispatcher {
     call.markTried(link);
     if (selector.assign(call, missing, forced ? NodeLink.TRIED : NodeLink.HELD, nowNanos) > 0) {
       hedgeCount++;
+      batcher.flush();
       call.forcedHedgeCount = Math.min(Integer.SIZE, call.forcedHedgeCount + (forced ? 1 : 0));
       if (!free) {
         hedgePolicy.spendToken();

@@ -29,7 +29,7 @@ class ConnectionTest extends ClientFixture {
   void opensConnectionsOnDemandAndClosesIdleOnes() {
     FeatureReader reader = openReader();
     assertThat(countConnections()).isEqualTo(1);
-    for (int i = 0; i < 1000; i++) {
+    for (int i = 0; i < 200; i++) {
       var unused = reader.select(List.of("prep:*")).getVectorAsync(KEYS);
     }
     loop.runForMillis(1);

@@ -52,6 +52,7 @@ final class FakeNode {
 
   long replyDelayMillis;
   int readCount;
+  int writeCount;
   int keyCount;
 
   private final FakeCluster cluster;
@@ -151,6 +152,7 @@ final class FakeNode {
   final class FakeConnection implements Connection {
     final Set<RouteKey> routeKeys = new LinkedHashSet<>();
     private final FrameHandler handler;
+    private final List<byte[]> bufferedFrames = new ArrayList<>();
     private long updateEpoch;
 
     private FakeConnection(FrameHandler handler) {
@@ -176,8 +178,20 @@ final class FakeNode {
 
     @Override
     public void send(byte[] frame, int offset, int length) {
-      byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
-      cluster.loop.schedule(ONE_WAY_NANOS, () -> receive(copy));
+      buffer(frame, offset, length);
+      flush();
+    }
+
+    @Override
+    public void buffer(byte[] frame, int offset, int length) {
+      bufferedFrames.add(Arrays.copyOfRange(frame, offset, offset + length));
+    }
+
+    @Override
+    public void flush() {
+      writeCount += bufferedFrames.isEmpty() ? 0 : 1;
+      bufferedFrames.forEach(frame -> cluster.loop.schedule(ONE_WAY_NANOS, () -> receive(frame)));
+      bufferedFrames.clear();
     }
 
     private void receive(byte[] frame) {

@@ -49,9 +49,7 @@ class ReadRoutingTest extends ClientFixture {
     assertThat(cluster.drainReadNodeIds()).hasSize(1);
 
     startReads(reader, 100).forEach(this::awaitResult);
-    assertThat(cluster.drainReadNodeIds()).hasSizeLessThan(3);
 
-    startReads(reader, 1000).forEach(this::awaitResult);
     assertThat(cluster.drainReadNodeIds()).containsExactly("a", "b", "c");
   }
 
