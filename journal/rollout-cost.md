@@ -1,0 +1,90 @@
+# What rollouts cost reads
+
+Two targets were missed. The window with a promotion and rollback of 1,200 deployments had a p99 up to 40% above the others, against a
+limit of 10%. A backfill of 40M rows took 52 and 64 s, against a limit of 60 s.
+
+*Shared* runs had 12 server and 12 client CPUs of a machine with other work on it, and ran once. *Quiet* runs had a 32-vCPU AMD EPYC
+machine to themselves, and used `--check-history`.
+
+## Mass rollback
+
+Windows of 1 s, CPU time per thread, JIT logs and profiles showed three costs.
+
+| Where | Cost of one mass change | Change |
+|---|---|---|
+| The client loop with the quiet deployments | 100 to 130 ms of work within 250 ms: decoding routes and binding readers | Routes are resolved at about 1,000 a second while the client reads; closed readers share one message |
+| Store protocol loops | Up to about 0.5 CPU-seconds over six nodes: all routes rebuilt, a definition hashed per sampled shard, all routes listed per status | Unchanged routes are kept, the fingerprint is reused, and sampling runs in short tasks |
+| JIT compilers | 1 to 2 CPUs on the stores and up to 0.8 on the registry for about a second, on CPUs that were 95% busy | The registry of a local cluster has no optimizing compiler; nothing for the stores |
+
+The registry also computed every pin for each status poll, and rehashed routes that had not changed. Both were removed. The server
+changes were seen in profiles, and not timed by themselves.
+
+The first guess was that clients did not matter, because their total work is small. That was wrong when a loop is nearly saturated: its
+backlog then lasted for seconds. p99 of the worst second around each mass change, on shared CPUs:
+
+| Variant | Load | p99, ms |
+|---|---|---|
+| Server changes only | 250,000 vectors/s, 32 clients | 73, 108, 21, 63 |
+| The same, with compiler threads at nice 15 | The same | 45, 65, 12, 47 |
+| Server changes and paced routes | 220,000 vectors/s, 27 clients | 11, 11, 12, 9 |
+
+The last row also has less load on the busiest loops, so it does not isolate the pacing. The compiler priority did not help the windows of
+single definition changes, and was not adopted.
+
+Quiet runs at `76907ae`, alternating, with 300,000 customers and no periodic changes. Each cell has the window of the promotion and
+rollback, then the mean of the two others.
+
+| Vectors/s | Variant | p99, ms | Store CPUs |
+|---|---|---|---|
+| 250,000 | As committed | 3.20 / 2.14, 2.41 / 2.10, 2.38 / 2.31 | 5.95 / 5.50, 5.88 / 5.62, 6.25 / 5.85 |
+| | No pacing, registry with C2 | 7.19 / 3.04 (1), 2.98 / 2.17, 2.65 / 2.16 | 7.15 / 6.62, 6.20 / 5.78, 5.97 / 5.76 |
+| 600,000 | As committed | 2.70 / 2.36, 2.43 / 2.28, 3.06 / 2.30 | 7.08 / 7.25, 7.16 / 6.99, 7.41 / 7.21 |
+| | No pacing, registry with C2 | 4.62 / 3.62 (1), 2.49 / 2.24, 2.73 / 2.78 | 7.84 / 7.88, 6.98 / 6.84, 7.15 / 7.23 |
+
+(1) The vCPUs waited 291 s for the host in this run, against at most 20 s in the others.
+
+Store CPU is within 10% in every run. **p99 is within 10% in only two of six**: it is 3 to 50% higher, or at most 1.1 ms. With idle CPU on
+the clients, the pacing and the registry's compiler make no difference that these runs can show. They are kept for saturated loops and
+CPUs. The pacing costs a reading process about 1 ms per reader that it opens in a burst. The likely remainder is the stores' JIT work,
+which is largest in a process's first mass change, the one at 250,000 vectors/s. The history check's own rollouts are in every window.
+
+## Backfill
+
+A profile of 20M rows on shared CPUs gave about 2 µs per row: 0.63 to scan and transform, about 0.35 on each replica to apply, and the
+rest for page faults and the log. The protocol loops were 40% busy, yet the backfill took 44 s. Each entry held one page of about 1,000
+rows, so the commit latency set the rate, and cheaper rows would have gained nothing. The cost per row was therefore left alone.
+
+`BackfillPacer` gives backfills a share of the loop's time, and an entry takes up to 8 pages. The share starts at 1/32, so that the small
+backfills of ordinary changes stay light. That start was not compared with a constant share.
+
+| Variant | Run | Backfill, s | Worst read p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| One page per entry | Shared, 20M rows | 43.8 | 3.9 | 301 |
+| Share 1/6, 4 ms of credit | Shared, 20M rows | 31.5 | 3.6 | 436 |
+| One page per entry, `ff2e02a` | Quiet, 40M rows | 71.3, 68.6, 62.2 | 3.7, 7.2, 3.4 | 124, 126, 121 |
+| Share 1/5, 16 ms of credit, `c5f2833` | Quiet, alternating with the row above | 38.9, 40.9, 39.8 | 3.2, 3.6, 3.0 | 396, 526, 471 |
+| The same at `76907ae`, with a new read and write path | Quiet | 38.8 | 5.4 | 430 |
+| The same, one node killed about 12 s into the backfill | Quiet | 37.7 | 2.9 | 759 |
+
+The price is write latency during a large backfill, nearly four times as high. Its cause was not isolated; the six nodes share one disk.
+A lower share would trade the two again.
+
+Each run of `c5f2833` and later refused 12 or 13 early promotions. In the run with the kill, 0.0018% of one window's reads timed out. On
+shared CPUs, at `c5f2833`, the same run took 53.3 s and 0.022% timed out, which is above the benchmark's limit. Both were reported as
+failed also because the workload's second change, which came while the node recovered, did not fit in memory.
+
+**The history check found a defect.** In all six alternating runs its operator stopped, and the local run's history showed why: a
+definition was refused with `INSUFFICIENT_MEMORY`. The rows of a running backfill were counted as used and as reserved, which blocked
+every other backfill and load. Since `76907ae` the leader credits the written rows in its memory report, which leaves the state machine
+and its log unchanged. The two runs at that commit had no violation in 118,412 and 156,136 calls.
+
+## A slow load under TLS
+
+One load of 5M Parquet rows under TLS and reads had taken 108 s. It could not be reproduced. With TLS and a source of 10 columns:
+
+| Machine | Idle cluster | Under reads and writes |
+|---|---|---|
+| Quiet, 6 store nodes, 50,000 vectors/s | 8.1 s | 8.7 s; 40M rows in 50.4 s |
+| 3 store nodes and the command on 8 CPUs shared with builds, load average 34 to 38, 3,000 vectors/s | 35.9 s | 35.5 s |
+
+Neither TLS nor reads explain it. Contention for CPUs alone cost a factor of four, so that is the likely cause.
