@@ -69,7 +69,7 @@ backfills of ordinary changes stay light. That start was not compared with a con
 The price is write latency during a large backfill, nearly four times as high. Its cause was not isolated; the six nodes share one disk.
 A lower share would trade the two again.
 
-Each run of `c5f2833` and later refused 12 or 13 early promotions. In the run with the kill, 0.0018% of one window's reads timed out. On
+Each quiet run of `c5f2833` and later refused 12 or 13 early promotions. In the run with the kill, 0.0018% of one window's reads timed out. On
 shared CPUs, at `c5f2833`, the same run took 53.3 s and 0.022% timed out, which is above the benchmark's limit. Both were reported as
 failed also because the workload's second change, which came while the node recovered, did not fit in memory.
 
