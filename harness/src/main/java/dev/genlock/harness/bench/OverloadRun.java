@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * again. Writes and definition changes continue throughout.
  *
  * @param goodputVectorsPerSecond the vectors of the overload that were answered within the timeout
- * @param answeredP99Millis of those answers only
+ * @param answeredP99Millis of the successful reads only
  * @param storeBytesBefore the resident memory of all store nodes; 0 if it is unknown
  * @param recoverySeconds from the end of the overload to the start of the first second whose four
  *     quarters each meet the limits; null if there was none
@@ -95,7 +95,9 @@ public record OverloadRun(
     return new OverloadRun(
         capacity,
         OVERLOAD_FACTOR * capacity,
-        overloaded.getSuccessCount() * spec.reads().vectorsPerCall() / seconds,
+        overloaded.getSuccessCountWithin(spec.reads().toTimeout())
+            * spec.reads().vectorsPerCall()
+            / seconds,
         overloaded.getSuccessPercentileMillis(50),
         overloaded.getSuccessPercentileMillis(99),
         overloaded.getFailureCounts(),

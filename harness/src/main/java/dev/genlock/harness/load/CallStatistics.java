@@ -3,6 +3,7 @@ package dev.genlock.harness.load;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -66,6 +67,11 @@ public final class CallStatistics {
 
   public long getSuccessCount() {
     return latencyMicros.getTotalCount();
+  }
+
+  /** Returns the calls that succeeded within {@code limit} of their scheduled time. */
+  public long getSuccessCountWithin(Duration limit) {
+    return latencyMicros.getCountBetweenValues(0, limit.toNanos() / 1000);
   }
 
   public long getFailureCount() {
