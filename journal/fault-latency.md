@@ -38,8 +38,10 @@ Failing pings at the end of the reader lease would make every client resubscribe
 client whose write has waited 0.5 s asks another node for its epoch every 100 ms, and moves there if the home does not reach it in 100 ms.
 Healthy clients send nothing more. With only this change, isolating a writer's home stalled writes for 1.15 s (`small.yaml`) and 1.73 s (run 1).
 
-**The fence counts from the arrival of the last lease request**, not from its grant, which is up to one barrier interval of 100 ms later.
-Its end is polled every 5 ms instead of every 50 ms. Runs 1 and 3 lie on either side of this.
+**The end of the fence is polled every 5 ms** instead of every 50 ms. Commit 3da4634 also counted the fence from the arrival of the last lease
+request instead of from its grant, which is up to one barrier interval of 100 ms later. The simulator passed, but `FailureDetectionTest` requires
+the whole fence time after the grant and saw 1,220 ms, so that part was reverted. **Run 3 and the restart runs had it**, so their longest writes
+may be up to 100 ms shorter than those of the present code.
 
 **A new process joins only after it has compiled its transforms.** The write of 5.25 s in run 2 was scheduled just after the killed node
 had been restarted. A node is handed its primaries 1 s after it joins, and cannot write before it has compiled 600 views. That this was the
@@ -60,7 +62,7 @@ the old one under its lease.
 
 On the reference workload this costs little: no read failed in run 3, and up to 0.2% of one second's reads in run 2. It does break the
 limits when few keys take many writes. With `small.yaml` at 10,000 rows/s, three faults left 99.85, 99.95 and 99.85% of 6 s of reads
-successful. With one zone key that every vector reads and that is written continuously, p99 over 10 s was 986 and 192 ms in two of seven pauses.
+successful; a fourth, whose figure was not kept, also failed reads. With one zone key that every vector reads and that is written continuously, p99 over 10 s was 986 and 192 ms in two of seven pauses.
 
 ## JIT warm-up
 
@@ -108,3 +110,7 @@ passed and 180,000 failed.
 | 900,000 to 1,500,000, more than the generator could send | 339,000 to 643,000 | 333 to 1,034, 1,264 to 1,497 ms | at most 8 MiB more | 1.5 s, or none: the base rate failed without overload too |
 
 The last row counted answers that came after the timeout, because the generator was late. Goodput now excludes them.
+
+Three stores on one CPU that builds also used answered 48,801 of 400,000 vectors/s, and did not meet the limits at 80,000 afterwards; their capacity
+is unknown. Three stores on 4 quiet CPUs held 398,748 vectors/s and failed at 482,485, but that run was ended before its overload.
+**Three times a measured capacity has therefore not been offered**, and no run was made without the shedding.

@@ -5,7 +5,6 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
-import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers lease requests, each behind a barrier that began after the request arrived. */
 final class LeaseGranter {
-  private final EventLoop loop;
   private final RegistryState state;
   private final Proposer proposer;
   private final ImageHistory history;
@@ -26,13 +24,11 @@ final class LeaseGranter {
   private long frameEpoch;
 
   LeaseGranter(
-      EventLoop loop,
       RegistryState state,
       Proposer proposer,
       ImageHistory history,
       ClusterClock clock,
       Witness witness) {
-    this.loop = loop;
     this.witness = witness;
     this.state = state;
     this.proposer = proposer;
@@ -42,13 +38,11 @@ final class LeaseGranter {
 
   void requestLease(NodeConnection connection, NodeMessage.LeaseRequest request) {
     boolean urgent = request.knownEpoch() != state.getImage().epoch() || connection.isNew();
-    long arrivalNanos = loop.getNanoTime();
     // A failed barrier needs no reply, because the node repeats its request.
-    proposer.runAfterBarrier(urgent, () -> grantLease(connection, request, arrivalNanos), _ -> {});
+    proposer.runAfterBarrier(urgent, () -> grantLease(connection, request), _ -> {});
   }
 
-  private void grantLease(
-      NodeConnection connection, NodeMessage.LeaseRequest request, long arrivalNanos) {
+  private void grantLease(NodeConnection connection, NodeMessage.LeaseRequest request) {
     ClusterImage image = state.getImage();
     String rejection = findRejection(request, image);
     if (rejection != null) {
@@ -69,8 +63,7 @@ final class LeaseGranter {
       frame = new GrantFrame(image.epoch(), deltas);
       framesByBaseEpoch.put(baseEpoch, frame);
     }
-    witness.recordGrant(
-        new ProcessRef(request.nodeId(), request.incarnation()), image, arrivalNanos);
+    witness.recordGrant(new ProcessRef(request.nodeId(), request.incarnation()), image);
     connection.sendGrant(image.epoch(), frame.getFrame(request.requestId(), clock.getTimeMicros()));
   }
 

@@ -110,7 +110,7 @@ public final class RegistryNode implements LogListener {
                 leader.submitUnlessPending(command);
               }
             });
-    leaseGranter = new LeaseGranter(loop, state, proposer, history, clock, witness);
+    leaseGranter = new LeaseGranter(state, proposer, history, clock, witness);
     connectedNodes = new ConnectedNodes(loop);
     catalog =
         createCatalog.apply(

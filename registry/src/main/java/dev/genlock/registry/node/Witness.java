@@ -54,12 +54,10 @@ final class Witness {
 
   /**
    * Notes a grant under {@code image}. One that shows the process as failed lets it read nothing.
-   * The lease counts from when the request was sent, which was before {@code arrivalNanos}.
    */
-  void recordGrant(ProcessRef process, ClusterImage image, long arrivalNanos) {
+  void recordGrant(ProcessRef process, ClusterImage image) {
     if (isLive(process, image)) {
-      grantNanosByProcess.merge(
-          process, arrivalNanos, (first, second) -> first - second > 0 ? first : second);
+      grantNanosByProcess.put(process, loop.getNanoTime());
     }
   }
 
@@ -74,7 +72,7 @@ final class Witness {
             < changeEpochsByNodeId.getOrDefault(request.nodeId(), snapshotEpoch)) {
       return null;
     }
-    recordGrant(process, image, loop.getNanoTime());
+    recordGrant(process, image);
     return new RegistryMessage.WitnessGrant(
         request.requestId(), settings.address(), settings.registryAddresses().size());
   }

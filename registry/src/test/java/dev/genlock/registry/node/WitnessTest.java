@@ -8,7 +8,6 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
-import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.testing.ManualLoop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,17 +52,6 @@ class WitnessTest {
     assertThat(isFenced(2)).isFalse();
     loop.runForMillis(50);
     assertThat(isFenced(2)).isTrue();
-  }
-
-  @Test
-  void delayedGrantDoesNotShortenTheFenceOfALaterRequest() {
-    setLive(true);
-    loop.runForMillis(6000);
-    assertThat(isGranted(1)).isTrue();
-    witness.recordGrant(new ProcessRef("a", 1), image, loop.getNanoTime() - 500_000_000L);
-    setLive(false);
-    loop.runForMillis(1200);
-    assertThat(isFenced(2)).isFalse();
   }
 
   private void setLive(boolean live) {
