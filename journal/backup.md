@@ -30,3 +30,8 @@ The scan has one page in flight and the blocks are written in scan order, so few
 A catalog of 18,000 view generations (1,200 unretired, one feature each), 2,400 manifests and 1,200 deployments has 2.0 MB. Encoding it took 480 ms, off
 the registry's loop. Installing it is one log entry, applied on the loop of a cluster that serves nothing yet: 407 ms the first time, then 199 and
 197 ms. Finishing took 7 to 14 ms. These were measured on the catalog tests' host, without Ratis.
+
+## Under faults
+
+`BackupFaultsEndToEndTest` kills a store node and the registry leader during a backup and during a restore, and all nodes during an earlier attempt. It found no
+defect: the client's retries and the scan's restart on a new primary were enough.

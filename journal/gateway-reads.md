@@ -30,6 +30,8 @@ Gateway µs per request with 4 processors and ZGC, three alternating runs of 3 s
 On one processor, change 1 took a Feast read from 218 to 89 µs in a single pair of runs, and `/v1/vectors` from 108, 89, 92 to 163, 80, 63. A prototype of change 2
 gained nothing there (155, 78, 78). It was kept for the gateway with several processors, which is the default. Change 2 was not measured without change 1.
 
+Reads over gRPC take the same path; [python-reads.md](python-reads.md) has their figures.
+
 ## What remains
 
 After change 1, encoding is 29% of the Java samples, a third of that in doubles; parsing is 10%, and Armeria's and the client's event loops 41%. A bare request and reply on

@@ -35,6 +35,30 @@ Reads of 1 and 100 entities took 2 to 8 ms in all variants, following the machin
 0.4 to 0.5 ms were in the gateway's handler and 0.5 to 0.75 ms were Python CPU. `to_pandas` costs about 4 ms for 80 columns even for one row; it was left, because
 sharing the conversion with training sets keeps the dtypes equal.
 
+## Sizes from 8 to 800 features
+
+On 24 otherwise idle cores, in the fourth round after a cold start, median ms:
+
+| Features x entities | `get_vectors` | `to_numpy` | `to_pandas` | HTTP |
+|---|---|---|---|---|
+| 8 x 1 | 5.3 | 0.17 | 1.9 | 2.1 |
+| 80 x 1 | 5.0 | 0.18 | 5.9 | 1.9 |
+| 800 x 1 | 6.0 | 0.21 | 40.5 | 2.2 |
+| 800 x 500 | 30.8 | 1.4 | 43.4 | 89.1 |
+
+Two gaps: `to_pandas` cost up to seven times the read, and a small gRPC read over twice an HTTP read. Old and new then alternated three times on 8 shared cores.
+
+| Change | Measure | Old | New |
+|---|---|---|---|
+| Arrow converts without its thread pool below 50,000 rows (a threshold that was not tuned) | `to_pandas`, 80 x 1, ms | 5.5, 5.3, 5.3 | 2.9, 2.8, 2.9 |
+| | 800 x 1 | 32.8, 34.1, 28.7 | 14.8, 15.1, 15.5 |
+| A small gRPC read stays on its event loop | `get_vectors`, 80 x 1, ms | 2.9, 3.3, 3.5 | 3.3, 3.1, 3.3 |
+| | Gateway CPU per call with 4 callers, µs; the JIT was still compiling | 1,727, 1,129, 841 | 1,491, 943, 537 |
+
+Wrong guess: that the gateway's two thread switches were the gRPC gap. Removing them saved CPU, but the latency did not change beyond the noise. The Python process
+itself uses about 1.5 ms of CPU per call, nearly all inside grpcio. `grpc.enable_retries=0` gave 2.6, 2.2 and 2.7 ms against 3.1, 2.6 and 2.6 ms; it is not set, because
+it also ends the transparent retry of a call that meets a closing connection. Turning off bandwidth probing gained nothing. That gap remains.
+
 ## The example's model
 
 `HistGradientBoostingRegressor` used 17 cores for 10 minutes on the loaded machine without finishing its second fit of 4,000 rows, presumably in OpenMP's spin waits.
