@@ -49,18 +49,20 @@ final class Records {
       int rowOffset,
       int rowLength) {
 
-    MemorySegment.copy(key, keyOffset, MEMORY, JAVA_BYTE, record + HEADER_SIZE, keyLength);
+    MemorySegment.copy(
+        MemorySegment.ofArray(key), keyOffset, MEMORY, record + HEADER_SIZE, keyLength);
     overwriteRow(record, keyLength, row, rowOffset, rowLength);
   }
 
   static void overwriteRow(long record, int keyLength, byte[] row, int rowOffset, int rowLength) {
     MEMORY.set(JAVA_INT_UNALIGNED, record, rowLength << KEY_LENGTH_BITS | keyLength);
     MemorySegment.copy(
-        row, rowOffset, MEMORY, JAVA_BYTE, record + HEADER_SIZE + keyLength, rowLength);
+        MemorySegment.ofArray(row), rowOffset, MEMORY, record + HEADER_SIZE + keyLength, rowLength);
   }
 
   static void copyBytes(long offset, byte[] output, int outputOffset, int length) {
-    MemorySegment.copy(MEMORY, JAVA_BYTE, offset, output, outputOffset, length);
+    // The overloads for arrays make a native call when uncommon traps are disabled.
+    MemorySegment.copy(MEMORY, offset, MemorySegment.ofArray(output), outputOffset, length);
   }
 
   static boolean hasKey(long record, byte[] key, int keyOffset, int keyLength) {

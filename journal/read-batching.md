@@ -1,0 +1,80 @@
+# Batching reads, and stalls from the JIT
+
+Dense reads were limited by the load generator, sparse reads passed at no rate, and the first window of almost every run failed.
+
+The runs here had 24 of the 32 vCPUs while builds used the other 8, and the host took up to 1.2 CPUs. **Each variant ran once or twice, for 5 to
+30 s.** *Two-thirds scale* means 4 stores on 8 CPUs, 16 CPUs for the clients, 200,000 customers and 66,667 rows/s. The figures of the final code are
+in `docs/performance.md`.
+
+## The generator
+
+At 700,000 vectors/s on 12 client CPUs, 8% of the calls were never sent. I first blamed the garbage collector and 4 KiB pages: ZGC's heap gets no
+huge pages on this kernel. Parallel GC with huge pages in the client and G1 in the servers changed nothing (13.1 against 13.4 µs per vector in the
+client, 17.3 against 17.5 in the servers), and **G1 with a 5 ms goal paused for 3 to 21 ms three times a second**. ZGC stays.
+
+The cause was the assignment of clients to loops. It was contiguous, so it used 8 of 10 loops, and one of them had all the clients of the quiet
+deployments, whose plans miss the cache. Clients are now assigned from the costliest, in alternating directions, and all calls were sent. Both
+systems share this generator. Three smaller changes to it were not measured alone: the acknowledged versions of 32 calls are loaded in one loop, a
+batch decodes a shared row once, and the checker compares such a row with the first vector.
+
+## Fewer socket writes
+
+A `send` on loopback costs about 15 µs here, with the receiver's softirq and wake-up. A client chose the least loaded node for each read, so each
+pass wrote to all six. It now fills the buffer of a node that it has started on, and holds its frames while earlier ones are unanswered. With the
+first rule below, `send` fell from 20% to 15% of the client's loops.
+
+Two-thirds scale, 700,000 vectors/s, no rollouts, switched at run time on one cluster:
+
+| Client sends when buffered frames reach | Longest delay | Server's pass spacing | p50, ms | p99, ms | Server CPU per vector, µs |
+|---|---|---|---|---|---|
+| Half of those in flight | 1 ms | 1 ms | 1.99, 1.84 | 7.6, 6.8 | 9.9, 9.7 |
+| Half | 1 ms | 2 ms | 3.05 | 8.0 | 9.8 |
+| As many | 2 ms | 1 ms | 2.37, 2.19 | 7.7, 6.2 | 9.9, 9.7 |
+| As many | 2 ms | 2 ms | 3.38, 3.34 | 7.4, 7.2 | 9.3, 9.3 |
+| Twice as many | 2 ms | 1 ms | 2.51, 2.59 | 7.2, 6.8 | 9.7, 9.7 |
+| **Twice as many** | **2 ms** | **None** | **0.76** | **4.7** | 10.1 |
+
+A client below 5,000 frames/s does not batch: on a slow network it has reads in flight but nothing to share a write with. The first version held
+hedges too; no test showed it until the test network buffered as the real one does.
+
+## Spacing the server's passes: reverted
+
+The server CPUs were 90% busy at any rate from 500,000 vectors/s, because a loop that has time makes smaller batches. I expected that sleeping after
+a pass, as a network card moderates interrupts, would free them for the commit path. `f21c454` has it, and a later commit reverts it. The CPU that it
+freed was small (above), and it cost dense reads 1 to 2 ms. It did help sparse reads, with 400 clients at two-thirds scale:
+
+| Vectors/s | p50 and p99 without spacing, ms | 1 ms | 2 ms |
+|---|---|---|---|
+| 130,000 | 0.35, 4.1 | 1.33, 4.2 | 2.16, 4.7 |
+| 200,000 | 0.80, 9.2 | 1.66, 7.7 | 2.67, 8.8 |
+| 260,000 | 1.22, 12.0 | 2.13, 10.6 | |
+
+## Batches across connections
+
+A store now plans the requests of all connections of a pass together, so that the misses of quiet clients overlap too. I expected the table lookups
+to vanish from the profile. They stayed at 10% for `findTable` and 7% for `findSegment`: even in a tight loop a cache line costs 33 to 68 ns on this
+machine, so the count of lines matters more than their overlap. **The gain of this change alone was not measured.**
+
+A lookup touches 4 or 5 lines of table objects and about 4 of slots and rows. A dense array of table descriptors would remove most of the first
+group, an estimated 1.6 of 6 µs per vector. It was not built: a descriptor must be read after the pending check, and the simulator cannot test that race.
+One shard per node instead of two halves those objects. It had window p99 of 10 and 11 ms against 18 and 25 ms at 800,000 vectors/s, but the host took ten
+times as much from the slower run and CPU per vector was equal, so the default stayed. The later runs at two-thirds scale used one shard per node.
+
+## Probes
+
+A read that was 2 ms late made its node suspect and sent it a probe, which the protocol loop answers. 600 clients did that together whenever a node
+lost its CPU. The late read's own reply now serves as the probe, and the delay is at least 3 ms. Sparse reads then passed (above), but other changes
+came in between. A delay of 5 ms fails the tests that bound a read of a silent node at 5 ms, so it was not kept.
+
+## Deoptimization
+
+Logging every task over 3 ms, with windows of 1 s, showed two causes of failed windows.
+
+All generator loops fell behind by up to 192 ms at the first window boundary. A branch that had never run discarded the compiled loop. The stores
+did the same at their first mass promotion. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes C2 compile all branches. With them, and a low
+compiler priority that was not kept, the first 2 s had p99 of 14 ms against 193 ms in the first second, and the first mass promotion 16 ms against
+58 ms. CPU per vector was the same, 11.8 µs. Stores, gateways and the benchmark, for both systems, use these options.
+
+The other cause remains. A mass rollout costs each registry node up to 75 ms and each store about 30 ms, at once, on CPUs that are already busy.
+
+Pinning each store or read loop to its own CPUs changed nothing (p99 7.2 to 9.3 ms against 7.5 and 7.6), but I did not confirm that the pinning took effect.
