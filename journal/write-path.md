@@ -89,12 +89,31 @@ Once the read loops batched their work and left CPUs idle, the difference was sm
 or rollout, the slowest call took 25 to 35 ms with default priorities and 20 to 42 ms with raised ones, and the medians were 16.7 and 14.4 ms.
 
 At 500,000 rows/s the protocol loops are always runnable, and at nice -10 they starved the read loops: read p99 at 100,000 vectors/s was 16
-to 36 ms. A loop that runs for over 60% of 100 ms therefore returns to nice 0, until it has stayed under 45% for half a second.
+to 36 ms. A loop that runs for over 60% of 100 ms therefore returns to nice 0, until it has stayed under 45% for half a second. The run at
+500,000 rows/s was not repeated with that rule.
 
 **Writes after an epoch change.** The slowest calls, 100 to 130 ms, came in the seconds of a rollout. A write from a client that had seen a
 newer epoch waited for a lease request sent after its arrival. It now goes ahead with the first grant that brings its epoch. This was not timed alone.
 
 **Status reports** summed the bytes of about 10,000 tables, which was a fifth of the time in registry messages. Each shard now keeps its totals.
+
+## All changes together
+
+Three alternating runs on an otherwise idle machine with 20 client CPUs, rollouts and the mass promotion included. The later commit also has
+changes to reads, rollouts and JVM flags. No answer was wrong.
+
+```sh
+./genlock bench --workload dense.yaml --set entities.customer.key_count=300000 --warmup 15 --duration 20 --rate 250000
+```
+
+| Commit | Write p50, ms | Write p99, ms | Worst-window read p99, ms | Server CPU per vector, µs | vCPU wait for the host, s |
+|---|---|---|---|---|---|
+| `7039d2c`, before | 34.6, 19.6, 14.6 | 158, 133, 113 | 8.0, 5.6, 3.7 | 36.2, 38.1, 40.8 | 202, 152, 27 |
+| `53a618c` | 14.5, 11.3, 11.2 | 57, 43, 29 | 7.4, 3.1, 2.7 | 38.4, 36.7, 36.9 | 70, 7, 9 |
+
+The host disturbed the earlier commit's runs more. **The target of 25 ms is missed**, and writes still take about 2.8 CPUs: what the rows and
+syncs save goes into about twice as many entries and messages. In traced runs the slowest calls came with epoch changes, whose lease
+grants still occupy the protocol loop for 10 to 40 ms.
 
 ## 500,000 rows/s with two generations
 
@@ -108,7 +127,7 @@ With 100,000 vectors/s and 5 writing clients, for 10 s each:
 The loops waited for a CPU for the rest of their time, so the rate is at the limit of one loop per node, and any disturbance leaves a backlog. The
 [roofline](roofline.md) is 6.4 µs. The profile: 42% applying rows, of which 17 points are prefetched misses and 10 are copies of rows whose
 strings changed length; 19% building entries; 11% network; 6% checkpoints; 4% pending keys; 3% validation. After it, rows were also overwritten
-in place within their size class.
+in place within their size class, which was not timed.
 
 ## Not built
 
