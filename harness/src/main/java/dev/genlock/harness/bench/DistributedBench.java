@@ -144,9 +144,9 @@ public final class DistributedBench {
   private static WorkerResult readResult(Path file) throws IOException {
     try {
       WorkerResult result = JsonCodec.read(Files.readAllBytes(file), WorkerResult.class);
-      if (result.version != FORMAT_VERSION) {
+      if (result.version < 1 || result.version > FORMAT_VERSION) {
         throw GenlockException.invalidArgument(
-            "version must be " + FORMAT_VERSION + ", but is " + result.version);
+            "version must be from 1 to " + FORMAT_VERSION + ", but is " + result.version);
       }
       return result;
     } catch (GenlockException error) {

@@ -1,5 +1,7 @@
 package dev.genlock.harness.bench;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.genlock.harness.load.CallStatistics;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +15,13 @@ import java.util.function.ToLongFunction;
  * @param measuredSeconds less than planned if the run was ended at a failed window
  * @param readWindows the warm-up, then each measured window
  * @param storeCpuCounts the CPUs that the store nodes used in each measured window; empty if they
- *     are not processes of this machine
+ *     are not processes of this machine, and in format version 1
  */
 public record RunRecord(
     double offeredVectorsPerSecond,
     double measuredSeconds,
     List<CallStatistics> readWindows,
-    List<Double> storeCpuCounts,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Double> storeCpuCounts,
     CallStatistics writes,
     Counters counters,
     List<Event> events,
