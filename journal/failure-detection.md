@@ -58,3 +58,23 @@ The reader lease first counted majorities over each node's configured addresses.
 would have granted alone while the other two fenced without it. A node now takes neither role while its list differs from the log's voters.
 
 Each registry node used 8 to 14% of a core in the second minute after its start, JIT compilation included, at ten barriers a second.
+
+## The last replica
+
+Every failed reader used to leave `readers`. If two replicas of a shard were killed and the third was cut off for a while, the third returned as no reader. Cold recovery
+needs a majority, so the shard waited for an operator, although that process had never restarted and every commit had waited for it. `LastReplicaTest`
+shows it in the simulator: 12 shards stayed unavailable in each of its four cases.
+
+| Option | Verdict |
+|---|---|
+| Let cold recovery trust one process that never restarted | Needs a record of which incarnation was complete, so a new roster format |
+| Never evict the last reader | Fails if the survivor is cut off first and the second replica is killed afterwards |
+| Keep a failed reader for as long as it stays in `durable` | Chosen. Commits wait for it anyway, so it costs no availability. |
+
+The fast fence assumes that a process marked failed reads nothing, so such a reader serves nothing until it is live again. A restart still removes it.
+
+## Evictions under load
+
+On 480 overloaded stores the registry evicted about one healthy store a second. Each node beyond three that failed and returned within a minute now adds 0.5 s to the
+timeouts for silence and stalls, up to 2 s. The cost: for a minute after a zone returns, a silent failure stalls writes up to 2 s longer. This is no cure. In an overload of 48
+stores there were still 30 evictions in 90 s.

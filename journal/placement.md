@@ -31,9 +31,11 @@ Measured for 600 and 601 nodes (4,800 rosters), in a short-lived JVM on a shared
 ## Caches
 
 - Putting all small keyspaces on a subset of hub nodes gives two messages per vector and fewer copies of each write. It was not
-  built: clients pick the smallest cover, so the hubs would take half of all messages.
+  built at first: clients pick the smallest cover, so the hubs would take half of all messages.
 - Caching them on every node gives one message and even load. It costs one in-memory copy of each write per node, and any failure
-  stalls their writes for the fence time. It is limited to 48 nodes. Beyond that a vector costs one message per keyspace.
+  stalls their writes for the fence time. It is limited to 48 nodes.
+- That made a 49th node raise the messages per vector from one to four, so hubs were built after all, for larger clusters only. By calculation, 48
+  hubs that each see a 48th of the vectors beat one message per keyspace up to 48 nodes per keyspace. This was tested with scripted nodes, and not measured.
 - A pure comparison of saved messages with added writes would add the caches only as the read rate climbs, which is the worst time
   to copy. So a write rate that costs a node little is accepted at any real read rate.
 

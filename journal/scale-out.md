@@ -1,6 +1,6 @@
 # Scale-out on small machines
 
-All runs used cloud VMs with 1 core and 4 GiB for store nodes and clients, and 2 cores for registry nodes. Their traffic passes through tunnels that
+The first runs used cloud VMs with 1 core and 4 GiB for store nodes and clients, and 2 cores for registry nodes. Their traffic passes through tunnels that
 use the same core, and their processors differ by up to 2x. A bare TCP round trip between six idle pairs had p50 1.1 to 2.8 ms and p99 2.4 to 5.0 ms; an
 fdatasync had p50 0.8 to 1.2 ms. Half of the 10 ms budget is therefore gone before Genlock does anything. `docs/capacity.md` has the current figures.
 
@@ -67,9 +67,12 @@ Reading the code with 480 nodes in mind found these costs. The sizes are calcula
 | A large delta was sent again for each lease request made while it was in transit | Omit it for 2 s |
 | Hot shards all put their caches on the nodes with the least memory in use; a scripted-node test showed it | Choose by read rate |
 
-## 1,000 machines
+## 1,000 machines, 480 small stores
 
-`docs/capacity.md` has the figures. The run missed its target by far. I expected the registry to break, and it did not: it registered 480 stores in
+At commit e36c912, with 500 client machines, 3,000 processes, 1M entities and 10,000 rows/s, success was 85% at 30,000 vectors/s and 36% at 250,000. With 500
+processes at 6,000 vectors/s it was 99.64%, with p99 28 to 48 ms and 4.0 messages per vector. The checker's final calls never ended, because a shard had no reader.
+
+The run missed its target by far. I expected the registry to break, and it did not: it registered 480 stores in
 under 15 s, kept its leader until that was killed, and had a longest collection pause of 247 ms. Sealing 600 loads took 87 s, since each asks every node.
 
 I took 30,000 vectors/s, 62 per store, for a low rate. It already failed 15% of the reads. All phases were scheduled in advance in one set of processes, so
@@ -90,3 +93,62 @@ The zone cut took effect over about 10 s. The registry marked its nodes failed f
 The idle machines ran seeds 1 to 100,000, and two failed with a stale read. In seed 5407 commits began to wait for a joining cache at index 44. The
 node then replaced that replica with an empty one to become a voter. The primary kept the old wait index, and proposed it as a reader at index 44 of 46.
 A joiner must now also hold the commit index. Seed 31191 passes with the same change; I did not trace it to the end.
+
+## What the first large run showed
+
+| Symptom | Cause | Change and its evidence |
+|---|---|---|
+| A shard stayed unreadable | Probably its last replica was evicted, as below. The rosters were not saved, so this is a match of symptoms. | [Retained readers](failure-detection.md#the-last-replica) |
+| `bench merge` refused a file | The heap was full of 3,000 workers' histograms, and the decoder blamed the file. | It adds one file at a time. With a 1 GiB heap the old code failed on the 2,999 saved files, and the new code merged them. |
+| 600 seals took 87 s | One survey of all primaries per seal | Concurrent requests share a survey. 600 seals took 5 s at 48 stores; 480 stores were not tried again. |
+| The mass promotion timed out | Not established. Its process shared an overloaded core. | It now has a machine of its own, and the promotion took 0.24 s. Its preparation also fetched 1,200 manifests one by one, which made it miss its start time by 27 s in a rehearsal. |
+
+## Few large stores
+
+With 4 messages per vector and about 500 messages/s per 1-core store, 480 stores cannot pass 60,000 vectors/s. Two messages would need about 250 caches of
+each small shard, and every commit waits for all of them. So I kept the machine count and changed the split: 48 stores, each with all small keyspaces. Three
+stores with 4 cores missed 10 ms at 5,000 vectors/s each (10.6 ms), and with 8 cores met it (8.2 ms).
+
+That measurement misled me, because it had no replication to caches and 48 client machines instead of 913. I expected 48 stores to carry 250,000 vectors/s, and
+they carried half.
+
+I did not cut idle traffic: an idle store's JVM used 1 to 2% of a core. I did not bound a client's nodes further either; the first run's 6,259 connections
+included tunnels, of which a store in the second run had 3,000.
+
+## Choosing readers by round trip
+
+Three stores, 145 processes, 15,000 vectors/s, alternating. The p99 of two windows each:
+
+| Without | With | Without | With |
+|---|---|---|---|
+| 8.8, 7.1 ms | 11.2, 7.6 ms | 15.4, 11.8 ms | 8.3, 7.3 ms |
+
+Some processes of the first run missed their start. The result is within the noise: at best it removes the bad case. I kept it because it costs nothing below
+a round trip of 1 ms. It did not flatten the curve from 6 to 96 stores, but that run was spoiled by machines that paused even when idle, for a reason that I did not find.
+
+## Replication to 47 peers
+
+On 48 stores with 4 cores, 100,000 rows/s kept 2 cores of each store busy, and a store received about 10,000 packets/s while it served 350 reads/s.
+The shards of a node already started their entries at the same instants, so that they share frames; that gain was not measured by itself.
+
+| Interval per peer | Vectors/s | Window p99 of reads | Write p50 |
+|---|---|---|---|
+| 1 ms | 17,000 | 11.7 to 12.7 ms | 75 to 80 ms |
+| 2 ms | 17,000, caches just completed | 15.0 and 11.6 ms | 118 ms |
+| 2 ms | 40,000 | 10.0 to 11.2 ms | Not separated from the faults that followed |
+
+Other changes to the write path came with the 2 ms, and the CPU time hardly fell, so its gain is small and uncertain, and its cost is clear. Not tried: one connection for both
+directions, so that TCP acknowledgements ride on the replies, and a tree of caches.
+
+## 1,000 machines, 48 large stores
+
+`docs/capacity.md` has the figures. A rehearsal on 143 machines killed two replicas of the same shards and then cut off the zone of the third. All shards
+recovered, but their writes stalled until the 30 s replacement delay had passed, and 0.2 to 0.5% of all reads failed meanwhile on rows in flight. Such a shard now replaces a
+voter at once. That rehearsal's history was lost before I read the checker's result.
+
+In the large run I meant to cut the power 20 s before killing the leader, but scheduled it late, and they coincided. Open problems:
+
+- At 250,000 vectors/s, stalled commits led to evictions, although the timeouts had been raised. An evicted store must join its 450 caches again,
+  and reads needed 1.7 messages each. Clients shed almost nothing: 3,328 of 372,000 failures were `OVERLOADED`. Excluding no
+  store while most of them report stalls would be the next thing to try.
+- The return of the zone failed more reads than its loss. I did not trace that; the 15 stores joined all their shards at once.
