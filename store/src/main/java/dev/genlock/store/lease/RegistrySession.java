@@ -48,6 +48,7 @@ public final class RegistrySession {
   private String clusterId = "";
   private long nextRequestId;
   private long lastRequestNanos;
+  private boolean started;
   private long timerDeadlineNanos;
   private EventLoop.@Nullable Timer timer;
 
@@ -103,7 +104,9 @@ public final class RegistrySession {
             });
   }
 
+  /** Registers. Before this call no client request can make the node register or load an image. */
   public void start() {
+    started = true;
     sendRequest();
   }
 
@@ -170,6 +173,9 @@ public final class RegistrySession {
 
   /** Makes the next request follow the last one by at most {@code intervalNanos}. */
   private void scheduleRequest(long intervalNanos) {
+    if (!started) {
+      return;
+    }
     long deadlineNanos = lastRequestNanos + intervalNanos;
     if (timer != null) {
       if (timerDeadlineNanos - deadlineNanos <= 0) {
