@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Decodes served vectors as a model server does, in bulk, and compares every feature with the
  * {@link Oracle}. One instance serves one thread: it holds the batch that was decoded last.
  *
- * <p>A row that has the key, event time and numbers of a correct first vector is not computed
- * again.
+ * <p>The numbers of a row are not computed again if they, its key and its event time equal those of
+ * a correct first vector.
  */
 public final class VectorChecker {
   /** The minimum version of a row about which nothing is known. */
@@ -87,16 +87,14 @@ public final class VectorChecker {
       if (vectorIndex == 0) {
         firstVersions[viewIndex] = version;
       }
-      boolean repeatsCorrectRow =
+      boolean repeatsCorrectNumbers =
           firstIsCorrect
               && key == request.getKey(0, view.getEntityIndex())
               && version == firstVersions[viewIndex]
               && equalsFirstVector(first, first + view.getFeatureCount());
       int generation = request.getGeneration(viewIndex);
       String defect;
-      if (repeatsCorrectRow) {
-        defect = null;
-      } else if (vector.getGeneration(first) != generation) {
+      if (vector.getGeneration(first) != generation) {
         defect = describe("generation", generation, vector.getGeneration(first));
       } else if (!Oracle.isCovered(view, key)) {
         defect = findStatusDefect(vector, first, view, FeatureStatus.NOT_FOUND);
@@ -113,7 +111,8 @@ public final class VectorChecker {
               && vector.getStatus(first) == FeatureStatus.STALE)) {
         defect = findStatusDefect(vector, first, view, FeatureStatus.STALE);
       } else {
-        defect = findValueDefect(vector, first, view, generation, key, version);
+        defect =
+            findValueDefect(vector, first, view, generation, key, version, repeatsCorrectNumbers);
       }
       if (defect != null) {
         return "%s@%d, key %d: %s".formatted(view.getName(), generation, key, defect);
@@ -141,10 +140,19 @@ public final class VectorChecker {
   }
 
   private @Nullable String findValueDefect(
-      ServedVector vector, int first, WorkloadView view, int generation, long key, long version) {
+      ServedVector vector,
+      int first,
+      WorkloadView view,
+      int generation,
+      long key,
+      long version,
+      boolean skipsNumbers) {
     long rowHash = Oracle.hashRow(view, key, version);
     for (int column = 0; column < view.kinds.length; column++) {
       int index = first + column;
+      if (skipsNumbers && valid[vectorOffset + index]) {
+        continue;
+      }
       long hash = Oracle.hashColumn(rowHash, column);
       int offset = Oracle.getOffset(view, generation, column);
       ColumnKind kind = view.kinds[column];

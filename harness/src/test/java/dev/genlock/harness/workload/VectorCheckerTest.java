@@ -73,6 +73,7 @@ class VectorCheckerTest {
                   : LAYOUT.getVariableOffset(row, 0, column)] ^=
           1;
       assertThat(check(KEY, changed, 0)).contains("f" + column + " at event time");
+      assertThat(checkBatch(KEY, 0, row, changed)).hasSize(1);
     }
   }
 
