@@ -113,3 +113,38 @@ and 13 more rounds followed. **1,067,717 calls, no violation**, and every round 
 
 Two more things went wrong on the way. Commit 6f31043 set a soft heap limit above the heap that `verify` gives its nodes, so that none started until
 9a10471. The short test took 115 s on two cores at a load average of 68; it was not timed on a quiet machine.
+
+## After the changes to the read and write paths
+
+The check covered the changes since 0.1.0 (03e80fb), against P1 to P7 and the smaller promises of [guarantees.md](../docs/guarantees.md).
+It was again independent of their authors. Reading found no wrong answer in the rows that are overwritten in place, the reused log segments,
+failed processes that stay in `readers`, the wider write window, deferred cache acknowledgements, or read batching and shedding. It found two defects:
+
+| | Finding | Fix | Test that fails without it |
+|---|---|---|---|
+| 8 | The JIT warm-up's node has the real node's id and disk, and is never started. A request to its loopback port that needs a renewal made it send a registration, after which it could have followed the image on a disk that it had not loaded. No run hit this. | A session sends no registration or lease request before its start. | `RegistrySessionTest` |
+| 9 | The benchmark's `VectorChecker` had become weaker. For a row that a ranking call repeats it compared only the event time and numbers, and skipped strings, embeddings, statuses and the generation. | It skips only numbers that equal the first vector's. | `VectorCheckerTest.rejectsAChangeOfAnyValueByte` |
+
+The other changed tests are as strict as before. Two changed their input with the design: the registry's `RosterChangeTest` expects a failed durable
+process in `readers` and waits for the fence before two proposals, and `cachesOfDifferentHotShardsGoToDifferentNodes` reads only one keyspace.
+
+Everything below ran at once at commit 78c4f74, which has both fixes, within five minutes and at a load average of 54 to 114 on 32 cores.
+
+| Run | Faults | Checked | Violations |
+|---|---|---|---|
+| Five instances of `genlock verify --secure`, seeds 11 to 15 | 24 of the 25 kinds, once each | 333,060 calls | 0 |
+| Hot keys, with TLS and 3 store nodes | Two nodes paused together, one killed, six single pauses, then all three killed | 19,593,846 rows in 12,031,311 reads; 409,052 acknowledged rows | 0 |
+| `genlock simulate`, seeds 200,001 to 203,000 and 210,001 to 211,000 | All | 4,000 seeds | 0 |
+
+The hot-key run used a separate program that shares only the client library with the harness, because `verify` writes too little to race with
+an overwrite or to reuse a segment. Rows of 1,200 to 2,006 bytes were written to 64 hot keys and about 20,000 others, and three clients read them through two views.
+Every byte had to match the row's version, and the version had to be at least the highest that was acknowledged or returned before the read began.
+The log grew to about 2 GB per node, and segments were being reused when all store nodes were killed. Every key was then read through both views.
+147 reads were unavailable, and no write failed.
+
+In `verify`, reads failed in the three restarts of all nodes and while three of the four store nodes were partitioned from the registry. Another 15 failed around
+a pause of the registry leader; all were of manifests that were not admitted, and were unavailable instead of refused. One failed store node stalled writes for 1.2 to 1.7 s,
+and a restart of all nodes for 26 to 30 s.
+
+Not covered: `full_registry_disk`, rounds of overlapping faults on real processes, and a power loss with reused segments, which was only read
+for. `tools/check-mutations` did not run; its 21 mutations still match the source.
