@@ -13,7 +13,7 @@ import java.util.SortedMap;
 
 /** Creates the shards of a new keyspace. They are empty, so every replica starts as a reader. */
 public final class ShardAllocator {
-  
+  private static final int SHARDS_PER_NODE = 2;
   static final int MIN_SHARD_COUNT = 6;
   private static final int MAX_SHARD_COUNT = 2048;
 
@@ -37,7 +37,7 @@ public final class ShardAllocator {
   }
 
   static int getInitialShardCount(long nodeCount) {
-    return Math.clamp(nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
+    return Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
   }
 
   /** The keyspace's existing shards are about to be replaced, so they do not count as load. */
