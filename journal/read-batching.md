@@ -15,7 +15,8 @@ client, 17.3 against 17.5 in the servers), and **G1 with a 5 ms goal paused for 
 The cause was the assignment of clients to loops. It was contiguous, so it used 8 of 10 loops, and one of them had all the clients of the quiet
 deployments, whose plans miss the cache. Clients are now assigned from the costliest, in alternating directions, and all calls were sent. Both
 systems share this generator. Three smaller changes to it were not measured alone: the acknowledged versions of 32 calls are loaded in one loop, a
-batch decodes a shared row once, and the checker compares such a row with the first vector.
+batch decodes a shared row once, and the checker compares the numbers of such a row with the first vector's. The first version also skipped that
+row's strings and statuses. The independent check found this weaker, and they are checked again.
 
 ## Fewer socket writes
 
@@ -49,6 +50,15 @@ freed was small (above), and it cost dense reads 1 to 2 ms. It did help sparse r
 | 200,000 | 0.80, 9.2 | 1.66, 7.7 | 2.67, 8.8 |
 | 260,000 | 1.22, 12.0 | 2.13, 10.6 | |
 
+Later the stores used 10 of their 12 CPUs at only 350,000 vectors/s, and I suspected that the revert had cost the headroom for rollouts. It had not. At full
+scale, 650,000 vectors/s and a definition change every 4 s, three runs of 8 s each on one cluster:
+
+| Variant | p99, ms | Server CPU per vector, µs |
+|---|---|---|
+| As committed | 59, 15.9, 17.0 | 16.9, 15.8, 16.1 |
+| Passes 1 ms apart | 17.1, 20.1, 38.7 | 15.3, 15.6, 15.8 |
+| The client always waits 1 ms | 17.6, 20.2, 24.9 | 15.8, 15.6, 16.1 |
+
 ## Batches across connections
 
 A store now plans the requests of all connections of a pass together, so that the misses of quiet clients overlap too. I expected the table lookups
@@ -57,8 +67,21 @@ machine, so the count of lines matters more than their overlap. **The gain of th
 
 A lookup touches 4 or 5 lines of table objects and about 4 of slots and rows. A dense array of table descriptors would remove most of the first
 group, an estimated 1.6 of 6 µs per vector. It was not built: a descriptor must be read after the pending check, and the simulator cannot test that race.
-One shard per node instead of two halves those objects. It had window p99 of 10 and 11 ms against 18 and 25 ms at 800,000 vectors/s, but the host took ten
-times as much from the slower run and CPU per vector was equal, so the default stayed. The later runs at two-thirds scale used one shard per node.
+
+## One shard per node
+
+One shard per node instead of two halves the table objects and the messages of a write call. The later runs at two-thirds scale used it. `bd6badb` has
+the change, and the next commit reverts it. Three alternating runs on `f582f4e`, on an otherwise idle 32-vCPU machine, with 300,000 customers and 20 s per rate:
+
+| Vectors/s | Worst-window p99 with two shards per node, ms | With one | Write p99 with two, ms | With one |
+|---|---|---|---|---|
+| 700,000 | 13.7, 12.6, 8.6 | 8.2, 6.0, 6.2 | 68, 65, 48 | 51, 34, 40 |
+| 900,000 | 7.4, 6.1, 6.7 | 4.9, 4.9, 4.9 | 36, 35, 53 | 30, 25, 28 |
+| 1,100,000 | 9.7, 6.5, 6.1 | 11.3, 4.1, 4.3 | 51, 34, 34 | 53, 22, 29 |
+
+The vCPUs waited 155, 42 and 17 s for the host with two shards, and 123, 5 and 8 s with one, which favours the latter. CPU per vector was equal. **One
+shard per node is probably better on six nodes.** It is not the default yet, because six shards spread unevenly over a cluster that doubles, and the runs on
+many machines and the fault checks all used two.
 
 ## Probes
 
@@ -73,8 +96,10 @@ Logging every task over 3 ms, with windows of 1 s, showed two causes of failed w
 All generator loops fell behind by up to 192 ms at the first window boundary. A branch that had never run discarded the compiled loop. The stores
 did the same at their first mass promotion. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes C2 compile all branches. With them, and a low
 compiler priority that was not kept, the first 2 s had p99 of 14 ms against 193 ms in the first second, and the first mass promotion 16 ms against
-58 ms. CPU per vector was the same, 11.8 µs. Stores, gateways and the benchmark, for both systems, use these options.
+58 ms. CPU per vector was the same, 11.8 µs. The options also disable the intrinsic for `Array.getLength`, which put a native call into
+each row copy (3% of a store's samples) until the copy used two segments. Stores, gateways and the benchmark, for both systems, use these options.
 
 The other cause remains. A mass rollout costs each registry node up to 75 ms and each store about 30 ms, at once, on CPUs that are already busy.
 
-Pinning each store or read loop to its own CPUs changed nothing (p99 7.2 to 9.3 ms against 7.5 and 7.6), but I did not confirm that the pinning took effect.
+Pinning each store or read loop to its own CPUs changed nothing (p99 7.2 to 9.3 ms against 7.5 and 7.6), but I did not confirm that the pinning took effect. Nice -10 for the
+read loops gave window p99 of 62 and 72 ms against 108 and 39 ms, while builds shared the clients' CPUs; it was not kept.
