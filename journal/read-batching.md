@@ -103,3 +103,16 @@ The other cause remains. A mass rollout costs each registry node up to 75 ms and
 
 Pinning each store or read loop to its own CPUs changed nothing (p99 7.2 to 9.3 ms against 7.5 and 7.6), but I did not confirm that the pinning took effect. Nice -10 for the
 read loops gave window p99 of 62 and 72 ms against 108 and 39 ms, while builds shared the clients' CPUs; it was not kept.
+
+## Result
+
+Dense capacity is 1.5 to 1.8 times Valkey's, against a target of 3. The stores use about 10 of their 12 CPUs from 350,000 vectors/s upward, so a backfill or a
+mass rollout finds no idle CPU, and its window fails first.
+
+Sparse reads remain a miss after the probes, the batches across connections and the pass spacing. The search on the shared host failed at 37,000 and
+55,000 vectors/s in windows with a customer backfill, at p99 of 12.9 and 10.4 ms with p99.9 near 37 ms. The host took about 500 s of CPU time in that quarter of
+an hour. A guess, not checked: the first touch of a new table page stalls a vCPU in the host. The search was stopped before Valkey's turn, and at fixed rates
+neither system passed. It should be repeated on a steady host.
+
+Ranking is limited by the load process at 3 to 4 µs per candidate. Before the checker was made strict again it took 2.0 to 2.7 µs, and the servers answered
+6,900,000 candidates/s at two-thirds scale, far outside the latency limit.
