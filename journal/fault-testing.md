@@ -148,3 +148,7 @@ and a restart of all nodes for 26 to 30 s.
 
 Not covered: `full_registry_disk`, rounds of overlapping faults on real processes, and a power loss with reused segments, which was only read
 for. `tools/check-mutations` did not run; its 21 mutations still match the source.
+
+Afterwards, on the same product code and not independently, `genlock verify --secure --faults full_registry_disk --duration 60` had no violation in 151,867
+calls. Nine mutations were run and all were caught: `node-lease-check`, `lease-check-order`, `reader-lease-check`, `reader-fence-wait`, `barrier`, `join-wait`,
+`pending-row-query`, `fsync-wait` and `tag-check`.
