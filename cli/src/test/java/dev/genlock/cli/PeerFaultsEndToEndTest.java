@@ -27,29 +27,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Faults known from other feature stores, on a real cluster under checked load. */
-class PeerFaultsEndToEndTest {
-  private static TestCluster cluster;
-  private static CheckedLoad load;
+class PeerFaultsEndToEndTest extends CheckedClusterTest {
   private final Instant now = Instant.now();
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = new TestCluster();
-    load = new CheckedLoad(cluster, "background", 2);
-  }
-
-  @AfterAll
-  static void checkHistoryAndStopCluster() {
-    try (TestCluster _ = cluster) {
-      load.close();
-    }
-  }
 
   @Test
   void newestRowOfABatchInReverseTimeOrderWins() throws IOException {

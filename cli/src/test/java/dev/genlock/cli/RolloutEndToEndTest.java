@@ -11,8 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -20,23 +18,8 @@ import tools.jackson.databind.JsonNode;
  * Drives definitions, rows and rollouts through the commands, under checked load. Each test has its
  * own view.
  */
-class RolloutEndToEndTest {
-  private static TestCluster cluster;
-  private static CheckedLoad load;
+class RolloutEndToEndTest extends CheckedClusterTest {
   private final Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = new TestCluster();
-    load = new CheckedLoad(cluster, "background", 2);
-  }
-
-  @AfterAll
-  static void checkHistoryAndStopCluster() {
-    try (TestCluster _ = cluster) {
-      load.close();
-    }
-  }
 
   @Test
   void eachModelKeepsItsUnitThroughPromotionAndRollback() throws IOException {
