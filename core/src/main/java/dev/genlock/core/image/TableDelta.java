@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import org.pcollections.PSortedMap;
@@ -8,6 +9,14 @@ import org.pcollections.PSortedMap;
 public record TableDelta<K extends Comparable<? super K>, V>(List<V> updated, List<K> removed) {
   public boolean isEmpty() {
     return updated.isEmpty() && removed.isEmpty();
+  }
+
+  /** Adds the keys of the updated and the removed values to {@code keys}. */
+  public void addKeysTo(Collection<K> keys, Function<V, K> getKey) {
+    for (V value : updated) {
+      keys.add(getKey.apply(value));
+    }
+    keys.addAll(removed);
   }
 
   PSortedMap<K, V> applyTo(PSortedMap<K, V> table, Function<V, K> getKey) {

@@ -52,6 +52,7 @@ public sealed interface RegistryMessage {
    * @param includeRoutes whether to report the use of routes
    * @param lastReadDeployments the deployments whose routes are reported even if no subscribed
    *     client has them open, or null for all
+   * @param openDeployments the further deployments whose open routes are reported, or null for all
    */
   record StatusRequest(
       long requestId,
@@ -59,7 +60,8 @@ public sealed interface RegistryMessage {
       @Nullable List<Integer> viewIds,
       boolean sampleCoverage,
       boolean includeRoutes,
-      @Nullable List<String> lastReadDeployments)
+      @Nullable List<String> lastReadDeployments,
+      @Nullable List<String> openDeployments)
       implements RegistryMessage {}
 
   /** The encoded reply to {@link NodeMessage.AdminCall}. */

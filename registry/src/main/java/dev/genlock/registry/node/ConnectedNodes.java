@@ -145,7 +145,8 @@ final class ConnectedNodes {
             request.viewIds(),
             request.sampleCoverage(),
             request.includeRoutes(),
-            request.lastReadDeployments()));
+            request.lastReadDeployments(),
+            request.openDeployments()));
   }
 
   void onStatusReply(NodeConnection connection, NodeMessage.StatusReply reply) {

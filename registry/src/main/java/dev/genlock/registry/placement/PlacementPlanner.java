@@ -36,7 +36,8 @@ public final class PlacementPlanner {
   private static final long SETTLING_NANOS = 5_000_000_000L;
 
   private static final RegistryMessage.StatusRequest SHARDS_ONLY =
-      new RegistryMessage.StatusRequest(0, List.of(), List.of(), false, false, List.of());
+      new RegistryMessage.StatusRequest(
+          0, List.of(), List.of(), false, false, List.of(), List.of());
 
   /** Asks a store node for its status, and passes null on if it does not answer. */
   public interface StatusSource {

@@ -38,7 +38,7 @@ class StatusWindowTest {
 
   private void requestAllStatuses() {
     RegistryMessage.StatusRequest request =
-        new RegistryMessage.StatusRequest(0, null, null, false, false, null);
+        new RegistryMessage.StatusRequest(0, null, null, false, false, null, null);
     for (String nodeId : registry.stores.keySet()) {
       registry
           .getHost()

@@ -102,10 +102,8 @@ final class GenerationIndex {
         viewIds.addAll(views.keySet());
         fenceUnknownViews();
       }
-      delta.sources().updated().forEach(source -> sourceIds.add(source.id()));
-      sourceIds.addAll(delta.sources().removed());
-      delta.views().updated().forEach(view -> viewIds.add(view.id()));
-      viewIds.addAll(delta.views().removed());
+      delta.sources().addKeysTo(sourceIds, SourceGeneration::id);
+      delta.views().addKeysTo(viewIds, ViewGeneration::id);
     }
     sourceIds.forEach(sourceId -> updateSource(image, sourceId));
     viewIds.forEach(viewId -> updateView(viewId, image.views().get(viewId)));

@@ -16,7 +16,6 @@ import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowTable;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /**
  * Estimates the fresh rows of view tables for one status request.
@@ -32,7 +31,7 @@ final class CoverageSampler {
   private final RegistrySession session;
   private final RowBlockWriter sampledRows = new RowBlockWriter();
   private final ArrayDeque<ShardTable.View> unsampledTables = new ArrayDeque<>();
-  private final Map<RowTable, Sample> samples = new IdentityHashMap<>();
+  private final IdentityHashMap<RowTable, Sample> samples = new IdentityHashMap<>();
 
   private record Sample(int rowCount, int freshRowCount) {}
 

@@ -237,9 +237,7 @@ public final class StoreNode {
           request,
           () -> {
             List<NodeStatus.RouteUse> routes =
-                request.includeRoutes()
-                    ? clients.listRouteUse(request.lastReadDeployments())
-                    : List.of();
+                request.includeRoutes() ? clients.listRouteUse(request) : List.of();
             callback.accept(
                 new StatusCollector(session.getImage(), request, sampler)
                     .collect(replicas, routes));

@@ -8,6 +8,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.Connection;
@@ -24,10 +25,10 @@ import dev.genlock.store.table.TableMemory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The client port of a store node. It publishes the serving view and dispatches requests. */
 public final class ClientService {
@@ -44,6 +45,7 @@ public final class ClientService {
   private final TableMemory memory;
   private final BatchLimits limits;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
+  private final RouteIndex routeIndex = new RouteIndex();
   private volatile ServingView view;
 
   public ClientService(
@@ -62,7 +64,7 @@ public final class ClientService {
     this.limits = limits;
     metrics = new ServingMetrics(meterRegistry);
     view = new ServingView(session.getLease());
-    subscriptions = new Subscriptions(session);
+    subscriptions = new Subscriptions(loop, session);
     deferredReads =
         new DeferredReads(
             session, replicas, this::getView, new ReadExecutor(loop, memory, metrics), metrics);
@@ -91,14 +93,21 @@ public final class ClientService {
 
   /** Follows a renewal, after the replicas have. */
   public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
-    view = view.update(previous, session, replicas, loop.getNanoTime());
-    if (!deltas.isEmpty()) {
-      subscriptions.publish(previous, deltas);
+    if (deltas.isEmpty()) {
+      view = view.withLease(session.getLease());
+      return;
     }
+    ClusterImage image = session.getImage();
+    boolean hasWholeImage = deltas.stream().anyMatch(delta -> delta.fromEpoch() == 0);
+    List<ImageDelta> changes = hasWholeImage ? List.of(image.computeDeltaFrom(previous)) : deltas;
+    Set<String> deploymentNames =
+        routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getNanoTime());
+    view = ServingView.create(session, routeIndex.getRoutes(), replicas);
+    subscriptions.publish(previous, changes, deploymentNames);
   }
 
-  public List<NodeStatus.RouteUse> listRouteUse(@Nullable List<String> lastReadDeployments) {
-    return subscriptions.listRouteUse(view, lastReadDeployments);
+  public List<NodeStatus.RouteUse> listRouteUse(RegistryMessage.StatusRequest request) {
+    return subscriptions.listRouteUse(view, request);
   }
 
   /** {@code onDone} runs once, when the request no longer waits outside a write queue. */

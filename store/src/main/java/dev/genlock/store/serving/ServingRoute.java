@@ -1,9 +1,7 @@
 package dev.genlock.store.serving;
 
-import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +19,6 @@ final class ServingRoute {
 
   /** The cluster time of a recent read, shared by all versions of the route. */
   final AtomicLong lastReadMicros;
-
-  ServingRoute(
-      List<ViewGeneration> views, Principal.@Nullable RouteRoles roles, AtomicLong lastReadMicros) {
-    this(
-        views.stream().mapToInt(ViewGeneration::id).toArray(),
-        views.stream().mapToInt(ViewGeneration::keyspaceId).toArray(),
-        views.stream().mapToLong(ViewGeneration::backfillEpoch).toArray(),
-        roles,
-        lastReadMicros);
-  }
 
   ServingRoute(
       int[] viewIds,

@@ -3,12 +3,17 @@ package dev.genlock.store.serving;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** What one client connection has asked to be told about. Owned by the protocol loop. */
 final class Subscription {
   /** The last state sent for each open route. */
   final Map<RouteKey, RouteState> routes = new LinkedHashMap<>();
+
+  /** The routes that may have changed since the last update. */
+  final Set<RouteKey> outdatedKeys = new LinkedHashSet<>();
 
   /** The epoch of the last update sent, or 0 if the client has not subscribed. */
   long updateEpoch;

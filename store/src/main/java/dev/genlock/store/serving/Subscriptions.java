@@ -12,10 +12,12 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.serving.ShardLocation;
+import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.RegistrySession;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -34,13 +37,24 @@ final class Subscriptions {
   private static final int MAX_ROUTES_PER_CONNECTION = 20_000;
   private static final long MAX_ROUTE_COUNT = Runtime.getRuntime().maxMemory() / 4096;
 
+  /** A task sends updates until it has described this many routes. */
+  private static final int ROUTES_PER_TASK = 32;
+
+  private final EventLoop loop;
   private final RegistrySession session;
   private final Set<ClientConnection> clients = new LinkedHashSet<>();
+
+  /** The clients that have each route open, by deployment. */
+  private final Map<String, Map<RouteKey, Set<ClientConnection>>> subscribers =
+      new LinkedHashMap<>();
+
+  private final SequencedSet<ClientConnection> outdatedClients = new LinkedHashSet<>();
   private final Map<RouteKey, RouteState> stateCache = new HashMap<>();
   private ClientReply.@Nullable Update wholeTopology;
   private long routeCount;
 
-  Subscriptions(RegistrySession session) {
+  Subscriptions(EventLoop loop, RegistrySession session) {
+    this.loop = loop;
     this.session = session;
   }
 
@@ -89,6 +103,10 @@ final class Subscriptions {
     RouteState state = getState(key);
     if (!client.subscription.closed && client.subscription.routes.put(key, state) == null) {
       routeCount++;
+      subscribers
+          .computeIfAbsent(key.deployment(), _ -> new LinkedHashMap<>(2))
+          .computeIfAbsent(key, _ -> new LinkedHashSet<>(2))
+          .add(client);
     }
     return state;
   }
@@ -97,7 +115,20 @@ final class Subscriptions {
     for (RouteKey key : keys) {
       if (client.subscription.routes.remove(key) != null) {
         routeCount--;
+        removeSubscriber(key, client);
       }
+    }
+  }
+
+  private void removeSubscriber(RouteKey key, ClientConnection client) {
+    var clientsByKey = Objects.requireNonNull(subscribers.get(key.deployment()));
+    Set<ClientConnection> routeClients = Objects.requireNonNull(clientsByKey.get(key));
+    routeClients.remove(client);
+    if (routeClients.isEmpty()) {
+      clientsByKey.remove(key);
+    }
+    if (clientsByKey.isEmpty()) {
+      subscribers.remove(key.deployment());
     }
   }
 
@@ -118,64 +149,79 @@ final class Subscriptions {
     return state;
   }
 
-  List<NodeStatus.RouteUse> listRouteUse(
-      ServingView view, @Nullable List<String> lastReadDeployments) {
+  List<NodeStatus.RouteUse> listRouteUse(ServingView view, RegistryMessage.StatusRequest request) {
     Map<String, Deployment> deployments = session.getImage().deployments();
-    Map<RouteKey, NodeStatus.RouteUse> uses = new LinkedHashMap<>();
-    for (String name : lastReadDeployments == null ? deployments.keySet() : lastReadDeployments) {
-      Deployment deployment = deployments.get(name);
+    Set<String> lastReadNames =
+        request.lastReadDeployments() == null
+            ? deployments.keySet()
+            : new LinkedHashSet<>(request.lastReadDeployments());
+    Set<String> names = new LinkedHashSet<>(lastReadNames);
+    names.addAll(
+        request.openDeployments() == null ? subscribers.keySet() : request.openDeployments());
+    List<NodeStatus.RouteUse> uses = new ArrayList<>();
+    for (String name : names) {
+      var clientsByKey = subscribers.getOrDefault(name, Map.of());
+      boolean reportsLastRead = lastReadNames.contains(name);
+      Deployment deployment =
+          reportsLastRead || !clientsByKey.isEmpty() ? deployments.get(name) : null;
       for (Route route : deployment == null ? List.<Route>of() : deployment.routes()) {
+        int processCount =
+            clientsByKey.getOrDefault(new RouteKey(name, route.manifestId()), Set.of()).size();
         long lastReadMicros = view.getLastReadMicros(route.id());
-        if (lastReadMicros > 0) {
-          uses.put(
-              new RouteKey(name, route.manifestId()),
-              new NodeStatus.RouteUse(name, route.manifestId(), 0, lastReadMicros));
+        if (processCount > 0 || (reportsLastRead && lastReadMicros > 0)) {
+          uses.add(new NodeStatus.RouteUse(name, route.manifestId(), processCount, lastReadMicros));
         }
       }
     }
-    for (ClientConnection client : clients) {
-      for (RouteKey key : client.subscription.routes.keySet()) {
-        Deployment deployment = deployments.get(key.deployment());
-        Route route = deployment == null ? null : deployment.findRoute(key.manifestId());
-        if (route != null) {
-          NodeStatus.RouteUse use = uses.get(key);
-          uses.put(
-              key,
-              new NodeStatus.RouteUse(
-                  key.deployment(),
-                  key.manifestId(),
-                  use == null ? 1 : use.processCount() + 1,
-                  view.getLastReadMicros(route.id())));
-        }
-      }
-    }
-    return List.copyOf(uses.values());
+    return uses;
   }
 
-  void publish(ClusterImage previous, List<ImageDelta> deltas) {
+  /**
+   * Sends a change of topology at once. Changes of the routes of {@code deploymentNames} follow in
+   * short tasks, so that a mass rollout does not delay commits.
+   */
+  void publish(ClusterImage previous, List<ImageDelta> deltas, Set<String> deploymentNames) {
     stateCache.clear();
     wholeTopology = null;
-    boolean hasWholeImage = deltas.stream().anyMatch(delta -> delta.fromEpoch() == 0);
-    List<ImageDelta> changes =
-        hasWholeImage ? List.of(session.getImage().computeDeltaFrom(previous)) : deltas;
-    ClientReply.Update topology = createUpdate(previous, changes);
-    boolean topologyChanged =
-        !(topology.nodes().isEmpty()
-            && topology.keyspaces().isEmpty()
-            && topology.shards().isEmpty());
-    boolean routesMayHaveChanged =
-        changes.stream()
-            .anyMatch(delta -> !delta.views().isEmpty() || !delta.deployments().isEmpty());
-    for (ClientConnection client : clients) {
-      Subscription subscription = client.subscription;
-      if (subscription.updateEpoch == 0) {
-        continue;
+    boolean hasScheduledTask = !outdatedClients.isEmpty();
+    for (String name : deploymentNames) {
+      for (var route : subscribers.getOrDefault(name, Map.of()).entrySet()) {
+        for (ClientConnection client : route.getValue()) {
+          client.subscription.outdatedKeys.add(route.getKey());
+          outdatedClients.add(client);
+        }
       }
-      List<RouteState> routes = routesMayHaveChanged ? refreshRoutes(subscription) : List.of();
-      if (topologyChanged || !routes.isEmpty()) {
-        client.send(new ClientReply(0, withRoutes(topology, subscription.updateEpoch, routes)));
-        subscription.updateEpoch = topology.epoch();
-      }
+    }
+    ClientReply.Update topology = createUpdate(previous, deltas);
+    if (!(topology.nodes().isEmpty()
+        && topology.keyspaces().isEmpty()
+        && topology.shards().isEmpty())) {
+      clients.forEach(client -> sendUpdate(client, topology, true));
+    }
+    if (!hasScheduledTask && !outdatedClients.isEmpty()) {
+      loop.schedule(0, this::updateOutdatedClients);
+    }
+  }
+
+  private void updateOutdatedClients() {
+    ClientReply.Update topology = createUpdate(session.getImage(), List.of());
+    for (int count = 0; count < ROUTES_PER_TASK && !outdatedClients.isEmpty(); ) {
+      ClientConnection client = outdatedClients.removeFirst();
+      count += client.subscription.outdatedKeys.size();
+      sendUpdate(client, topology, false);
+    }
+    if (!outdatedClients.isEmpty()) {
+      loop.schedule(0, this::updateOutdatedClients);
+    }
+  }
+
+  private void sendUpdate(
+      ClientConnection client, ClientReply.Update topology, boolean topologyChanged) {
+    Subscription subscription = client.subscription;
+    List<RouteState> routes = refreshRoutes(subscription);
+    if (subscription.updateEpoch != 0 && (topologyChanged || !routes.isEmpty())) {
+      client.send(new ClientReply(0, withRoutes(topology, subscription.updateEpoch, routes)));
+      subscription.updateEpoch = topology.epoch();
     }
   }
 
@@ -187,16 +233,20 @@ final class Subscriptions {
 
   private List<RouteState> refreshRoutes(Subscription subscription) {
     List<RouteState> changed = new ArrayList<>();
-    for (Map.Entry<RouteKey, RouteState> entry : subscription.routes.entrySet()) {
-      RouteState sent = entry.getValue();
-      RouteState current = getState(entry.getKey());
+    for (RouteKey key : subscription.outdatedKeys) {
+      RouteState sent = subscription.routes.get(key);
+      if (sent == null) {
+        continue;
+      }
+      RouteState current = getState(key);
       if (current.routeId() != sent.routeId()
           || !Objects.equals(current.activeManifestId(), sent.activeManifestId())
           || !Objects.equals(current.refusal(), sent.refusal())) {
-        entry.setValue(current);
+        subscription.routes.put(key, current);
         changed.add(current);
       }
     }
+    subscription.outdatedKeys.clear();
     return changed;
   }
 
@@ -235,8 +285,7 @@ final class Subscriptions {
       Function<V, P> project) {
     Set<K> keys = new TreeSet<>();
     for (ImageDelta delta : deltas) {
-      getTable.apply(delta).updated().forEach(value -> keys.add(getKey.apply(value)));
-      keys.addAll(getTable.apply(delta).removed());
+      getTable.apply(delta).addKeysTo(keys, getKey);
     }
     List<P> updated = new ArrayList<>();
     List<K> removed = new ArrayList<>();

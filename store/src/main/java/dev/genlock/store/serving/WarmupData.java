@@ -15,13 +15,12 @@ import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.state.TableCommand.Kind;
 import dev.genlock.store.table.TableMemory;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -81,19 +80,17 @@ final class WarmupData {
     int viewCount = KEY_COUNTS.length;
     long[] backfillEpochs = new long[viewCount];
     Arrays.fill(backfillEpochs, BACKFILL_EPOCH);
-    LongObjectMap<ServingRoute> routes = new LongObjectHashMap<>();
-    routes.put(
-        ROUTE_ID,
+    ServingRoute route =
         new ServingRoute(
             IntStream.range(0, viewCount).map(WarmupData::getViewId).toArray(),
             new int[viewCount],
             backfillEpochs,
             Principal.RouteRoles.of("warmup", "warmup"),
-            new AtomicLong()));
+            new AtomicLong());
     long deadlineNanos = nowNanos + LEASE_NANOS;
     return new ServingView(
         new Lease(1, deadlineNanos, deadlineNanos, nowNanos, 0),
-        routes,
+        ServingRoutes.EMPTY.withChanges(Map.of(ROUTE_ID, route)),
         new ShardState[][] {shards});
   }
 

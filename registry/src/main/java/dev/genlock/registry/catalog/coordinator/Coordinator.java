@@ -43,7 +43,7 @@ public final class Coordinator {
   private static final int MAX_PENDING_REQUEST_COUNT = 4096;
   private static final int MAX_OPTION_LENGTH = 256;
   private static final ShardSurvey.Scope EVERYTHING =
-      new ShardSurvey.Scope(null, null, false, true, null);
+      new ShardSurvey.Scope(null, null, false, true, null, null);
 
   private final Leader leader;
   private final ShardMonitor monitor;
@@ -191,16 +191,32 @@ public final class Coordinator {
     try {
       RoutePlan plan = RoutePlanner.createPlan(leader.createEditor(), request);
       return new ShardSurvey.Scope(
-          plan.getNeededSourceIds(), plan.getNeededViewIds(), true, true, List.of());
+          plan.getNeededSourceIds(),
+          plan.getNeededViewIds(),
+          true,
+          true,
+          List.of(),
+          findDeploymentNames(request));
     } catch (GenlockException e) {
       // The state machine refuses it too, unless its idempotency key has a reply already.
-      return new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of());
+      return new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(), null);
     }
+  }
+
+  /** Returns null if the state machine selects the deployments. */
+  private static @Nullable List<String> findDeploymentNames(AdminRequest.Rollout request) {
+    return switch (request) {
+      case AdminRequest.Admit admit -> List.copyOf(admit.deployments().keySet());
+      case AdminRequest.PromoteDeployments promote -> List.copyOf(promote.deployments().keySet());
+      case AdminRequest.PromoteView promote -> promote.deployments();
+      case AdminRequest.Rollback rollback -> rollback.deployments();
+      case AdminRequest.RevokeManifest revoke -> revoke.deployments();
+    };
   }
 
   private CompletableFuture<byte[]> deleteDeployment(AdminEnvelope call, String name) {
     return monitor
-        .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(name)))
+        .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(name), List.of()))
         .thenCompose(
             evidence ->
                 execute(

@@ -174,7 +174,7 @@ final class ShardMonitor {
             .toList();
     backfilledRowCounts.keySet().retainAll(new HashSet<>(backfillingIds));
     var _ =
-        survey(new ShardSurvey.Scope(null, backfillingIds, false, false, List.of()))
+        survey(new ShardSurvey.Scope(null, backfillingIds, false, false, List.of(), List.of()))
             .thenCompose(
                 evidence -> {
                   evidence

@@ -39,15 +39,17 @@ final class ShardSurvey {
    * @param sourceIds null for all
    * @param viewIds null for all
    * @param lastReadDeployments see {@link RegistryMessage.StatusRequest}
+   * @param openDeployments see {@link RegistryMessage.StatusRequest}
    */
   record Scope(
       @Nullable List<Integer> sourceIds,
       @Nullable List<Integer> viewIds,
       boolean sampleCoverage,
       boolean includeRoutes,
-      @Nullable List<String> lastReadDeployments) {
+      @Nullable List<String> lastReadDeployments,
+      @Nullable List<String> openDeployments) {
     static Scope ofSources(@Nullable List<Integer> sourceIds) {
-      return new Scope(sourceIds, List.of(), false, false, List.of());
+      return new Scope(sourceIds, List.of(), false, false, List.of(), List.of());
     }
   }
 
@@ -107,7 +109,8 @@ final class ShardSurvey {
             scope.viewIds(),
             scope.sampleCoverage(),
             scope.includeRoutes(),
-            scope.lastReadDeployments());
+            scope.lastReadDeployments(),
+            scope.openDeployments());
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
     }

@@ -63,7 +63,7 @@ final class StatusReporter {
   static ShardSurvey.Scope createScope(CatalogEditor editor, AdminRequest.GetStatus request) {
     List<String> deployments = request.deployments();
     if (deployments == null) {
-      return new ShardSurvey.Scope(null, null, false, true, null);
+      return new ShardSurvey.Scope(null, null, false, true, null, null);
     }
     Set<Integer> sourceIds = new TreeSet<>(selectIds(editor.sources, request.sources()));
     Set<Integer> viewIds = new TreeSet<>(selectIds(editor.views, request.views()));
@@ -81,7 +81,12 @@ final class StatusReporter {
       }
     }
     return new ShardSurvey.Scope(
-        List.copyOf(sourceIds), List.copyOf(viewIds), false, !deployments.isEmpty(), deployments);
+        List.copyOf(sourceIds),
+        List.copyOf(viewIds),
+        false,
+        !deployments.isEmpty(),
+        deployments,
+        List.of());
   }
 
   private static RoutePlan planRollback(CatalogEditor editor, String deployment) {

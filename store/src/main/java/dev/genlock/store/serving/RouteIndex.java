@@ -1,0 +1,213 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.security.Principal;
+import dev.genlock.store.lease.Lease;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the {@link ServingRoutes} equal to the image's readable routes, in time proportional to
+ * each change. Only a change to a view that a route uses, such as a forced stop, visits all
+ * deployments. Owned by the protocol loop.
+ */
+final class RouteIndex {
+  private final IntObjectMap<View> views = new IntObjectHashMap<>();
+  private final ArrayDeque<Withdrawal> withdrawals = new ArrayDeque<>();
+  private ServingRoutes routes = ServingRoutes.EMPTY;
+
+  private static final class View {
+    /** Null unless the generation is READY. */
+    @Nullable ViewGeneration readable;
+
+    /** The admitted routes that use the view. */
+    int routeCount;
+  }
+
+  private record Withdrawal(long routeId, Lease lastLease) {}
+
+  ServingRoutes getRoutes() {
+    return routes;
+  }
+
+  /**
+   * Follows {@code deltas} from {@code previous}, whose last lease is {@code previousLease}, to
+   * {@code image}. Returns the deployments whose routes may have changed.
+   */
+  Set<String> applyDeltas(
+      ClusterImage previous,
+      Lease previousLease,
+      List<ImageDelta> deltas,
+      ClusterImage image,
+      long nowNanos) {
+    Set<Integer> viewIds = new HashSet<>();
+    Set<String> deploymentNames = new LinkedHashSet<>();
+    for (ImageDelta delta : deltas) {
+      delta.views().addKeysTo(viewIds, ViewGeneration::id);
+      delta.deployments().addKeysTo(deploymentNames, Deployment::name);
+    }
+    Update update = new Update(previousLease);
+    boolean changesUsedView = false;
+    for (int viewId : viewIds) {
+      changesUsedView |= getView(viewId).routeCount > 0;
+      update.updateView(viewId, image.views().get(viewId));
+    }
+    for (String name : deploymentNames) {
+      update.updateDeployment(name, listRoutes(previous, name), listRoutes(image, name));
+    }
+    if (changesUsedView) {
+      for (Deployment deployment : image.deployments().values()) {
+        for (Route route : deployment.routes()) {
+          if (!Collections.disjoint(viewIds, route.viewIds())) {
+            update.refreshRoute(deployment.name(), route);
+            deploymentNames.add(deployment.name());
+          }
+        }
+      }
+    }
+    update.commitChanges(nowNanos);
+    return deploymentNames;
+  }
+
+  private static List<Route> listRoutes(ClusterImage image, String deploymentName) {
+    Deployment deployment = image.deployments().get(deploymentName);
+    return deployment == null ? List.of() : deployment.routes();
+  }
+
+  private static boolean containsRoute(List<Route> routes, long routeId) {
+    for (Route route : routes) {
+      if (route.id() == routeId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private View getView(int viewId) {
+    View view = views.get(viewId);
+    if (view == null) {
+      view = new View();
+      views.put(viewId, view);
+    }
+    return view;
+  }
+
+  private void addRouteCount(int viewId, int count) {
+    View view = getView(viewId);
+    view.routeCount += count;
+    if (view.routeCount == 0 && view.readable == null) {
+      views.remove(viewId);
+    }
+  }
+
+  /** The route changes of one lease grant. */
+  private final class Update {
+    private final Lease previousLease;
+    private final Map<Long, @Nullable ServingRoute> changes = new HashMap<>();
+
+    Update(Lease previousLease) {
+      this.previousLease = previousLease;
+    }
+
+    void updateView(int viewId, @Nullable ViewGeneration view) {
+      getView(viewId).readable =
+          view != null && view.state() == GenerationState.READY ? view : null;
+      addRouteCount(viewId, 0);
+      refreshRoute(viewId, List.of(viewId), null);
+    }
+
+    /** A route's id determines its views and roles, so one that stays admitted is unchanged. */
+    void updateDeployment(String name, List<Route> before, List<Route> after) {
+      for (Route route : before) {
+        if (!containsRoute(after, route.id())) {
+          for (int viewId : route.viewIds()) {
+            addRouteCount(viewId, -1);
+          }
+          withdrawRoute(route.id());
+        }
+      }
+      for (Route route : after) {
+        if (!containsRoute(before, route.id())) {
+          for (int viewId : route.viewIds()) {
+            addRouteCount(viewId, 1);
+          }
+          refreshRoute(name, route);
+        }
+      }
+    }
+
+    void refreshRoute(String deploymentName, Route route) {
+      refreshRoute(
+          route.id(), route.viewIds(), Principal.RouteRoles.of(deploymentName, route.manifestId()));
+    }
+
+    private void refreshRoute(
+        long routeId, List<Integer> routeViewIds, Principal.@Nullable RouteRoles roles) {
+      int[] viewIds = new int[routeViewIds.size()];
+      int[] keyspaceIds = new int[viewIds.length];
+      long[] backfillEpochs = new long[viewIds.length];
+      for (int index = 0; index < viewIds.length; index++) {
+        viewIds[index] = routeViewIds.get(index);
+        View view = views.get(viewIds[index]);
+        if (view == null || view.readable == null) {
+          withdrawRoute(routeId);
+          return;
+        }
+        keyspaceIds[index] = view.readable.keyspaceId();
+        backfillEpochs[index] = view.readable.backfillEpoch();
+      }
+      ServingRoute existing = routes.findRoute(routeId);
+      AtomicLong lastReadMicros = existing == null ? new AtomicLong() : existing.lastReadMicros;
+      changes.put(
+          routeId, new ServingRoute(viewIds, keyspaceIds, backfillEpochs, roles, lastReadMicros));
+    }
+
+    /**
+     * The route stays readable until its last lease ends, so a flip causes no refusals. Replies
+     * carry that lease's epoch.
+     */
+    private void withdrawRoute(long routeId) {
+      ServingRoute route = routes.findRoute(routeId);
+      if (route != null && route.lastLease == null) {
+        changes.put(routeId, new ServingRoute(route, previousLease));
+        withdrawals.add(new Withdrawal(routeId, previousLease));
+      }
+    }
+
+    /**
+     * Also removes expired routes: up to twice as many as it changes, which bounds their number.
+     */
+    void commitChanges(long nowNanos) {
+      if (changes.isEmpty()) {
+        return;
+      }
+      for (int count = 2 * changes.size();
+          count > 0
+              && !withdrawals.isEmpty()
+              && !withdrawals.getFirst().lastLease.isValid(nowNanos);
+          count--) {
+        Withdrawal withdrawal = withdrawals.removeFirst();
+        ServingRoute route = routes.findRoute(withdrawal.routeId);
+        if (route != null && route.lastLease != null && !route.lastLease.isValid(nowNanos)) {
+          changes.putIfAbsent(withdrawal.routeId, null);
+        }
+      }
+      routes = routes.withChanges(changes);
+    }
+  }
+}
