@@ -28,15 +28,13 @@ final class FaultInjector implements AutoCloseable {
   /** Each poll costs the servers CPU time during the measurement. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  private static final Runnable NO_REPAIR = () -> {};
-
   private final LocalCluster cluster;
   private final ClusterHealth health;
   private final @Nullable Namespaces namespaces;
   private final Supplier<@Nullable Address> findWriterHome;
   private final CpuMeter serverCpu;
   private final EventLog events;
-  private volatile Runnable repair = NO_REPAIR;
+  private volatile Runnable repair = () -> {};
 
   /**
    * The store node that fails is the one from which a writer takes its updates, which is the worst
@@ -81,7 +79,7 @@ final class FaultInjector implements AutoCloseable {
         injection.join();
         others.finish();
         repair.run();
-        repair = NO_REPAIR;
+        repair = () -> {};
         cluster.startMissingNodes();
         waitUntilHealthy(null);
       }
@@ -177,7 +175,9 @@ final class FaultInjector implements AutoCloseable {
 
   private void waitUntilHealthy(@Nullable String lostNodeId) {
     long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-    for (Optional<String> problem; (problem = health.findProblem(lostNodeId)).isPresent(); ) {
+    for (Optional<String> problem = health.findProblem(lostNodeId);
+        problem.isPresent();
+        problem = health.findProblem(lostNodeId)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new GenlockException(
             ErrorCode.UNAVAILABLE,
