@@ -30,6 +30,7 @@ public final class MessageCodec {
 
   private static CBORMapper createMapper(StreamReadConstraints limits) {
     return CBORMapper.builder(CBORFactory.builder().streamReadConstraints(limits).build())
+        .addModule(RecordInstantiator.createModule())
         .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
         .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
         .build();
