@@ -3,13 +3,13 @@ package dev.genlock.client;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.protocol.transport.Network;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -284,7 +284,7 @@ final class NodeLink {
       timeoutNanos = 0;
       expire = () -> failRequest(requestId, ErrorCode.UNAVAILABLE, closeReason);
     } else {
-      byte[] frame = MessageCodec.encodeFrame(new ClientRequest(requestId, body));
+      byte[] frame = ClientFrames.encodeRequest(new ClientRequest(requestId, body));
       sendFrame(frame, frame.length, nowNanos);
       long millis = timeoutNanos / 1_000_000;
       expire = () -> failRequest(requestId, ErrorCode.TIMEOUT, "no reply within " + millis + " ms");
@@ -345,7 +345,7 @@ final class NodeLink {
         listener.onReadReply(NodeLink.this, buffer, offset, length);
         return;
       }
-      ClientReply reply = MessageCodec.decodeFrame(buffer, offset, length, ClientReply.class);
+      ClientReply reply = ClientFrames.decodeReply(buffer, offset, length);
       if (reply.requestId() == 0 && reply.body() instanceof ClientReply.Update update) {
         listener.onUpdate(NodeLink.this, update);
         return;

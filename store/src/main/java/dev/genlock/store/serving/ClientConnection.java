@@ -3,13 +3,14 @@ package dev.genlock.store.serving;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.security.Principal;
+import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.store.lease.Lease;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * One accepted client connection. It answers reads on its own loop and passes everything else to
- * the protocol loop, which owns {@link #subscription}.
+ * One accepted client connection. It answers reads and pings on its own loop and passes everything
+ * else to the protocol loop, which owns {@link #subscription}.
  */
 final class ClientConnection implements FrameHandler {
   /** The limit on the cost of the requests that wait for the protocol loop or the registry. */
@@ -53,8 +54,10 @@ final class ClientConnection implements FrameHandler {
       reads.add(this, buffer, offset, length);
       return;
     }
-    ClientRequest request =
-        MessageCodec.decodeRequest(FrameType.MESSAGE, buffer, offset, length, ClientRequest.class);
+    ClientRequest request = ClientFrames.decodeRequest(buffer, offset, length);
+    if (request.body() instanceof ClientRequest.Ping && tryAnswerPing(request.requestId())) {
+      return;
+    }
     if (service.queuedBytes.get() > MAX_QUEUED_BYTES) {
       sendFailure(
           request, new GenlockException(ErrorCode.OVERLOADED, "the node's request queue is full"));
@@ -81,6 +84,24 @@ final class ClientConnection implements FrameHandler {
     } else {
       protocolTasks.add(task);
     }
+  }
+
+  /**
+   * Answers a subscriber without waking the protocol loop, whose progress a reader lease proves.
+   * The reply follows the update that it names.
+   */
+  private boolean tryAnswerPing(long requestId) {
+    long updateEpoch = subscription.updateEpoch;
+    Lease lease = service.getView().getLease();
+    long nowNanos = connection.getLoop().getNanoTime();
+    if (updateEpoch == 0 || !lease.mayRead(nowNanos)) {
+      return false;
+    }
+    sendQueuedFrames();
+    ClientReply.Pong pong =
+        new ClientReply.Pong(lease.epoch(), updateEpoch, lease.getClusterTimeMicros(nowNanos));
+    connection.send(ClientFrames.encodeReply(new ClientReply(requestId, pong)));
+    return true;
   }
 
   /** Counts large replies and decoded objects, which a request's length does not show. */
@@ -112,7 +133,7 @@ final class ClientConnection implements FrameHandler {
 
   /** Thread-safe. */
   void send(ClientReply reply) {
-    sendFrame(MessageCodec.encodeFrame(reply));
+    sendFrame(ClientFrames.encodeReply(reply));
   }
 
   /** Thread-safe. */
@@ -135,6 +156,10 @@ final class ClientConnection implements FrameHandler {
 
   private void drainOutbox() {
     outboxScheduled.set(false);
+    sendQueuedFrames();
+  }
+
+  private void sendQueuedFrames() {
     for (byte[] frame = outbox.poll(); frame != null; frame = outbox.poll()) {
       connection.send(frame);
     }

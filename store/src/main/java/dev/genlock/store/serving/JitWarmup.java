@@ -4,6 +4,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;
+import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.serving.RouteKey;
@@ -11,7 +12,6 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.table.TableMemory;
 import java.time.Duration;
@@ -150,7 +150,7 @@ public final class JitWarmup implements FrameHandler {
     if (batchCount++ % BATCHES_PER_MESSAGE == 0) {
       unansweredCount++;
       ClientRequest.Body body = MESSAGES.get(random.nextInt(MESSAGES.size()));
-      sender.send(MessageCodec.encodeFrame(new ClientRequest(batchCount, body)));
+      sender.send(ClientFrames.encodeRequest(new ClientRequest(batchCount, body)));
     }
   }
 }

@@ -15,8 +15,10 @@ final class Subscription {
   /** The routes that may have changed since the last update. */
   final Set<RouteKey> outdatedKeys = new LinkedHashSet<>();
 
-  /** The epoch of the last update sent, or 0 if the client has not subscribed. */
-  long updateEpoch;
+  /**
+   * The epoch of the last update sent, or 0 if the client has not subscribed. Read loops read it.
+   */
+  volatile long updateEpoch;
 
   boolean closed;
 }

@@ -16,6 +16,7 @@ import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.transport.FrameType;
@@ -102,9 +103,7 @@ public final class DecoderFuzzTarget {
     byte[] bytes = Arrays.copyOfRange(input, 1, input.length);
     try {
       switch (input[0] & 3) {
-        case 0 ->
-            MessageCodec.decodeRequest(
-                FrameType.MESSAGE, bytes, 0, bytes.length, ClientRequest.class);
+        case 0 -> ClientFrames.decodeRequest(bytes, 0, bytes.length);
         case 1 -> AdminCodec.decodeRequest(bytes);
         case 2 -> decodeRows(bytes);
         default -> decodePeerFrame(bytes);
