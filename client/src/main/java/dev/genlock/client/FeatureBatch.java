@@ -123,7 +123,7 @@ public final class FeatureBatch {
       boolean[] valid) {
     int featureCount = getFeatureCount();
     for (int i = 0; i < count; i++) {
-      NumberDecoder.initializeVector(i, featureCount, doubles, floats, valid);
+      if (i > 0) { NumberDecoder.copyPreviousVector(i, featureCount, doubles, floats, valid); }
       for (int group = 0; group < plan.decoders.length; group++) {
         int lookupIndex = group * vectorCount + firstIndex + i;
         KeyLookup lookup = lookupsByVector[lookupIndex];

@@ -13,32 +13,38 @@ public final class NumberDecoder {
   private static final int INT32 = 3;
   private static final int BOOL = 4;
   private static final int NOT_NUMERIC = 5;
-  private static final int STEP_SIZE = 4;
+  private static final int KIND_COUNT = 6;
+private static final int OUTPUT_INDEX_BITS = 14;
 
   private final RowLayout layout;
 
   /**
-   * For each selected feature: its index in the vector, column, slot offset and kind. They are in
-   * one array to save cache misses, and sorted by kind to make the branch on it predictable.
-   */
-  private final int[] steps;
+ * The end of each kind's steps, and then the steps, sorted by kind. A step is a feature's slot offset and its index in the vector. They are in one array to save cache misses.
+ */
+private final int[] steps;
 
-  /** Selects each of {@code columns}, to be written at the corresponding output index. */
-  public NumberDecoder(RowLayout layout, int[] columns, int[] outputIndexes) {
-    this.layout = layout;
-    steps = new int[columns.length * STEP_SIZE];
-    int position = 0;
-    for (int kind = FLOAT32; kind <= NOT_NUMERIC; kind++) {
-      for (int i = 0; i < columns.length; i++) {
-        if (getKind(layout.getType(columns[i])) == kind) {
-          steps[position++] = outputIndexes[i];
-          steps[position++] = columns[i];
-          steps[position++] = layout.getSlotOffset(columns[i]);
-          steps[position++] = kind;
-        }
-      }
+/** The column of each step. */
+private final int[] stepColumns;
+
+private final int bitmapSize;
+
+/** Selects each of {@code columns}, to be written at the corresponding output index. */
+public NumberDecoder(RowLayout layout, int[] columns, int[] outputIndexes) {
+this.layout = layout;
+bitmapSize = layout.getSlotOffset(0) - layout.getHeaderSize();
+steps = new int[KIND_COUNT + columns.length];
+stepColumns = new int[columns.length];
+int position = KIND_COUNT;
+for (int kind = 0; kind < KIND_COUNT; kind++) {
+  for (int i = 0; i < columns.length; i++) {
+    if (getKind(layout.getType(columns[i])) == kind) {
+      stepColumns[position - KIND_COUNT] = columns[i];
+      steps[position++] = Math.multiplyExact(layout.getSlotOffset(columns[i]), 1 << OUTPUT_INDEX_BITS) | Objects.checkIndex(outputIndexes[i], 1 << OUTPUT_INDEX_BITS);
     }
   }
+  steps[kind] = position;
+}
+}
 
   private static int getKind(ValueType type) {
     return switch (type) {
@@ -61,10 +67,7 @@ public final class NumberDecoder {
   }
 
   private static double readNumber(int kind, byte[] row, int offset) {
-    if (kind == FLOAT32) {
-      return LittleEndian.getFloat(row, offset);
-    }
-    return switch (kind) {
+    return switch (kind) { case FLOAT32 -> LittleEndian.getFloat(row, offset);
       case FLOAT64 -> LittleEndian.getDouble(row, offset);
       case INT64 -> (double) LittleEndian.getLong(row, offset);
       case INT32 -> LittleEndian.getInt(row, offset);
@@ -73,73 +76,53 @@ public final class NumberDecoder {
     };
   }
 
-  /**
-   * Prepares the outputs of one vector of a batch: those of the first become NaN and false, and
-   * each later one starts as a copy of its predecessor, so that rows they share are decoded once.
-   */
-  public static void initializeVector(
-      int vectorIndex,
-      int featureCount,
-      double @Nullable [] doubles,
-      float @Nullable [] floats,
-      boolean[] valid) {
-    if (vectorIndex > 0) {
-      int offset = vectorIndex * featureCount;
-      Object values = doubles != null ? doubles : Objects.requireNonNull(floats);
-      System.arraycopy(values, offset - featureCount, values, offset, featureCount);
-      System.arraycopy(valid, offset - featureCount, valid, offset, featureCount);
-      return;
-    }
-    Arrays.fill(valid, 0, featureCount, false);
-    if (doubles != null) {
-      Arrays.fill(doubles, 0, featureCount, Double.NaN);
-    } else if (floats != null) {
-      Arrays.fill(floats, 0, featureCount, Float.NaN);
-    }
-  }
+  /** Starts a vector of a batch as a copy of its predecessor, so that shared rows are decoded once. */
+public static void copyPreviousVector(int vectorIndex, int featureCount, double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid) {
+int offset = vectorIndex * featureCount;
+if (doubles != null) { System.arraycopy(doubles, offset - featureCount, doubles, offset, featureCount); }
+else if (floats != null) { System.arraycopy(floats, offset - featureCount, floats, offset, featureCount); }
+System.arraycopy(valid, offset - featureCount, valid, offset, featureCount);
+}
 
-  /** Sets the selected features to NaN and false. */
-  public void clearNumbers(
-      double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
-    for (int i = 0; i < steps.length; i += STEP_SIZE) {
-      int outputIndex = outputOffset + steps[i];
-      valid[outputIndex] = false;
-      if (doubles != null) {
-        doubles[outputIndex] = Double.NaN;
-      } else if (floats != null) {
-        floats[outputIndex] = Float.NaN;
-      }
-    }
-  }
+/** Sets the selected features to NaN and false. */
+public void clearNumbers(double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
+for (int i = KIND_COUNT; i < steps.length; i++) { setOutput(steps[i], Double.NaN, false, doubles, floats, valid, outputOffset); }
+}
 
-  /**
-   * Writes the selected features of a fresh row to whichever of {@code doubles} and {@code floats}
-   * is not null. The caller has filled the outputs with NaN and false.
-   */
-  public void copyNumbers(
-      byte[] row,
-      int rowOffset,
-      double @Nullable [] doubles,
-      float @Nullable [] floats,
-      boolean[] valid,
-      int outputOffset) {
-    int bitmapOffset = rowOffset + RowHeader.GENERATION_HEADER_SIZE;
-    for (int i = 0; i < steps.length; i += STEP_SIZE) {
-      int column = steps[i + 1];
-      int kind = steps[i + 3];
-      if (kind == NOT_NUMERIC) {
-        return;
-      }
-      if ((row[bitmapOffset + (column >>> 3)] & (1 << (column & 7))) == 0) {
-        double value = readNumber(kind, row, rowOffset + steps[i + 2]);
-        int outputIndex = outputOffset + steps[i];
-        valid[outputIndex] = true;
-        if (doubles != null) {
-          doubles[outputIndex] = value;
-        } else if (floats != null) {
-          floats[outputIndex] = (float) value;
-        }
-      }
+/**
+ * Writes the selected features of a fresh row to whichever of {@code doubles} and {@code floats} is not null. One that is null or not numeric becomes NaN and false.
+ */
+public void copyNumbers(byte[] row, int rowOffset, double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
+int[] plan = steps;
+int i = KIND_COUNT;
+for (int end = plan[FLOAT32]; i < end; i++) {
+  float value = LittleEndian.getFloat(row, rowOffset + (plan[i] >>> OUTPUT_INDEX_BITS));
+  setOutput(plan[i], value, true, doubles, floats, valid, outputOffset);
+}
+for (int kind = FLOAT64; i < plan.length; i++) {
+  while (i == plan[kind]) { kind++; }
+  double value = readNumber(kind, row, rowOffset + (plan[i] >>> OUTPUT_INDEX_BITS));
+  setOutput(plan[i], value, kind != NOT_NUMERIC, doubles, floats, valid, outputOffset);
+}
+int bitmapOffset = rowOffset + RowHeader.GENERATION_HEADER_SIZE;
+if (hasNull(row, bitmapOffset)) {
+  int[] columns = stepColumns;
+  for (int step = 0; step < columns.length; step++) {
+    if ((row[bitmapOffset + (columns[step] >>> 3)] & (1 << (columns[step] & 7))) != 0) {
+      setOutput(plan[KIND_COUNT + step], Double.NaN, false, doubles, floats, valid, outputOffset);
     }
   }
+}
+}
+
+private boolean hasNull(byte[] row, int bitmapOffset) {
+for (int i = 0; i < bitmapSize; i++) { if (row[bitmapOffset + i] != 0) { return true; } }
+return false;
+}
+
+private static void setOutput(int step, double value, boolean isValid, double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
+int outputIndex = outputOffset + (step & ((1 << OUTPUT_INDEX_BITS) - 1));
+valid[outputIndex] = isValid;
+if (doubles != null) { doubles[outputIndex] = value; } else if (floats != null) { floats[outputIndex] = (float) value; }
+}
 }

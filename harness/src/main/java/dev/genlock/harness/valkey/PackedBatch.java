@@ -27,7 +27,7 @@ public final class PackedBatch implements ServedBatch {
   public void copyTo(double[] values, boolean[] valid) {
     for (int vectorIndex = 0; vectorIndex < rows.length; vectorIndex++) {
       int offset = vectorIndex * getFeatureCount();
-      NumberDecoder.initializeVector(vectorIndex, getFeatureCount(), values, null, valid);
+      if (vectorIndex > 0) { NumberDecoder.copyPreviousVector(vectorIndex, getFeatureCount(), values, null, valid); }
       for (int viewIndex = 0; viewIndex < layout.decoders.length; viewIndex++) {
         byte[] row = rows[vectorIndex][viewIndex];
         if (vectorIndex > 0) {

@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.store.table.LookupBatch;
 import static dev.genlock.protocol.serving.ReadFrames.REPLY_HEADER_BYTES;
 
 import dev.genlock.core.error.ErrorCode;
@@ -22,7 +23,7 @@ import java.util.Arrays;
  * checked last.
  */
 final class ReadExecutor {
-  private static final int WINDOW_LOOKUPS = 64;
+  
   private static final int INITIAL_OUTPUT_BYTES = 4 << 10;
   private static final int MAX_RETAINED_OUTPUT_BYTES = 4 << 20;
 
@@ -41,7 +42,7 @@ final class ReadExecutor {
   private final int[] replyEnds = new int[ReadPlanner.MAX_REQUEST_COUNT];
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
 
-  private final RowPrefetcher prefetcher = new RowPrefetcher();
+  
 
   /** Receives reply frames, whose buffer is reused afterwards. */
   interface ReplySink {
@@ -135,8 +136,8 @@ final class ReadExecutor {
       reserveOutput(position);
       for (; lookup < planner.lookupEnds[i] && position <= MAX_OUTPUT_BYTES; lookup++) {
         if (lookup >= touchedEnd) {
-          touchedEnd = Math.min(lookup + WINDOW_LOOKUPS, planner.lookupCount);
-          touchWindow(lookup, touchedEnd);
+          touchedEnd = Math.min(lookup + LookupBatch.WINDOW_SIZE, planner.lookupCount);
+          planner.lookups.findRecords(lookup, touchedEnd);
         }
         position = copyRow(buffer, lookup, position);
       }
@@ -145,23 +146,14 @@ final class ReadExecutor {
     }
   }
 
-  private void touchWindow(int start, int end) {
-    for (int i = start; i < end; i++) {
-      RowTable table = planner.tables[i];
-      if (table != null) {
-        prefetcher.addKey(table, planner.hashes[i]);
-      }
-    }
-    prefetcher.flush();
-  }
+  
 
   private int copyRow(byte[] buffer, int lookup, int position) {
     int keyOffset = planner.keyOffsets[lookup];
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
     int rowOffset = position + 4;
     reserveOutput(rowOffset);
-    RowTable table = planner.tables[lookup];
-    if (table == null) {
+    if (planner.skipped[lookup]) {
       metrics.skippedRows.increment();
       LittleEndian.putInt(output, position, ReadFrames.PENDING_ROW_LENGTH);
       return rowOffset;
@@ -170,8 +162,7 @@ final class ReadExecutor {
       int length =
           Math.max(
               0,
-              table.copyRow(
-                  planner.hashes[lookup], buffer, keyOffset, keyLength, output, rowOffset));
+              planner.lookups.copyRow(lookup, buffer, keyOffset, keyLength, output, rowOffset));
       if (length <= output.length - rowOffset) {
         LittleEndian.putInt(output, position, length);
         return rowOffset + length;

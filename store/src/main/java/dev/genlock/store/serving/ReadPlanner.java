@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.store.table.LookupBatch;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.row.KeyHash;
@@ -34,18 +35,22 @@ final class ReadPlanner {
   private final boolean[] skipsPending = new boolean[MAX_REQUEST_COUNT];
   int requestCount;
 
-  // Their lookups. A key's length precedes it in the request. A skipped row has no table.
-  @Nullable RowTable[] tables = new RowTable[0];
-  long[] hashes = new long[0];
+  // Their lookups. A key's length precedes it in the request. 
+final LookupBatch lookups = new LookupBatch();
+boolean[] skipped = new boolean[0];
+private long[] hashes = new long[0];
   int[] keyOffsets = new int[0];
   private ShardState[] shardStates = new ShardState[0];
-  private @Nullable ShardTable[] shardTables = new ShardTable[0];
+  
   private int[] viewIds = new int[0];
   private long[] backfillEpochs = new long[0];
   int lookupCount;
 
   private final List<ShardState> blockedShards = new ArrayList<>();
   private int keysUntilSample;
+
+@SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+private long loadSum;
 
   /** The result of planning one request. */
   enum Plan {
@@ -88,7 +93,6 @@ final class ReadPlanner {
       boolean checkPending) {
     Plan plan = addRequest(view, principal, sink, request, 0, request.length);
     if (plan == Plan.PLANNED) {
-      findTables();
       plan = checkRequest(0, checkPending);
     }
     if (plan != Plan.PLANNED) {
@@ -129,18 +133,15 @@ final class ReadPlanner {
     return plan;
   }
 
-  /** The second stage. */
-  void findTables() {
-    for (int i = 0; i < lookupCount; i++) {
-      shardTables[i] = shardStates[i].findTable(viewIds[i]);
-    }
-    for (int i = 0; i < lookupCount; i++) {
-      tables[i] = ShardTable.findCompleteRows(shardTables[i], backfillEpochs[i]);
-    }
-  }
+  /** An optional second stage, which loads the tables' descriptions into the CPU cache. */
+void prefetchTables() {
+long sum = 0;
+for (int i = 0; i < lookupCount; i++) { sum += shardStates[i].getCompleteViews().getVersion(viewIds[i]); }
+loadSum = sum;
+}
 
   /**
-   * The last stage, which checks the pending keys of one request.
+   * The last stage, which checks the pending keys of one request and then finds its tables. In the other order it could find an index that a write has replaced since.
    *
    * @param checkPending false if the request's blocked shards have caught up since it arrived
    */
@@ -154,11 +155,11 @@ final class ReadPlanner {
       // A request that skips pending rows has not waited for their shards, so it always checks.
       PendingKeys pending = checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE;
       boolean isPending = pending.contains(viewIds[i], hashes[i]);
-      if (tables[i] == null || (isPending && !skips)) {
+      skipped[i] = isPending;
+if (!lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i]) || (isPending && !skips)) {
         blockedShards.add(shard);
-      } else if (isPending) {
-        tables[i] = null;
       }
+if (isPending) { lookups.clearLookup(i); }
     }
     if (blockedShards.isEmpty()) {
       return Plan.PLANNED;
@@ -235,12 +236,11 @@ final class ReadPlanner {
   }
 
   private void reserveLookups(int count) {
-    if (count > tables.length) {
-      tables = Arrays.copyOf(tables, 2 * count);
+    if (count > hashes.length) { lookups.reserveLookups(2 * count); skipped = Arrays.copyOf(skipped, 2 * count);
       hashes = Arrays.copyOf(hashes, 2 * count);
       keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
       shardStates = Arrays.copyOf(shardStates, 2 * count);
-      shardTables = Arrays.copyOf(shardTables, 2 * count);
+      
       viewIds = Arrays.copyOf(viewIds, 2 * count);
       backfillEpochs = Arrays.copyOf(backfillEpochs, 2 * count);
     }

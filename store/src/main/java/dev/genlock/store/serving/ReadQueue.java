@@ -87,7 +87,7 @@ final class ReadQueue {
         sender.deferOrRefuse(view, plan, frames, offsets[next], length);
       }
     }
-    planner.findTables();
+    planner.prefetchTables();
     executor.execute(view, frames, () -> checkPendingKeys(view, frames));
     return next;
   }

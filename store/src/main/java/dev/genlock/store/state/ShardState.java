@@ -1,5 +1,6 @@
 package dev.genlock.store.state;
 
+import dev.genlock.store.table.TableDirectory;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
@@ -30,7 +31,8 @@ public final class ShardState {
   private final TreeMap<Integer, ShardTable.Source> sources = new TreeMap<>();
   private final TreeMap<Integer, ShardTable.View> views = new TreeMap<>();
   private final RowLoader loader = new RowLoader(this);
-  private final LongAdder readKeyCount = new LongAdder();
+  private final TableDirectory completeViews = new TableDirectory();
+private final LongAdder readKeyCount = new LongAdder();
   private volatile AtomicReferenceArray<@Nullable ShardTable> tablesById =
       new AtomicReferenceArray<>(0);
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
@@ -60,8 +62,10 @@ public final class ShardState {
 
   /** Returns the view's rows if this replica has applied the end of that backfill. Thread-safe. */
   public @Nullable RowTable findCompleteRows(int viewId, long backfillEpoch) {
-    return ShardTable.findCompleteRows(findTable(viewId), backfillEpoch);
-  }
+    return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch ? view.getRows() : null; }
+
+/** Returns the views whose backfill has ended, with its epoch as their version. Thread-safe. */
+public TableDirectory getCompleteViews() { return completeViews; }
 
   /** Thread-safe. */
   public PendingKeys getPendingKeys() {
@@ -118,7 +122,7 @@ public final class ShardState {
         case START_VIEW ->
             getOrCreateView(command.tableId(), command.sourceId()).backfillEpoch = command.value();
         case COMPLETE_VIEW ->
-            Objects.requireNonNull(views.get(command.tableId())).completedEpoch = command.value();
+            completeView(Objects.requireNonNull(views.get(command.tableId())), command.value());
         case DROP_TABLE -> dropTable(command.tableId());
         case PROGRESS -> {
           if (keepsSources) {
@@ -143,7 +147,7 @@ public final class ShardState {
     for (CheckpointHeader.View saved : header.views()) {
       ShardTable.View view = getOrCreateView(saved.id(), saved.sourceId());
       view.backfillEpoch = saved.backfillEpoch();
-      view.completedEpoch = saved.completedEpoch();
+      completeView(view, saved.completedEpoch());
     }
   }
 
@@ -204,7 +208,12 @@ public final class ShardState {
     return view;
   }
 
-  private void publish(ShardTable table) {
+  private void completeView(ShardTable.View view, long backfillEpoch) {
+view.completedEpoch = backfillEpoch;
+completeViews.publish(view.getId(), view.getRows(), backfillEpoch);
+}
+
+private void publish(ShardTable table) {
     AtomicReferenceArray<@Nullable ShardTable> tables = tablesById;
     if (table.getId() >= tables.length()) {
       AtomicReferenceArray<@Nullable ShardTable> larger =
@@ -223,6 +232,7 @@ public final class ShardState {
       return;
     }
     tablesById.set(tableId, null);
+completeViews.remove(tableId);
     sources.remove(tableId);
     views.remove(tableId);
     if (table instanceof ShardTable.View view

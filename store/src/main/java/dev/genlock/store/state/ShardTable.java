@@ -24,15 +24,7 @@ public abstract sealed class ShardTable {
     return rows;
   }
 
-  /**
-   * Returns the rows of {@code table} if it is a view that has ended that backfill. Thread-safe.
-   */
-  public static @Nullable RowTable findCompleteRows(
-      @Nullable ShardTable table, long backfillEpoch) {
-    return table instanceof View view && view.completedEpoch >= backfillEpoch
-        ? view.getRows()
-        : null;
-  }
+  
 
   /**
    * A source generation's newest rows, and the progress of its writers. Read loops never read its

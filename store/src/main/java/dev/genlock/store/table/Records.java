@@ -60,6 +60,17 @@ final class Records {
         MemorySegment.ofArray(row), rowOffset, MEMORY, record + HEADER_SIZE + keyLength, rowLength);
   }
 
+  /** As {@link RowTable#copyRow}, with a {@code record} of 0 for an absent key. */
+  static int copyRow(long record, byte[] output, int outputOffset) {
+    if (record == 0) { return -1; }
+    int header = readHeader(record);
+    int rowLength = getRowLength(header);
+    if (rowLength <= output.length - outputOffset) {
+      copyBytes(record + HEADER_SIZE + getKeyLength(header), output, outputOffset, rowLength);
+    }
+    return rowLength;
+  }
+
   static void copyBytes(long offset, byte[] output, int outputOffset, int length) {
     // The overloads for arrays make a native call when uncommon traps are disabled.
     MemorySegment.copy(MEMORY, offset, MemorySegment.ofArray(output), outputOffset, length);

@@ -1,5 +1,6 @@
 package dev.genlock.store.table;
 
+import java.util.function.LongConsumer;
 import static dev.genlock.store.table.AddressSpace.MEMORY;
 
 import dev.genlock.core.row.RowBlockWriter;
@@ -136,15 +137,7 @@ public final class RowTable {
    */
   public int copyRow(
       long hash, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
-    long record = index.findRecord(computePosition(hash), key, keyOffset, keyLength);
-    if (record == 0) {
-      return -1;
-    }
-    int rowLength = Records.getRowLength(Records.readHeader(record));
-    if (rowLength <= output.length - outputOffset) {
-      Records.copyBytes(record + Records.HEADER_SIZE + keyLength, output, outputOffset, rowLength);
-    }
-    return rowLength;
+    return Records.copyRow(index.findRecord(computePosition(hash), key, keyOffset, keyLength), output, outputOffset);
   }
 
   public boolean contains(long hash, byte[] key, int keyOffset, int keyLength) {
@@ -159,7 +152,7 @@ public final class RowTable {
   /** Loads the start of the key's row into the CPU cache, like {@link #touchSlot}. */
   public long touchRow(long hash) {
     int position = computePosition(hash);
-    long record = SlotIndex.findCandidate(findSegment(position), position);
+    long record = SlotIndex.findCandidate(index.findSegment(position), position);
     return record == 0 ? 0 : Records.readHeader(record);
   }
 
@@ -276,7 +269,7 @@ public final class RowTable {
         start < SlotIndex.POSITION_LIMIT;
         start = index.getWindowEnd(start)) {
       int slotCount = index.collectSlots(start, slots);
-      scratch.prefetcher.loadRecords(slots, slotCount);
+      scratch.lookups.loadSlotRecords(slots, slotCount);
       for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
         long slot = slots[slotIndex];
         int position = SlotIndex.getPosition(slot);
@@ -292,11 +285,16 @@ public final class RowTable {
     return SlotIndex.POSITION_LIMIT;
   }
 
-  long findSegment(int position) {
-    return index.findSegment(position);
-  }
+  long getSeed() { return seed; }
 
-  int computePosition(long hash) {
+long getRoot() { return index.getRoot(); }
+
+/** Passes the root of the index to {@code listener} now, and whenever it changes. */
+void setRootListener(LongConsumer listener) { index.setRootListener(listener); }
+
+int computePosition(long hash) { return computePosition(seed, hash); }
+
+static int computePosition(long seed, long hash) {
     long mixed = (hash ^ seed) * 0x9E3779B97F4A7C15L;
     mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
     return (int) (mixed >>> -SlotIndex.POSITION_BITS);
@@ -309,7 +307,7 @@ public final class RowTable {
   /** Buffers that all tables of an owner thread share. */
   private static final class Scratch {
     final long[] slots = new long[SlotIndex.MAX_SEGMENT_SLOT_COUNT];
-    final RowPrefetcher prefetcher = new RowPrefetcher();
+    final LookupBatch lookups = new LookupBatch();
     private byte[] bytes = new byte[256];
 
     void copyRecord(long slot, int tableId, RowBlockWriter output) {

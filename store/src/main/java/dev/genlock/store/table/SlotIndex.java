@@ -1,5 +1,6 @@
 package dev.genlock.store.table;
 
+import java.util.function.LongConsumer;
 import static dev.genlock.store.table.AddressSpace.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -19,7 +20,7 @@ import java.util.random.RandomGenerator;
  * still in the old segment sees a state that was current during its call.
  *
  * <p>A segment is described by one long: its offset, the number of position bits that select it
- * (depth), and the logarithm of its slot count.
+ * (depth), and the logarithm of its slot count. The <em>root</em> of an index is 0 if it is empty, or else its only segment or its directory, which is described like a segment with a logarithm of 0.
  */
 final class SlotIndex {
   static final int POSITION_BITS = 28;
@@ -31,15 +32,13 @@ final class SlotIndex {
   private static final int RECORD_BITS = Long.SIZE - POSITION_BITS;
   private static final int MIN_CAPACITY_BITS = BlockAllocator.MIN_ORDER - 3;
   private static final int WINDOW_BITS = 7;
-  private static final long[] EMPTY_DIRECTORY = {0};
+  private static final int MAX_DEPTH = AddressSpace.PAGE_ORDER - 3;
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
-  private static final VarHandle SEGMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+  
 
   private final TableMemory memory;
-  private volatile long[] directory = EMPTY_DIRECTORY;
-
-  /** The segment of a directory of length 1, or else 0. It saves small tables a cache miss. */
-  private volatile long onlySegment;
+  private volatile long root;
+private LongConsumer rootListener = _ -> {};
 
   /** The used slots of each segment, at the segment's first directory index. */
   private int[] slotCounts = {0};
@@ -56,9 +55,15 @@ final class SlotIndex {
     return (slot & ((1L << RECORD_BITS) - 1)) << 3;
   }
 
-  /** Returns the key's record, or 0. Any thread. */
-  long findRecord(int position, byte[] key, int keyOffset, int keyLength) {
-    long segment = findSegment(position);
+  long getRoot() { return root; }
+
+void setRootListener(LongConsumer listener) { rootListener = listener; listener.accept(root); }
+
+/** Returns the key's record, or 0. Any thread. */
+long findRecord(int position, byte[] key, int keyOffset, int keyLength) {
+return findRecord(findSegment(position), position, key, keyOffset, keyLength); }
+
+static long findRecord(long segment, int position, byte[] key, int keyOffset, int keyLength) {
     if (segment == 0) {
       return 0;
     }
@@ -168,7 +173,7 @@ final class SlotIndex {
     while (true) {
       int position = random.nextInt(POSITION_LIMIT);
       long segment = findSegment(position);
-      if (getDirectoryIndex(directory, position) == getFirstIndex(segment, position)) {
+      if (getDirectoryIndex(root, position) == getFirstIndex(segment, position)) {
         long slot = readSlot(segment, random.nextInt(getCapacity(segment)));
         if (slot != 0) {
           return slot;
@@ -179,62 +184,70 @@ final class SlotIndex {
 
   /** Empties the index and hands its segments to deferred reclamation. */
   void retireSegments() {
-    long[] segments = directory;
-    publishDirectory(EMPTY_DIRECTORY);
-    long previous = 0;
-    for (long segment : segments) {
-      if (segment != previous) {
-        retireSegment(segment);
-      }
-      previous = segment;
-    }
+    long oldRoot = root;
+publishRoot(0);
+for (int position = 0; oldRoot != 0 && position < POSITION_LIMIT; ) {
+  long segment = findSegment(oldRoot, position);
+  retireSegment(segment);
+  position += POSITION_LIMIT >> getDepth(segment);
+}
+retireDirectory(oldRoot);
   }
 
   private void growSegment(long segment, int position) {
     if (segment == 0) {
-      publishDirectory(new long[] {allocateSegment(0, MIN_CAPACITY_BITS)});
+      publishRoot(allocateSegment(0, MIN_CAPACITY_BITS));
       return;
     }
     int depth = getDepth(segment);
     if (getCapacity(segment) < MAX_SEGMENT_SLOT_COUNT) {
       long larger = allocateSegment(0, getCapacityBits(segment) + 1);
       copySlots(segment, larger, larger);
-      publishDirectory(new long[] {larger});
+      publishRoot(larger);
     } else {
-      if (depth == POSITION_BITS - WINDOW_BITS) {
+      if (depth == MAX_DEPTH) {
         throw new IllegalStateException("too many keys have hashes near position " + position);
       }
-      if (directory.length == 1 << depth) {
+      if (depth == getDepth(root)) {
         doubleDirectory();
       }
       long lower = allocateSegment(depth + 1, getCapacityBits(segment));
       long upper = allocateSegment(depth + 1, getCapacityBits(segment));
       int upperCount = copySlots(segment, lower, upper);
       int firstIndex = getFirstIndex(segment, position);
-      int halfSpan = directory.length >> (depth + 1);
+      int halfSpan = slotCounts.length >> (depth + 1);
       slotCounts[firstIndex] -= upperCount;
       slotCounts[firstIndex + halfSpan] = upperCount;
       for (int index = 0; index < 2 * halfSpan; index++) {
-        SEGMENTS.setRelease(directory, firstIndex + index, index < halfSpan ? lower : upper);
+        SLOTS.setRelease(MEMORY, getEntryOffset(root, firstIndex + index), index < halfSpan ? lower : upper);
       }
     }
     retireSegment(segment);
   }
 
   private void doubleDirectory() {
-    long[] segments = directory;
-    long[] doubledSegments = new long[2 * segments.length];
-    Arrays.setAll(doubledSegments, index -> segments[index / 2]);
-    int[] counts = slotCounts;
-    slotCounts = new int[doubledSegments.length];
-    Arrays.setAll(slotCounts, index -> counts[index / 2]);
-    publishDirectory(doubledSegments);
-  }
+long oldRoot = root;
+int depth = getDepth(oldRoot) + 1;
+long doubled = memory.allocateBlock(getDirectoryOrder(depth)) << 16 | depth << 8;
+int[] counts = slotCounts;
+slotCounts = new int[1 << depth];
+for (int index = 0; index < slotCounts.length; index++) {
+  slotCounts[index] = counts[index / 2];
+  MEMORY.set(JAVA_LONG, getEntryOffset(doubled, index), findSegment(oldRoot, index << (POSITION_BITS - depth)));
+}
+publishRoot(doubled);
+retireDirectory(oldRoot);
+}
 
-  private void publishDirectory(long[] segments) {
-    directory = segments;
-    onlySegment = segments.length == 1 ? segments[0] : 0;
-  }
+private void publishRoot(long newRoot) { root = newRoot; rootListener.accept(newRoot); }
+
+private void retireDirectory(long oldRoot) {
+if (getDepth(oldRoot) > 0) { memory.retireBlock(oldRoot >>> 16, getDirectoryOrder(getDepth(oldRoot))); }
+}
+
+private static int getDirectoryOrder(int depth) { return Math.max(BlockAllocator.MIN_ORDER, depth + 3); }
+
+private static long getEntryOffset(long directory, int index) { return (directory >>> 16) + 8L * index; }
 
   /** Distributes the slots by their next position bit, and returns how many went to upper. */
   private static int copySlots(long source, long lower, long upper) {
@@ -267,22 +280,17 @@ final class SlotIndex {
 
   /** Returns the segment that covers {@code position}, or 0 if the index is empty. Any thread. */
   long findSegment(int position) {
-    long segment = onlySegment;
-    if (segment != 0) {
-      return segment;
-    }
-    long[] segments = directory;
-    return (long) SEGMENTS.getAcquire(segments, getDirectoryIndex(segments, position));
-  }
+    return findSegment(root, position); }
 
-  private static int getDirectoryIndex(long[] segments, int position) {
-    return (int) (((long) position * segments.length) >>> POSITION_BITS);
-  }
+static long findSegment(long root, int position) {
+return getDepth(root) == 0 ? root : (long) SLOTS.getAcquire(MEMORY, getEntryOffset(root, getDirectoryIndex(root, position)));
+}
 
-  private int getFirstIndex(long segment, int position) {
-    long[] segments = directory;
-    return getDirectoryIndex(segments, position) & -(segments.length >> getDepth(segment));
-  }
+private static int getDirectoryIndex(long root, int position) { return position >>> (POSITION_BITS - getDepth(root)); }
+
+private int getFirstIndex(long segment, int position) {
+return getDirectoryIndex(root, position) & -(slotCounts.length >> getDepth(segment));
+}
 
   private static int getDepth(long segment) {
     return (int) segment >>> 8 & 0xff;

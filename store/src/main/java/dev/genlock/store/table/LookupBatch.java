@@ -1,0 +1,131 @@
+package dev.genlock.store.table;
+
+import static dev.genlock.store.table.AddressSpace.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.util.Arrays;
+
+/**
+ * Looks up many keys in stages. One thread uses it, under the same rules as {@link
+ * RowTable#copyRow}, from the first {@code setLookup} to the last {@link #copyRow}.
+ *
+ * <p>Java has no prefetch instruction, and a load that misses blocks the CPU's reorder buffer. So
+ * each stage loads one or two cache lines per key in a loop of a few instructions, which keeps many
+ * misses in flight. See journal/row-tables.md.
+ */
+public final class LookupBatch {
+  /** The most lookups of one {@link #findRecords} call. */
+  public static final int WINDOW_SIZE = 64;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The root of each lookup's index, and after {@link #findRecords} its segment. */
+  private long[] segments = new long[WINDOW_SIZE];
+
+  private int[] positions = new int[WINDOW_SIZE];
+  private long[] records = new long[WINDOW_SIZE];
+  private final long[] offsets = new long[2 * WINDOW_SIZE];
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int loadSum;
+
+  public void reserveLookups(int count) {
+    if (count > segments.length) {
+      segments = Arrays.copyOf(segments, count);
+      positions = Arrays.copyOf(positions, count);
+      records = Arrays.copyOf(records, count);
+    }
+  }
+
+  /** Returns false, and sets a lookup that finds nothing, if the table's version is too low. */
+  public boolean setLookup(
+      int index, TableDirectory tables, int tableId, long minVersion, long hash) {
+    if (tables.getVersion(tableId) < Math.max(1, minVersion)) {
+      clearLookup(index);
+      return false;
+    }
+    positions[index] =
+        RowTable.computePosition(tables.getField(tableId, TableDirectory.SEED_INDEX), hash);
+    segments[index] = tables.getField(tableId, TableDirectory.ROOT_INDEX);
+    return true;
+  }
+
+  void setLookup(int index, RowTable table, long hash) {
+    positions[index] = table.computePosition(hash);
+    segments[index] = table.getRoot();
+  }
+
+  /** Sets a lookup that finds nothing. */
+  public void clearLookup(int index) {
+    segments[index] = 0;
+  }
+
+  /** Finds the probable record of each lookup in the range, and loads it into the CPU cache. */
+  public void findRecords(int start, int end) {
+    for (int i = start; i < end; i++) {
+      segments[i] = SlotIndex.findSegment(segments[i], positions[i]);
+    }
+    int offsetCount = 0;
+    for (int i = start; i < end; i++) {
+      if (segments[i] != 0) {
+        int homeIndex = SlotIndex.getHomeIndex(segments[i], positions[i]);
+        offsets[offsetCount++] = SlotIndex.getSlotOffset(segments[i], homeIndex);
+        offsets[offsetCount++] = SlotIndex.getSlotOffset(segments[i], homeIndex + 2);
+      }
+    }
+    loadOffsets(offsetCount);
+    for (int i = start; i < end; i++) {
+      records[i] = SlotIndex.findCandidate(segments[i], positions[i]);
+    }
+    loadRecords(start, end);
+  }
+
+  /** As {@link RowTable#copyRow}, for a lookup that has been through {@link #findRecords}. */
+  public int copyRow(
+      int index, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
+    long record = records[index];
+    if (record != 0 && !Records.hasKey(record, key, keyOffset, keyLength)) {
+      record = SlotIndex.findRecord(segments[index], positions[index], key, keyOffset, keyLength);
+    }
+    return Records.copyRow(record, output, outputOffset);
+  }
+
+  /** Loads the records of the first {@code slotCount} slots into the CPU cache. */
+  void loadSlotRecords(long[] slots, int slotCount) {
+    for (int start = 0; start < slotCount; start += WINDOW_SIZE) {
+      int count = Math.min(WINDOW_SIZE, slotCount - start);
+      for (int i = 0; i < count; i++) {
+        records[i] = SlotIndex.getRecord(slots[start + i]);
+      }
+      loadRecords(0, count);
+    }
+  }
+
+  /** Loads two lines of each record, and then, with its length in the cache, its last line. */
+  private void loadRecords(int start, int end) {
+    int offsetCount = 0;
+    for (int i = start; i < end; i++) {
+      long record = records[i];
+      offsets[offsetCount] = record;
+      // The next page may be inaccessible.
+      offsets[offsetCount + 1] =
+          Math.min(record + CACHE_LINE_BYTES, record | (AddressSpace.PAGE_SIZE - 1));
+      offsetCount += 2 * Long.signum(record);
+    }
+    loadOffsets(offsetCount);
+    for (int i = 0; i < offsetCount / 2; i++) {
+      long record = offsets[2 * i];
+      offsets[i] = record + Records.getSize(Records.readHeader(record)) - 1;
+    }
+    loadOffsets(offsetCount / 2);
+  }
+
+  private void loadOffsets(int offsetCount) {
+    long[] addresses = offsets;
+    int sum = 0;
+    for (int index = 0; index < offsetCount; index++) {
+      sum += MEMORY.get(JAVA_BYTE, addresses[index]);
+    }
+    loadSum = sum;
+  }
+}
