@@ -133,13 +133,11 @@ public final class FeatureBatch {
         byte[] reply = Objects.requireNonNull(lookup.reply);
         int rowIndex = lookup.firstRowIndex;
         for (ViewDecoder decoder : plan.decoders[group]) {
-          if (i > 0) {
-            decoder.numbers.clearNumbers(doubles, floats, valid, i * featureCount);
-          }
+          
           if (rowStatuses[rowIndex] == PRESENT) {
             decoder.numbers.copyNumbers(
                 reply, rowOffsets[rowIndex], doubles, floats, valid, i * featureCount);
-          }
+          } else { decoder.numbers.clearNumbers(doubles, floats, valid, i * featureCount); }
           rowIndex++;
         }
       }

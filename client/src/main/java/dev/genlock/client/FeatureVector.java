@@ -48,12 +48,10 @@ public final class FeatureVector {
   }
 
   public FeatureStatus getStatus(int featureIndex) {
-    FeatureStatus rowStatus = getRowStatus(featureIndex);
-    return rowStatus != FeatureStatus.PRESENT
-        ? rowStatus
-        : getLayout(featureIndex)
-            .getStatus(getReply(featureIndex), getRowOffset(featureIndex), getColumn(featureIndex));
-  }
+    ViewDecoder decoder = getDecoder(featureIndex);
+KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
+FeatureStatus rowStatus = batch.getRowStatus(lookup, decoder);
+return rowStatus != FeatureStatus.PRESENT ? rowStatus : decoder.layout.getStatus(Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder), getColumn(featureIndex)); }
 
   public boolean isPresent(int featureIndex) {
     return getStatus(featureIndex) == FeatureStatus.PRESENT;
@@ -61,9 +59,9 @@ public final class FeatureVector {
 
   /** Returns the event time of the feature's row, even a stale one, or {@link #NO_EVENT_TIME}. */
   public long getEventTimeMicros(int featureIndex) {
-    return getRowStatus(featureIndex) == FeatureStatus.NOT_FOUND
-        ? NO_EVENT_TIME
-        : RowHeader.getEventTimeMicros(getReply(featureIndex), getRowOffset(featureIndex));
+    ViewDecoder decoder = getDecoder(featureIndex);
+KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
+return batch.getRowStatus(lookup, decoder) == FeatureStatus.NOT_FOUND ? NO_EVENT_TIME : RowHeader.getEventTimeMicros(Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder));
   }
 
   /** Returns a feature of any numeric type, or a bool as 0 or 1. */
@@ -98,8 +96,9 @@ public final class FeatureVector {
 
   public String getString(int featureIndex) {
     checkReadable(featureIndex, getType(featureIndex) == ValueType.STRING, "a string");
-    return getLayout(featureIndex)
-        .getString(getReply(featureIndex), getRowOffset(featureIndex), getColumn(featureIndex));
+    ViewDecoder decoder = getDecoder(featureIndex);
+KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
+return decoder.layout.getString(Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder), getColumn(featureIndex));
   }
 
   public byte[] getBytes(int featureIndex) {

@@ -14,14 +14,14 @@ public final class NumberDecoder {
   private static final int BOOL = 4;
   private static final int NOT_NUMERIC = 5;
   private static final int KIND_COUNT = 6;
-private static final int OUTPUT_INDEX_BITS = 14;
+
 
   private final RowLayout layout;
 
   /**
  * The end of each kind's steps, and then the steps, sorted by kind. A step is a feature's slot offset and its index in the vector. They are in one array to save cache misses.
  */
-private final int[] steps;
+private final long[] steps;
 
 /** The column of each step. */
 private final int[] stepColumns;
@@ -32,14 +32,14 @@ private final int bitmapSize;
 public NumberDecoder(RowLayout layout, int[] columns, int[] outputIndexes) {
 this.layout = layout;
 bitmapSize = layout.getSlotOffset(0) - layout.getHeaderSize();
-steps = new int[KIND_COUNT + columns.length];
+steps = new long[KIND_COUNT + columns.length];
 stepColumns = new int[columns.length];
 int position = KIND_COUNT;
 for (int kind = 0; kind < KIND_COUNT; kind++) {
   for (int i = 0; i < columns.length; i++) {
     if (getKind(layout.getType(columns[i])) == kind) {
       stepColumns[position - KIND_COUNT] = columns[i];
-      steps[position++] = Math.multiplyExact(layout.getSlotOffset(columns[i]), 1 << OUTPUT_INDEX_BITS) | Objects.checkIndex(outputIndexes[i], 1 << OUTPUT_INDEX_BITS);
+      steps[position++] = (long) layout.getSlotOffset(columns[i]) << Integer.SIZE | outputIndexes[i];
     }
   }
   steps[kind] = position;
@@ -93,15 +93,15 @@ for (int i = KIND_COUNT; i < steps.length; i++) { setOutput(steps[i], Double.NaN
  * Writes the selected features of a fresh row to whichever of {@code doubles} and {@code floats} is not null. One that is null or not numeric becomes NaN and false.
  */
 public void copyNumbers(byte[] row, int rowOffset, double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
-int[] plan = steps;
+long[] plan = steps;
 int i = KIND_COUNT;
-for (int end = plan[FLOAT32]; i < end; i++) {
-  float value = LittleEndian.getFloat(row, rowOffset + (plan[i] >>> OUTPUT_INDEX_BITS));
+for (int end = (int) plan[FLOAT32]; i < end; i++) {
+  float value = LittleEndian.getFloat(row, rowOffset + (int) (plan[i] >>> Integer.SIZE));
   setOutput(plan[i], value, true, doubles, floats, valid, outputOffset);
 }
 for (int kind = FLOAT64; i < plan.length; i++) {
   while (i == plan[kind]) { kind++; }
-  double value = readNumber(kind, row, rowOffset + (plan[i] >>> OUTPUT_INDEX_BITS));
+  double value = readNumber(kind, row, rowOffset + (int) (plan[i] >>> Integer.SIZE));
   setOutput(plan[i], value, kind != NOT_NUMERIC, doubles, floats, valid, outputOffset);
 }
 int bitmapOffset = rowOffset + RowHeader.GENERATION_HEADER_SIZE;
@@ -120,8 +120,8 @@ for (int i = 0; i < bitmapSize; i++) { if (row[bitmapOffset + i] != 0) { return 
 return false;
 }
 
-private static void setOutput(int step, double value, boolean isValid, double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
-int outputIndex = outputOffset + (step & ((1 << OUTPUT_INDEX_BITS) - 1));
+private static void setOutput(long step, double value, boolean isValid, double @Nullable [] doubles, float @Nullable [] floats, boolean[] valid, int outputOffset) {
+int outputIndex = outputOffset + (int) step;
 valid[outputIndex] = isValid;
 if (doubles != null) { doubles[outputIndex] = value; } else if (floats != null) { floats[outputIndex] = (float) value; }
 }
