@@ -14,6 +14,10 @@ final class ReadAttemptTable {
 
   private @Nullable ReadAttempt[] slots = new ReadAttempt[MIN_CAPACITY];
   private int size;
+
+/** A slowly decaying maximum of {@link #size}. */
+private int peakSize;
+
   private int lastRequestId;
 
   int size() {
@@ -24,9 +28,7 @@ final class ReadAttemptTable {
   void add(ReadAttempt attempt) {
     if (2 * size >= slots.length) {
       // Ids that differ in their low bits still do with one more bit, so none collide.
-      List<ReadAttempt> attempts = listMatching(unused -> true);
-      slots = new ReadAttempt[2 * slots.length];
-      attempts.forEach(existing -> slots[existing.requestId & (slots.length - 1)] = existing);
+resize(2 * slots.length);
     }
     int mask = slots.length - 1;
     do {
@@ -34,7 +36,7 @@ final class ReadAttemptTable {
     } while (slots[lastRequestId & mask] != null);
     attempt.requestId = lastRequestId;
     slots[lastRequestId & mask] = attempt;
-    size++;
+    peakSize = Math.max(peakSize, ++size);
     attempt.link.inFlightReadCount++;
   }
 
@@ -62,9 +64,16 @@ final class ReadAttemptTable {
   }
 
   /** Releases the capacity that a burst left behind, which every scan would pay for. */
-  void shrinkIfEmpty() {
-    if (size == 0 && slots.length > MIN_CAPACITY) {
-      slots = new ReadAttempt[slots.length / 2];
-    }
-  }
+  void shrinkIfSparse() {
+int half = slots.length / 2;
+if (half < MIN_CAPACITY || peakSize > half / 4) { peakSize -= (peakSize - size + 15) / 16; return; }
+for (int index = 0; index < half; index++) { if (slots[index] != null && slots[half + index] != null) { return; } }
+resize(half);
+}
+
+private void resize(int capacity) {
+List<ReadAttempt> attempts = listMatching(unused -> true);
+slots = new ReadAttempt[capacity];
+attempts.forEach(existing -> slots[existing.requestId & (capacity - 1)] = existing);
+}
 }

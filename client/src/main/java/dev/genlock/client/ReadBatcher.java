@@ -15,7 +15,7 @@ final class ReadBatcher {
   private static final long MAX_BATCHED_INTERVAL_NANOS = 200_000L;
 
   /** Bounds the delay when the reads in flight are not answered. */
-  private static final long MAX_DELAY_NANOS = 2_000_000L;
+  private static final long MAX_DELAY_NANOS = 1_000_000L;
 
   private final EventLoop loop;
   private final ReadAttemptTable attempts;
