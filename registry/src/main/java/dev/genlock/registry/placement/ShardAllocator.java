@@ -14,6 +14,10 @@ import java.util.SortedMap;
 /** Creates the shards of a new keyspace. They are empty, so every replica starts as a reader. */
 public final class ShardAllocator {
   private static final int SHARDS_PER_NODE = 2;
+
+/** Up to this size, fewer shards make reads and writes cheaper; see journal/read-batching.md. */
+private static final int MAX_SMALL_NODE_COUNT = 8;
+
   static final int MIN_SHARD_COUNT = 6;
   private static final int MAX_SHARD_COUNT = 2048;
 
@@ -37,7 +41,9 @@ public final class ShardAllocator {
   }
 
   static int getInitialShardCount(long nodeCount) {
-    return Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
+    if (nodeCount > 0 && nodeCount <= MAX_SMALL_NODE_COUNT) {
+return (int) (Math.ceilDiv(MIN_SHARD_COUNT, nodeCount) * nodeCount); }
+return Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
   }
 
   /** The keyspace's existing shards are about to be replaced, so they do not count as load. */
