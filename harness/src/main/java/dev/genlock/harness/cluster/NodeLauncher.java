@@ -58,7 +58,9 @@ final class NodeLauncher {
     int processorCount = Runtime.getRuntime().availableProcessors();
     List<Integer> cpus = options.cpusByRole().get(node.role());
     if (cpus != null) {
-      command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(cpus)));
+      List<LocalNode> stores = nodes.stream().filter(other -> other.role() == NodeRole.STORE).toList();
+List<Integer> ownCpus = stores.contains(node) ? CpuShares.selectCpus(cpus, stores.indexOf(node), stores.size()) : cpus;
+command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(ownCpus)));
       processorCount = cpus.size();
     }
     NodeResources resources =

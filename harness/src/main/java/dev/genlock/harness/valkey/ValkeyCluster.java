@@ -1,5 +1,6 @@
 package dev.genlock.harness.valkey;
 
+import dev.genlock.harness.cluster.CpuShares;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.bench.Commands;
@@ -53,7 +54,7 @@ final class ValkeyCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(cleanupHook);
     try {
       for (int port : getPorts()) {
-        processes.add(launch(port, cpus, settings));
+        processes.add(launch(port, CpuShares.selectCpus(cpus, port - basePort, shardCount * COPY_COUNT), settings));
       }
       formCluster();
     } catch (RuntimeException error) {

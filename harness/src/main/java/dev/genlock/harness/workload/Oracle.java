@@ -28,6 +28,7 @@ public final class Oracle {
 
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int MIN_STRING_LENGTH = 4;
+private static final String[] SUFFIXES = IntStream.range(0, 256).mapToObj(generation -> "_" + generation).toArray(String[]::new);
 
   private Oracle() {}
 
@@ -144,7 +145,7 @@ private static int getLetterCount(long hash) { return MIN_STRING_LENGTH + (int) 
 private static char getLetter(long hash, int index) { return (char) ('a' + ((hash >>> (16 + 4 * index)) & 15)); }
 
 static String getSuffix(int generation) {
-    return "_" + generation;
+    return generation < SUFFIXES.length ? SUFFIXES[generation] : "_" + generation;
   }
 
   static float[] getEmbedding(WorkloadView view, long hash) {
