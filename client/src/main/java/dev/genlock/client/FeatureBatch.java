@@ -123,7 +123,9 @@ public final class FeatureBatch {
       boolean[] valid) {
     int featureCount = getFeatureCount();
     for (int i = 0; i < count; i++) {
-      if (i > 0) { NumberDecoder.copyPreviousVector(i, featureCount, doubles, floats, valid); }
+      if (i > 0) {
+        NumberDecoder.copyPreviousVector(i, featureCount, doubles, floats, valid);
+      }
       for (int group = 0; group < plan.decoders.length; group++) {
         int lookupIndex = group * vectorCount + firstIndex + i;
         KeyLookup lookup = lookupsByVector[lookupIndex];
@@ -133,11 +135,13 @@ public final class FeatureBatch {
         byte[] reply = Objects.requireNonNull(lookup.reply);
         int rowIndex = lookup.firstRowIndex;
         for (ViewDecoder decoder : plan.decoders[group]) {
-          
+
           if (rowStatuses[rowIndex] == PRESENT) {
             decoder.numbers.copyNumbers(
                 reply, rowOffsets[rowIndex], doubles, floats, valid, i * featureCount);
-          } else { decoder.numbers.clearNumbers(doubles, floats, valid, i * featureCount); }
+          } else {
+            decoder.numbers.clearNumbers(doubles, floats, valid, i * featureCount);
+          }
           rowIndex++;
         }
       }

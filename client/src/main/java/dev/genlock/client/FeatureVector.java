@@ -49,9 +49,15 @@ public final class FeatureVector {
 
   public FeatureStatus getStatus(int featureIndex) {
     ViewDecoder decoder = getDecoder(featureIndex);
-KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
-FeatureStatus rowStatus = batch.getRowStatus(lookup, decoder);
-return rowStatus != FeatureStatus.PRESENT ? rowStatus : decoder.layout.getStatus(Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder), getColumn(featureIndex)); }
+    KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
+    FeatureStatus rowStatus = batch.getRowStatus(lookup, decoder);
+    return rowStatus != FeatureStatus.PRESENT
+        ? rowStatus
+        : decoder.layout.getStatus(
+            Objects.requireNonNull(lookup.reply),
+            batch.getRowOffset(lookup, decoder),
+            getColumn(featureIndex));
+  }
 
   public boolean isPresent(int featureIndex) {
     return getStatus(featureIndex) == FeatureStatus.PRESENT;
@@ -60,8 +66,11 @@ return rowStatus != FeatureStatus.PRESENT ? rowStatus : decoder.layout.getStatus
   /** Returns the event time of the feature's row, even a stale one, or {@link #NO_EVENT_TIME}. */
   public long getEventTimeMicros(int featureIndex) {
     ViewDecoder decoder = getDecoder(featureIndex);
-KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
-return batch.getRowStatus(lookup, decoder) == FeatureStatus.NOT_FOUND ? NO_EVENT_TIME : RowHeader.getEventTimeMicros(Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder));
+    KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
+    return batch.getRowStatus(lookup, decoder) == FeatureStatus.NOT_FOUND
+        ? NO_EVENT_TIME
+        : RowHeader.getEventTimeMicros(
+            Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder));
   }
 
   /** Returns a feature of any numeric type, or a bool as 0 or 1. */
@@ -97,8 +106,11 @@ return batch.getRowStatus(lookup, decoder) == FeatureStatus.NOT_FOUND ? NO_EVENT
   public String getString(int featureIndex) {
     checkReadable(featureIndex, getType(featureIndex) == ValueType.STRING, "a string");
     ViewDecoder decoder = getDecoder(featureIndex);
-KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
-return decoder.layout.getString(Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder), getColumn(featureIndex));
+    KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
+    return decoder.layout.getString(
+        Objects.requireNonNull(lookup.reply),
+        batch.getRowOffset(lookup, decoder),
+        getColumn(featureIndex));
   }
 
   public byte[] getBytes(int featureIndex) {

@@ -15,8 +15,8 @@ final class ReadAttemptTable {
   private @Nullable ReadAttempt[] slots = new ReadAttempt[MIN_CAPACITY];
   private int size;
 
-/** A slowly decaying maximum of {@link #size}. */
-private int peakSize;
+  /** A slowly decaying maximum of {@link #size}. */
+  private int peakSize;
 
   private int lastRequestId;
 
@@ -28,7 +28,7 @@ private int peakSize;
   void add(ReadAttempt attempt) {
     if (2 * size >= slots.length) {
       // Ids that differ in their low bits still do with one more bit, so none collide.
-resize(2 * slots.length);
+      resize(2 * slots.length);
     }
     int mask = slots.length - 1;
     do {
@@ -65,15 +65,22 @@ resize(2 * slots.length);
 
   /** Releases the capacity that a burst left behind, which every scan would pay for. */
   void shrinkIfSparse() {
-int half = slots.length / 2;
-if (half < MIN_CAPACITY || peakSize > half / 4) { peakSize -= (peakSize - size + 15) / 16; return; }
-for (int index = 0; index < half; index++) { if (slots[index] != null && slots[half + index] != null) { return; } }
-resize(half);
-}
+    int half = slots.length / 2;
+    if (half < MIN_CAPACITY || peakSize > half / 4) {
+      peakSize -= (peakSize - size + 15) / 16;
+      return;
+    }
+    for (int index = 0; index < half; index++) {
+      if (slots[index] != null && slots[half + index] != null) {
+        return;
+      }
+    }
+    resize(half);
+  }
 
-private void resize(int capacity) {
-List<ReadAttempt> attempts = listMatching(unused -> true);
-slots = new ReadAttempt[capacity];
-attempts.forEach(existing -> slots[existing.requestId & (capacity - 1)] = existing);
-}
+  private void resize(int capacity) {
+    List<ReadAttempt> attempts = listMatching(unused -> true);
+    slots = new ReadAttempt[capacity];
+    attempts.forEach(existing -> slots[existing.requestId & (capacity - 1)] = existing);
+  }
 }

@@ -461,7 +461,7 @@ final class ReadDispatcher {
 
   private void handleTimer(long dueNanos) {
     attempts.shrinkIfSparse();
-if (attempts.size() > 0) {
+    if (attempts.size() > 0) {
       // Attempts that fell due while the timer was late wait for the next firing. The loop reads
       // its sockets first, so a pause of this process does not look like silent nodes.
       long nowNanos = loop.getNanoTime();

@@ -53,14 +53,24 @@ final class NodeLauncher {
 
   private List<String> createCommand(LocalNode node, String marker) {
     List<String> command = new ArrayList<>();
-    // Without its own session, a node would receive the terminal's SIGINT and SIGHUP.
-    command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+    if (detached) {
+      // Without its own session, a node would receive the terminal's SIGINT and SIGHUP.
+      command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+    } else {
+      // Linux schedules each session as one group, so thread priorities apply between nodes only
+      // if these share a session. See journal/rollout-cost.md.
+      command.addAll(List.of("sh", "-c", "trap '' INT HUP; exec \"$@\"", "sh"));
+    }
     int processorCount = Runtime.getRuntime().availableProcessors();
     List<Integer> cpus = options.cpusByRole().get(node.role());
     if (cpus != null) {
-      List<LocalNode> stores = nodes.stream().filter(other -> other.role() == NodeRole.STORE).toList();
-List<Integer> ownCpus = stores.contains(node) ? CpuShares.selectCpus(cpus, stores.indexOf(node), stores.size()) : cpus;
-command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(ownCpus)));
+      List<LocalNode> stores =
+          nodes.stream().filter(other -> other.role() == NodeRole.STORE).toList();
+      List<Integer> ownCpus =
+          stores.contains(node)
+              ? CpuShares.selectCpus(cpus, stores.indexOf(node), stores.size())
+              : cpus;
+      command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(ownCpus)));
       processorCount = cpus.size();
     }
     NodeResources resources =

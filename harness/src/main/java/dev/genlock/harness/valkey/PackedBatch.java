@@ -27,11 +27,19 @@ public final class PackedBatch implements ServedBatch {
   public void copyTo(double[] values, boolean[] valid) {
     for (int vectorIndex = 0; vectorIndex < rows.length; vectorIndex++) {
       int offset = vectorIndex * getFeatureCount();
-      if (vectorIndex > 0) { NumberDecoder.copyPreviousVector(vectorIndex, getFeatureCount(), values, null, valid); }
+      if (vectorIndex > 0) {
+        NumberDecoder.copyPreviousVector(vectorIndex, getFeatureCount(), values, null, valid);
+      }
       for (int viewIndex = 0; viewIndex < layout.decoders.length; viewIndex++) {
         byte[] row = rows[vectorIndex][viewIndex];
-        if (vectorIndex > 0 && row == rows[vectorIndex - 1][viewIndex]) { continue; }
-if (row == null) { layout.decoders[viewIndex].clearNumbers(values, null, valid, offset); } else { layout.decoders[viewIndex].copyNumbers(row, 0, values, null, valid, offset); }
+        if (vectorIndex > 0 && row == rows[vectorIndex - 1][viewIndex]) {
+          continue;
+        }
+        if (row == null) {
+          layout.decoders[viewIndex].clearNumbers(values, null, valid, offset);
+        } else {
+          layout.decoders[viewIndex].copyNumbers(row, 0, values, null, valid, offset);
+        }
       }
     }
   }

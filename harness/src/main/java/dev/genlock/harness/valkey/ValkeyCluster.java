@@ -1,10 +1,10 @@
 package dev.genlock.harness.valkey;
 
-import dev.genlock.harness.cluster.CpuShares;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.bench.Commands;
 import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.harness.cluster.CpuShares;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,7 +54,11 @@ final class ValkeyCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(cleanupHook);
     try {
       for (int port : getPorts()) {
-        processes.add(launch(port, CpuShares.selectCpus(cpus, port - basePort, shardCount * COPY_COUNT), settings));
+        processes.add(
+            launch(
+                port,
+                CpuShares.selectCpus(cpus, port - basePort, shardCount * COPY_COUNT),
+                settings));
       }
       formCluster();
     } catch (RuntimeException error) {

@@ -28,7 +28,8 @@ public final class Oracle {
 
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int MIN_STRING_LENGTH = 4;
-private static final String[] SUFFIXES = IntStream.range(0, 256).mapToObj(generation -> "_" + generation).toArray(String[]::new);
+  private static final String[] SUFFIXES =
+      IntStream.range(0, 256).mapToObj(generation -> "_" + generation).toArray(String[]::new);
 
   private Oracle() {}
 
@@ -126,25 +127,37 @@ private static final String[] SUFFIXES = IntStream.range(0, 256).mapToObj(genera
   /** Returns 4 to 11 letters, followed by {@link #getSuffix} unless {@code offset} is 0. */
   static String getString(long hash, int offset) {
     char[] letters = new char[getLetterCount(hash)];
-for (int i = 0; i < letters.length; i++) { letters[i] = getLetter(hash, i); }
+    for (int i = 0; i < letters.length; i++) {
+      letters[i] = getLetter(hash, i);
+    }
     String text = new String(letters);
     return offset == 0 ? text : text + getSuffix(offset);
   }
 
   /** Returns whether {@code text} equals {@link #getString}, without building that. */
-static boolean matchesString(String text, long hash, int offset) {
-int letterCount = getLetterCount(hash);
-String suffix = offset == 0 ? "" : getSuffix(offset);
-if (text.length() != letterCount + suffix.length() || !text.endsWith(suffix)) { return false; }
-for (int i = 0; i < letterCount; i++) { if (text.charAt(i) != getLetter(hash, i)) { return false; } }
-return true;
-}
+  static boolean matchesString(String text, long hash, int offset) {
+    int letterCount = getLetterCount(hash);
+    String suffix = offset == 0 ? "" : getSuffix(offset);
+    if (text.length() != letterCount + suffix.length() || !text.endsWith(suffix)) {
+      return false;
+    }
+    for (int i = 0; i < letterCount; i++) {
+      if (text.charAt(i) != getLetter(hash, i)) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-private static int getLetterCount(long hash) { return MIN_STRING_LENGTH + (int) (hash >>> 61); }
+  private static int getLetterCount(long hash) {
+    return MIN_STRING_LENGTH + (int) (hash >>> 61);
+  }
 
-private static char getLetter(long hash, int index) { return (char) ('a' + ((hash >>> (16 + 4 * index)) & 15)); }
+  private static char getLetter(long hash, int index) {
+    return (char) ('a' + ((hash >>> (16 + 4 * index)) & 15));
+  }
 
-static String getSuffix(int generation) {
+  static String getSuffix(int generation) {
     return generation < SUFFIXES.length ? SUFFIXES[generation] : "_" + generation;
   }
 

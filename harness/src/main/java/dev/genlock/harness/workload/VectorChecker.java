@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Decodes served vectors as a model server does, in bulk, and compares every feature with the
  * {@link Oracle}. One instance serves one thread: it holds the batch that was decoded last.
  *
- * <p>A row with the key and event time of a correct first vector's row is compared with that, feature by feature, instead of being computed again.
+ * <p>A row with the key and event time of a correct first vector's row is compared with that,
+ * feature by feature, instead of being computed again.
  */
 public final class VectorChecker {
   /** The minimum version of a row about which nothing is known. */
@@ -25,11 +26,12 @@ public final class VectorChecker {
   private boolean[] valid = new boolean[0];
   private long[] firstVersions = new long[0];
 
-// The first vector's features that are not in values: their indexes, statuses and values, and their end for each view.
-private int[] otherIndexes = new int[0];
-private FeatureStatus[] otherStatuses = new FeatureStatus[0];
-private @Nullable Object[] otherValues = new Object[0];
-private int[] otherEnds = new int[0];
+  // The first vector's features that are not in values: their indexes, statuses and values, and
+  // their end for each view.
+  private int[] otherIndexes = new int[0];
+  private FeatureStatus[] otherStatuses = new FeatureStatus[0];
+  private @Nullable Object[] otherValues = new Object[0];
+  private int[] otherEnds = new int[0];
 
   /** The index in {@link #values} of the vector that is being checked. */
   private int vectorOffset;
@@ -74,56 +76,64 @@ private int[] otherEnds = new int[0];
         onDefect.accept(defect);
       }
       if (vectorIndex == 0 && defect == null && request.getVectorCount() > 1) {
-firstIsCorrect = true;
-saveFirstVector(request.getDeployment().views(), batch);
-} } }
+        firstIsCorrect = true;
+        saveFirstVector(request.getDeployment().views(), batch);
+      }
+    }
+  }
 
-private void saveFirstVector(List<WorkloadView> views, ServedBatch batch) {
-int featureCount = batch.getFeatureCount();
-if (otherIndexes.length < featureCount) {
-firstVersions = new long[featureCount];
-otherIndexes = new int[featureCount];
-otherStatuses = new FeatureStatus[featureCount];
-otherValues = new Object[featureCount];
-otherEnds = new int[featureCount];
-}
-ServedVector vector = batch.getVector(0);
-int index = 0;
-int count = 0;
-for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
-firstVersions[viewIndex] = vector.getEventTimeMicros(index);
-for (ColumnKind kind : views.get(viewIndex).kinds) {
-if (!valid[index]) {
-otherIndexes[count] = index;
-otherStatuses[count] = vector.getStatus(index);
-otherValues[count] = otherStatuses[count] != FeatureStatus.PRESENT ? null : kind == ColumnKind.STRING ? vector.getString(index) : vector.getFloats(index);
-count++;
-}
-index++;
-}
-otherEnds[viewIndex] = count;
-}
-}
+  private void saveFirstVector(List<WorkloadView> views, ServedBatch batch) {
+    int featureCount = batch.getFeatureCount();
+    if (otherIndexes.length < featureCount) {
+      firstVersions = new long[featureCount];
+      otherIndexes = new int[featureCount];
+      otherStatuses = new FeatureStatus[featureCount];
+      otherValues = new Object[featureCount];
+      otherEnds = new int[featureCount];
+    }
+    ServedVector vector = batch.getVector(0);
+    int index = 0;
+    int count = 0;
+    for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+      firstVersions[viewIndex] = vector.getEventTimeMicros(index);
+      for (ColumnKind kind : views.get(viewIndex).kinds) {
+        if (!valid[index]) {
+          otherIndexes[count] = index;
+          otherStatuses[count] = vector.getStatus(index);
+          otherValues[count] =
+              otherStatuses[count] != FeatureStatus.PRESENT
+                  ? null
+                  : kind == ColumnKind.STRING ? vector.getString(index) : vector.getFloats(index);
+          count++;
+        }
+        index++;
+      }
+      otherEnds[viewIndex] = count;
+    }
+  }
 
   private @Nullable String findDefect(
       Request request, int vectorIndex, ServedBatch batch, boolean firstIsCorrect, long endMicros) {
     ServedVector vector = batch.getVector(vectorIndex);
     List<WorkloadView> views = request.getDeployment().views();
-    
+
     int first = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       WorkloadView view = views.get(viewIndex);
       long key = request.getKey(vectorIndex, view.getEntityIndex());
       long version = vector.getEventTimeMicros(first);
-      
+
       int generation = request.getGeneration(viewIndex);
       String defect;
       if (vector.getGeneration(first) != generation) {
         defect = describe("generation", generation, vector.getGeneration(first));
-      } else if (firstIsCorrect && key == request.getKey(0, view.getEntityIndex()) && version == firstVersions[viewIndex]
-&& version >= request.getMinVersion(vectorIndex, viewIndex)
-&& equalsFirstVector(vector, viewIndex, first, first + view.getFeatureCount())) { defect = null;
-} else if (!Oracle.isCovered(view, key)) {
+      } else if (firstIsCorrect
+          && key == request.getKey(0, view.getEntityIndex())
+          && version == firstVersions[viewIndex]
+          && version >= request.getMinVersion(vectorIndex, viewIndex)
+          && equalsFirstVector(vector, viewIndex, first, first + view.getFeatureCount())) {
+        defect = null;
+      } else if (!Oracle.isCovered(view, key)) {
         defect = findStatusDefect(vector, first, view, FeatureStatus.NOT_FOUND);
       } else if (version == FeatureVector.NO_EVENT_TIME) {
         defect = describe("status", "a row", FeatureStatus.NOT_FOUND);
@@ -138,8 +148,7 @@ otherEnds[viewIndex] = count;
               && vector.getStatus(first) == FeatureStatus.STALE)) {
         defect = findStatusDefect(vector, first, view, FeatureStatus.STALE);
       } else {
-        defect =
-            findValueDefect(vector, first, view, generation, key, version);
+        defect = findValueDefect(vector, first, view, generation, key, version);
       }
       if (defect != null) {
         return "%s@%d, key %d: %s".formatted(view.getName(), generation, key, defect);
@@ -152,12 +161,15 @@ otherEnds[viewIndex] = count;
   }
 
   private boolean equalsFirstVector(ServedVector vector, int viewIndex, int start, int end) {
-for (int i = viewIndex == 0 ? 0 : otherEnds[viewIndex - 1]; i < otherEnds[viewIndex]; i++) {
-int index = otherIndexes[i];
-if (vector.getStatus(index) != otherStatuses[i]
-|| (otherValues[i] instanceof String text && !text.equals(vector.getString(index)))
-|| (otherValues[i] instanceof float[] list && !Arrays.equals(list, vector.getFloats(index)))) { return false; }
-}
+    for (int i = viewIndex == 0 ? 0 : otherEnds[viewIndex - 1]; i < otherEnds[viewIndex]; i++) {
+      int index = otherIndexes[i];
+      if (vector.getStatus(index) != otherStatuses[i]
+          || (otherValues[i] instanceof String text && !text.equals(vector.getString(index)))
+          || (otherValues[i] instanceof float[] list
+              && !Arrays.equals(list, vector.getFloats(index)))) {
+        return false;
+      }
+    }
     return Arrays.equals(values, start, end, values, vectorOffset + start, vectorOffset + end)
         && Arrays.equals(valid, start, end, valid, vectorOffset + start, vectorOffset + end);
   }
@@ -173,16 +185,11 @@ if (vector.getStatus(index) != otherStatuses[i]
   }
 
   private @Nullable String findValueDefect(
-      ServedVector vector,
-      int first,
-      WorkloadView view,
-      int generation,
-      long key,
-      long version) {
+      ServedVector vector, int first, WorkloadView view, int generation, long key, long version) {
     long rowHash = Oracle.hashRow(view, key, version);
     for (int column = 0; column < view.kinds.length; column++) {
       int index = first + column;
-      
+
       long hash = Oracle.hashColumn(rowHash, column);
       int offset = Oracle.getOffset(view, generation, column);
       ColumnKind kind = view.kinds[column];

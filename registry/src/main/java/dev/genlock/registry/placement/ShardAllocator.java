@@ -15,8 +15,8 @@ import java.util.SortedMap;
 public final class ShardAllocator {
   private static final int SHARDS_PER_NODE = 2;
 
-/** Up to this size, fewer shards make reads and writes cheaper; see journal/read-batching.md. */
-private static final int MAX_SMALL_NODE_COUNT = 8;
+  /** Up to this size, fewer shards make reads and writes cheaper; see journal/read-batching.md. */
+  private static final int MAX_SMALL_NODE_COUNT = 8;
 
   static final int MIN_SHARD_COUNT = 6;
   private static final int MAX_SHARD_COUNT = 2048;
@@ -42,8 +42,9 @@ private static final int MAX_SMALL_NODE_COUNT = 8;
 
   static int getInitialShardCount(long nodeCount) {
     if (nodeCount > 0 && nodeCount <= MAX_SMALL_NODE_COUNT) {
-return (int) (Math.ceilDiv(MIN_SHARD_COUNT, nodeCount) * nodeCount); }
-return Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
+      return (int) (Math.ceilDiv(MIN_SHARD_COUNT, nodeCount) * nodeCount);
+    }
+    return Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
   }
 
   /** The keyspace's existing shards are about to be replaced, so they do not count as load. */

@@ -38,10 +38,11 @@ class VoterPlacementTest {
     for (int nodeCount : new int[] {3, 6, 24}) {
       startCluster(nodeCount, 4);
 
-      assertThat(registry.getRosters()).hasSize(4 * 2 * nodeCount);
+      int shardsPerNode = nodeCount == 6 ? 1 : 2;
+      assertThat(registry.getRosters()).hasSize(4 * shardsPerNode * nodeCount);
       assertThat(getReplicaSets()).hasSize(nodeCount / 3);
-      assertThat(countByNode(Roster::durable).values()).containsOnly(24L);
-      assertThat(countByNode(r -> List.of(r.primary())).values()).containsOnly(8L);
+      assertThat(countByNode(Roster::durable).values()).containsOnly(12L * shardsPerNode);
+      assertThat(countByNode(r -> List.of(r.primary())).values()).containsOnly(4L * shardsPerNode);
       assertZonesDiffer();
     }
   }
@@ -170,7 +171,7 @@ class VoterPlacementTest {
     registry.loop.runForMillis(40_000);
 
     assertZonesDiffer();
-    assertThat(countByNode(Roster::durable).values()).hasSize(6).containsOnly(12L);
+    assertThat(countByNode(Roster::durable).values()).hasSize(6).containsOnly(6L);
   }
 
   private void startCluster(int nodeCount, int keyspaceCount) {

@@ -50,7 +50,7 @@ final class StoreIncarnation implements AutoCloseable {
   /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
   void start(StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
     network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
-    ThreadPriority.raiseUnlessBusy(loop, PROTOCOL_TIME_SLICE_NANOS);
+    loop.execute(() -> ThreadPriority.raisePriority(PROTOCOL_TIME_SLICE_NANOS));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
     StoreNode.Host host =
@@ -68,6 +68,7 @@ final class StoreIncarnation implements AutoCloseable {
     List<EventLoop> readLoops = new ArrayList<>();
     for (int i = 0; i < settings.readThreadCount(); i++) {
       readLoops.add(network.createLoop("genlock-read-" + i));
+      readLoops.getLast().execute(() -> ThreadPriority.raisePriority(0));
     }
     network.listen(
         new Address(settings.bindHost(), settings.node().peerAddress().port()),

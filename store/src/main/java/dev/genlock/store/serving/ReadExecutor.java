@@ -1,6 +1,5 @@
 package dev.genlock.store.serving;
 
-import dev.genlock.store.table.LookupBatch;
 import static dev.genlock.protocol.serving.ReadFrames.REPLY_HEADER_BYTES;
 
 import dev.genlock.core.error.ErrorCode;
@@ -9,8 +8,7 @@ import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.lease.Lease;
-import dev.genlock.store.table.RowPrefetcher;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.TableMemory;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -23,7 +21,7 @@ import java.util.Arrays;
  * checked last.
  */
 final class ReadExecutor {
-  
+
   private static final int INITIAL_OUTPUT_BYTES = 4 << 10;
   private static final int MAX_RETAINED_OUTPUT_BYTES = 4 << 20;
 
@@ -41,8 +39,6 @@ final class ReadExecutor {
 
   private final int[] replyEnds = new int[ReadPlanner.MAX_REQUEST_COUNT];
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
-
-  
 
   /** Receives reply frames, whose buffer is reused afterwards. */
   interface ReplySink {
@@ -146,8 +142,6 @@ final class ReadExecutor {
     }
   }
 
-  
-
   private int copyRow(byte[] buffer, int lookup, int position) {
     int keyOffset = planner.keyOffsets[lookup];
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
@@ -161,8 +155,7 @@ final class ReadExecutor {
     while (true) {
       int length =
           Math.max(
-              0,
-              planner.lookups.copyRow(lookup, buffer, keyOffset, keyLength, output, rowOffset));
+              0, planner.lookups.copyRow(lookup, buffer, keyOffset, keyLength, output, rowOffset));
       if (length <= output.length - rowOffset) {
         LittleEndian.putInt(output, position, length);
         return rowOffset + length;

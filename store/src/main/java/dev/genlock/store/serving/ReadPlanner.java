@@ -1,6 +1,5 @@
 package dev.genlock.store.serving;
 
-import dev.genlock.store.table.LookupBatch;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.row.KeyHash;
@@ -9,7 +8,7 @@ import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
-import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.RowTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,13 +34,13 @@ final class ReadPlanner {
   private final boolean[] skipsPending = new boolean[MAX_REQUEST_COUNT];
   int requestCount;
 
-  // Their lookups. A key's length precedes it in the request. 
-final LookupBatch lookups = new LookupBatch();
-boolean[] skipped = new boolean[0];
-private long[] hashes = new long[0];
+  // Their lookups. A key's length precedes it in the request.
+  final LookupBatch lookups = new LookupBatch();
+  boolean[] skipped = new boolean[0];
+  private long[] hashes = new long[0];
   int[] keyOffsets = new int[0];
   private ShardState[] shardStates = new ShardState[0];
-  
+
   private int[] viewIds = new int[0];
   private long[] backfillEpochs = new long[0];
   int lookupCount;
@@ -49,8 +48,8 @@ private long[] hashes = new long[0];
   private final List<ShardState> blockedShards = new ArrayList<>();
   private int keysUntilSample;
 
-@SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-private long loadSum;
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private long loadSum;
 
   /** The result of planning one request. */
   enum Plan {
@@ -134,14 +133,17 @@ private long loadSum;
   }
 
   /** An optional second stage, which loads the tables' descriptions into the CPU cache. */
-void prefetchTables() {
-long sum = 0;
-for (int i = 0; i < lookupCount; i++) { sum += shardStates[i].getCompleteViews().getVersion(viewIds[i]); }
-loadSum = sum;
-}
+  void prefetchTables() {
+    long sum = 0;
+    for (int i = 0; i < lookupCount; i++) {
+      sum += shardStates[i].getCompleteViews().getVersion(viewIds[i]);
+    }
+    loadSum = sum;
+  }
 
   /**
-   * The last stage, which checks the pending keys of one request and then finds its tables. In the other order it could find an index that a write has replaced since.
+   * The last stage, which checks the pending keys of one request and then finds its tables. In the
+   * other order it could find an index that a write has replaced since.
    *
    * @param checkPending false if the request's blocked shards have caught up since it arrived
    */
@@ -156,10 +158,13 @@ loadSum = sum;
       PendingKeys pending = checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE;
       boolean isPending = pending.contains(viewIds[i], hashes[i]);
       skipped[i] = isPending;
-if (!lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i]) || (isPending && !skips)) {
+      if (!lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i])
+          || (isPending && !skips)) {
         blockedShards.add(shard);
       }
-if (isPending) { lookups.clearLookup(i); }
+      if (isPending) {
+        lookups.clearLookup(i);
+      }
     }
     if (blockedShards.isEmpty()) {
       return Plan.PLANNED;
@@ -236,11 +241,13 @@ if (isPending) { lookups.clearLookup(i); }
   }
 
   private void reserveLookups(int count) {
-    if (count > hashes.length) { lookups.reserveLookups(2 * count); skipped = Arrays.copyOf(skipped, 2 * count);
+    if (count > hashes.length) {
+      lookups.reserveLookups(2 * count);
+      skipped = Arrays.copyOf(skipped, 2 * count);
       hashes = Arrays.copyOf(hashes, 2 * count);
       keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
       shardStates = Arrays.copyOf(shardStates, 2 * count);
-      
+
       viewIds = Arrays.copyOf(viewIds, 2 * count);
       backfillEpochs = Arrays.copyOf(backfillEpochs, 2 * count);
     }

@@ -1,8 +1,8 @@
 package dev.genlock.store.state;
 
-import dev.genlock.store.table.TableDirectory;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableMemory;
 import java.util.Collection;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class ShardState {
   private final TreeMap<Integer, ShardTable.View> views = new TreeMap<>();
   private final RowLoader loader = new RowLoader(this);
   private final TableDirectory completeViews = new TableDirectory();
-private final LongAdder readKeyCount = new LongAdder();
+  private final LongAdder readKeyCount = new LongAdder();
   private volatile AtomicReferenceArray<@Nullable ShardTable> tablesById =
       new AtomicReferenceArray<>(0);
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
@@ -62,10 +62,15 @@ private final LongAdder readKeyCount = new LongAdder();
 
   /** Returns the view's rows if this replica has applied the end of that backfill. Thread-safe. */
   public @Nullable RowTable findCompleteRows(int viewId, long backfillEpoch) {
-    return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch ? view.getRows() : null; }
+    return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch
+        ? view.getRows()
+        : null;
+  }
 
-/** Returns the views whose backfill has ended, with its epoch as their version. Thread-safe. */
-public TableDirectory getCompleteViews() { return completeViews; }
+  /** Returns the views whose backfill has ended, with its epoch as their version. Thread-safe. */
+  public TableDirectory getCompleteViews() {
+    return completeViews;
+  }
 
   /** Thread-safe. */
   public PendingKeys getPendingKeys() {
@@ -209,11 +214,11 @@ public TableDirectory getCompleteViews() { return completeViews; }
   }
 
   private void completeView(ShardTable.View view, long backfillEpoch) {
-view.completedEpoch = backfillEpoch;
-completeViews.publish(view.getId(), view.getRows(), backfillEpoch);
-}
+    view.completedEpoch = backfillEpoch;
+    completeViews.publish(view.getId(), view.getRows(), backfillEpoch);
+  }
 
-private void publish(ShardTable table) {
+  private void publish(ShardTable table) {
     AtomicReferenceArray<@Nullable ShardTable> tables = tablesById;
     if (table.getId() >= tables.length()) {
       AtomicReferenceArray<@Nullable ShardTable> larger =
@@ -232,7 +237,7 @@ private void publish(ShardTable table) {
       return;
     }
     tablesById.set(tableId, null);
-completeViews.remove(tableId);
+    completeViews.remove(tableId);
     sources.remove(tableId);
     views.remove(tableId);
     if (table instanceof ShardTable.View view

@@ -4,7 +4,6 @@ import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.store.table.RowTable;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The rows of one generation in one shard. Only {@link ShardState} changes a table. */
 public abstract sealed class ShardTable {
@@ -23,8 +22,6 @@ public abstract sealed class ShardTable {
   public final RowTable getRows() {
     return rows;
   }
-
-  
 
   /**
    * A source generation's newest rows, and the progress of its writers. Read loops never read its

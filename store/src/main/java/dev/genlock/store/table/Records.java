@@ -62,7 +62,9 @@ final class Records {
 
   /** As {@link RowTable#copyRow}, with a {@code record} of 0 for an absent key. */
   static int copyRow(long record, byte[] output, int outputOffset) {
-    if (record == 0) { return -1; }
+    if (record == 0) {
+      return -1;
+    }
     int header = readHeader(record);
     int rowLength = getRowLength(header);
     if (rowLength <= output.length - outputOffset) {

@@ -1,6 +1,5 @@
 package dev.genlock.store.table;
 
-import java.util.function.LongConsumer;
 import static dev.genlock.store.table.AddressSpace.MEMORY;
 
 import dev.genlock.core.row.RowBlockWriter;
@@ -8,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +137,8 @@ public final class RowTable {
    */
   public int copyRow(
       long hash, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
-    return Records.copyRow(index.findRecord(computePosition(hash), key, keyOffset, keyLength), output, outputOffset);
+    return Records.copyRow(
+        index.findRecord(computePosition(hash), key, keyOffset, keyLength), output, outputOffset);
   }
 
   public boolean contains(long hash, byte[] key, int keyOffset, int keyLength) {
@@ -285,16 +286,24 @@ public final class RowTable {
     return SlotIndex.POSITION_LIMIT;
   }
 
-  long getSeed() { return seed; }
+  long getSeed() {
+    return seed;
+  }
 
-long getRoot() { return index.getRoot(); }
+  long getRoot() {
+    return index.getRoot();
+  }
 
-/** Passes the root of the index to {@code listener} now, and whenever it changes. */
-void setRootListener(LongConsumer listener) { index.setRootListener(listener); }
+  /** Passes the root of the index to {@code listener} now, and whenever it changes. */
+  void setRootListener(LongConsumer listener) {
+    index.setRootListener(listener);
+  }
 
-int computePosition(long hash) { return computePosition(seed, hash); }
+  int computePosition(long hash) {
+    return computePosition(seed, hash);
+  }
 
-static int computePosition(long seed, long hash) {
+  static int computePosition(long seed, long hash) {
     long mixed = (hash ^ seed) * 0x9E3779B97F4A7C15L;
     mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
     return (int) (mixed >>> -SlotIndex.POSITION_BITS);

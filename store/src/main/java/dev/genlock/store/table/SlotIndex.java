@@ -1,12 +1,10 @@
 package dev.genlock.store.table;
 
-import java.util.function.LongConsumer;
 import static dev.genlock.store.table.AddressSpace.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,7 +18,9 @@ import java.util.random.RandomGenerator;
  * still in the old segment sees a state that was current during its call.
  *
  * <p>A segment is described by one long: its offset, the number of position bits that select it
- * (depth), and the logarithm of its slot count. The <em>root</em> of an index is 0 if it is empty, or else its only segment or its directory, which is described like a segment with a logarithm of 0.
+ * (depth), and the logarithm of its slot count. The <em>root</em> of an index is 0 if it is empty,
+ * or else its only segment or its directory, which is described like a segment with a logarithm of
+ * 0.
  */
 final class SlotIndex {
   static final int POSITION_BITS = 28;
@@ -34,11 +34,10 @@ final class SlotIndex {
   private static final int WINDOW_BITS = 7;
   private static final int MAX_DEPTH = AddressSpace.PAGE_ORDER - 3;
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
-  
 
   private final TableMemory memory;
   private volatile long root;
-private LongConsumer rootListener = _ -> {};
+  private LongConsumer rootListener = _ -> {};
 
   /** The used slots of each segment, at the segment's first directory index. */
   private int[] slotCounts = {0};
@@ -55,15 +54,21 @@ private LongConsumer rootListener = _ -> {};
     return (slot & ((1L << RECORD_BITS) - 1)) << 3;
   }
 
-  long getRoot() { return root; }
+  long getRoot() {
+    return root;
+  }
 
-void setRootListener(LongConsumer listener) { rootListener = listener; listener.accept(root); }
+  void setRootListener(LongConsumer listener) {
+    rootListener = listener;
+    listener.accept(root);
+  }
 
-/** Returns the key's record, or 0. Any thread. */
-long findRecord(int position, byte[] key, int keyOffset, int keyLength) {
-return findRecord(findSegment(position), position, key, keyOffset, keyLength); }
+  /** Returns the key's record, or 0. Any thread. */
+  long findRecord(int position, byte[] key, int keyOffset, int keyLength) {
+    return findRecord(findSegment(position), position, key, keyOffset, keyLength);
+  }
 
-static long findRecord(long segment, int position, byte[] key, int keyOffset, int keyLength) {
+  static long findRecord(long segment, int position, byte[] key, int keyOffset, int keyLength) {
     if (segment == 0) {
       return 0;
     }
@@ -185,13 +190,13 @@ static long findRecord(long segment, int position, byte[] key, int keyOffset, in
   /** Empties the index and hands its segments to deferred reclamation. */
   void retireSegments() {
     long oldRoot = root;
-publishRoot(0);
-for (int position = 0; oldRoot != 0 && position < POSITION_LIMIT; ) {
-  long segment = findSegment(oldRoot, position);
-  retireSegment(segment);
-  position += POSITION_LIMIT >> getDepth(segment);
-}
-retireDirectory(oldRoot);
+    publishRoot(0);
+    for (int position = 0; oldRoot != 0 && position < POSITION_LIMIT; ) {
+      long segment = findSegment(oldRoot, position);
+      retireSegment(segment);
+      position += POSITION_LIMIT >> getDepth(segment);
+    }
+    retireDirectory(oldRoot);
   }
 
   private void growSegment(long segment, int position) {
@@ -219,35 +224,48 @@ retireDirectory(oldRoot);
       slotCounts[firstIndex] -= upperCount;
       slotCounts[firstIndex + halfSpan] = upperCount;
       for (int index = 0; index < 2 * halfSpan; index++) {
-        SLOTS.setRelease(MEMORY, getEntryOffset(root, firstIndex + index), index < halfSpan ? lower : upper);
+        SLOTS.setRelease(
+            MEMORY, getEntryOffset(root, firstIndex + index), index < halfSpan ? lower : upper);
       }
     }
     retireSegment(segment);
   }
 
   private void doubleDirectory() {
-long oldRoot = root;
-int depth = getDepth(oldRoot) + 1;
-long doubled = memory.allocateBlock(getDirectoryOrder(depth)) << 16 | depth << 8;
-int[] counts = slotCounts;
-slotCounts = new int[1 << depth];
-for (int index = 0; index < slotCounts.length; index++) {
-  slotCounts[index] = counts[index / 2];
-  MEMORY.set(JAVA_LONG, getEntryOffset(doubled, index), findSegment(oldRoot, index << (POSITION_BITS - depth)));
-}
-publishRoot(doubled);
-retireDirectory(oldRoot);
-}
+    long oldRoot = root;
+    int depth = getDepth(oldRoot) + 1;
+    long doubled = memory.allocateBlock(getDirectoryOrder(depth)) << 16 | depth << 8;
+    int[] counts = slotCounts;
+    slotCounts = new int[1 << depth];
+    for (int index = 0; index < slotCounts.length; index++) {
+      slotCounts[index] = counts[index / 2];
+      MEMORY.set(
+          JAVA_LONG,
+          getEntryOffset(doubled, index),
+          findSegment(oldRoot, index << (POSITION_BITS - depth)));
+    }
+    publishRoot(doubled);
+    retireDirectory(oldRoot);
+  }
 
-private void publishRoot(long newRoot) { root = newRoot; rootListener.accept(newRoot); }
+  private void publishRoot(long newRoot) {
+    root = newRoot;
+    rootListener.accept(newRoot);
+  }
 
-private void retireDirectory(long oldRoot) {
-if (getDepth(oldRoot) > 0) { memory.retireBlock(oldRoot >>> 16, getDirectoryOrder(getDepth(oldRoot))); }
-}
+  private void retireDirectory(long oldRoot) {
+    if (getDepth(oldRoot) > 0) {
+      memory.retireBlock(oldRoot >>> 16, getDirectoryOrder(getDepth(oldRoot)));
+    }
+  }
 
-private static int getDirectoryOrder(int depth) { return Math.max(BlockAllocator.MIN_ORDER, depth + 3); }
+  private static int getDirectoryOrder(int depth) {
+    return Math.max(BlockAllocator.MIN_ORDER, depth + 3);
+  }
 
-private static long getEntryOffset(long directory, int index) { return (directory >>> 16) + 8L * index; }
+  private static long getEntryOffset(long directory, int index) {
+    return (directory >>> 16) + 8L * index;
+  }
 
   /** Distributes the slots by their next position bit, and returns how many went to upper. */
   private static int copySlots(long source, long lower, long upper) {
@@ -280,17 +298,22 @@ private static long getEntryOffset(long directory, int index) { return (director
 
   /** Returns the segment that covers {@code position}, or 0 if the index is empty. Any thread. */
   long findSegment(int position) {
-    return findSegment(root, position); }
+    return findSegment(root, position);
+  }
 
-static long findSegment(long root, int position) {
-return getDepth(root) == 0 ? root : (long) SLOTS.getAcquire(MEMORY, getEntryOffset(root, getDirectoryIndex(root, position)));
-}
+  static long findSegment(long root, int position) {
+    return getDepth(root) == 0
+        ? root
+        : (long) SLOTS.getAcquire(MEMORY, getEntryOffset(root, getDirectoryIndex(root, position)));
+  }
 
-private static int getDirectoryIndex(long root, int position) { return position >>> (POSITION_BITS - getDepth(root)); }
+  private static int getDirectoryIndex(long root, int position) {
+    return position >>> (POSITION_BITS - getDepth(root));
+  }
 
-private int getFirstIndex(long segment, int position) {
-return getDirectoryIndex(root, position) & -(slotCounts.length >> getDepth(segment));
-}
+  private int getFirstIndex(long segment, int position) {
+    return getDirectoryIndex(root, position) & -(slotCounts.length >> getDepth(segment));
+  }
 
   private static int getDepth(long segment) {
     return (int) segment >>> 8 & 0xff;

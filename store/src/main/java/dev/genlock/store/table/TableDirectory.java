@@ -20,7 +20,9 @@ public final class TableDirectory {
 
   private volatile long[] entries = new long[0];
 
-  /** Makes {@code table} readable by lookups that need at most {@code version}, unless that is 0. */
+  /**
+   * Makes {@code table} readable by lookups that need at most {@code version}, unless that is 0.
+   */
   public void publish(int tableId, RowTable table, long version) {
     if (ENTRY_LENGTH * tableId >= entries.length) {
       entries = Arrays.copyOf(entries, ENTRY_LENGTH * (tableId * 3 / 2 + 1));

@@ -1,0 +1,106 @@
+package dev.genlock.store.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.row.LittleEndian;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class LookupBatchTest {
+  private static final int TABLE_ID = 3;
+  private static final long VERSION = 7;
+
+  private final TableMemory memory = new TableMemory();
+  private final RowTable table = memory.createTable(42);
+  private final TableDirectory tables = new TableDirectory();
+  private final LookupBatch lookups = new LookupBatch();
+
+  @AfterEach
+  void close() {
+    memory.close();
+  }
+
+  @Test
+  void refusesATableThatIsUnpublishedTooOldOrRemoved() {
+    assertThat(lookups.setLookup(0, tables, TABLE_ID, 0, 1)).isFalse();
+    tables.publish(TABLE_ID, table, 0);
+    assertThat(lookups.setLookup(0, tables, TABLE_ID, 0, 1)).isFalse();
+
+    tables.publish(TABLE_ID, table, VERSION);
+    assertThat(lookups.setLookup(0, tables, TABLE_ID, VERSION, 1)).isTrue();
+    assertThat(lookups.setLookup(0, tables, TABLE_ID, VERSION + 1, 1)).isFalse();
+    assertThat(lookups.setLookup(0, tables, TABLE_ID - 1, VERSION, 1)).isFalse();
+
+    tables.remove(TABLE_ID);
+    assertThat(lookups.setLookup(0, tables, TABLE_ID, VERSION, 1)).isFalse();
+  }
+
+  @Test
+  void distinguishesKeysWithOneHash() {
+    tables.publish(TABLE_ID, table, VERSION);
+    assertThat(findValue(1, 5)).isEqualTo(-1);
+    putValue(1, 5);
+    putValue(2, 5);
+
+    assertThat(findValue(1, 5)).isEqualTo(1);
+    assertThat(findValue(2, 5)).isEqualTo(2);
+    assertThat(findValue(3, 5)).isEqualTo(-1);
+  }
+
+  @Test
+  void concurrentReaderFindsEveryInsertedKeyWhileTheIndexAndTheDirectoryGrow() {
+    int keyCount = 300_000;
+    tables.publish(TABLE_ID, table, VERSION);
+    putValue(0, 0);
+    AtomicInteger newestKey = new AtomicInteger();
+    CompletableFuture<Void> reads =
+        CompletableFuture.runAsync(
+            () -> {
+              TableMemory.Reader reader = memory.registerReader();
+              SplittableRandom random = new SplittableRandom(1);
+              int newest;
+              do {
+                newest = newestKey.get();
+                int key = random.nextBoolean() ? newest : random.nextInt(newest + 1);
+                reader.enter();
+                long value = findValue(key, key);
+                reader.exit();
+                assertThat(value).isEqualTo(key);
+              } while (newest < keyCount);
+            },
+            task -> Thread.ofPlatform().daemon().start(task));
+
+    for (int key = 1; key <= keyCount; key++) {
+      putValue(key, key);
+      newestKey.set(key);
+      if (key % 1000 == 0) {
+        tables.publish(key / 10, memory.createTable(key), VERSION);
+        memory.reclaim();
+      }
+    }
+    reads.join();
+  }
+
+  private void putValue(long key, long hash) {
+    byte[] bytes = encodeKey(key);
+    table.put(hash, bytes, 0, bytes.length, bytes, 0, bytes.length);
+  }
+
+  /** Returns the key's row, which {@link #putValue} makes equal to the key, or -1. */
+  private long findValue(long key, long hash) {
+    byte[] row = new byte[Long.BYTES];
+    assertThat(lookups.setLookup(0, tables, TABLE_ID, VERSION, hash)).isTrue();
+    lookups.findRecords(0, 1);
+    int length = lookups.copyRow(0, encodeKey(key), 0, Long.BYTES, row, 0);
+    return length < 0 ? -1 : LittleEndian.getLong(row, 0);
+  }
+
+  private static byte[] encodeKey(long key) {
+    byte[] bytes = new byte[Long.BYTES];
+    LittleEndian.putLong(bytes, 0, key);
+    return bytes;
+  }
+}
