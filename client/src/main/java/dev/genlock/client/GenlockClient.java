@@ -4,6 +4,7 @@ import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
@@ -24,6 +25,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -133,6 +135,18 @@ public final class GenlockClient implements AutoCloseable {
   public @Nullable Address findHomeAddress() {
     NodeLink link = engine.home.findLink();
     return link == null ? null : link.address;
+  }
+
+  /** Looks up the store node to which this client sends the writes of a key, if it knows one. */
+  public Optional<Address> findPrimaryAddress(int keyspaceId, long keyHash) {
+    return context.await(
+        () ->
+            context.submit(
+                ErrorCode.UNAVAILABLE,
+                future -> {
+                  Topology.Shard shard = engine.topology.getShardMap(keyspaceId).getShard(keyHash);
+                  future.complete(Optional.ofNullable(shard.primary).map(NodeInfo::clientAddress));
+                }));
   }
 
   public ClientCounters getCounters() {

@@ -91,7 +91,7 @@ public final class Benchmark {
           series = measure(runner, rollouts);
         } else {
           try (FaultInjector injector =
-              new FaultInjector(cluster, namespaces, target::findWriterHome, serverCpu, events)) {
+              new FaultInjector(cluster, namespaces, target::findFaultAddress, serverCpu, events)) {
             series =
                 new RunSeries(workload.getSpec(), runner, rollouts, progress)
                     .measureFaults(

@@ -31,24 +31,21 @@ final class FaultInjector implements AutoCloseable {
   private final LocalCluster cluster;
   private final ClusterHealth health;
   private final @Nullable Namespaces namespaces;
-  private final Supplier<@Nullable Address> findWriterHome;
+  private final Supplier<@Nullable Address> findFaultAddress;
   private final CpuMeter serverCpu;
   private final EventLog events;
   private volatile Runnable repair = () -> {};
 
-  /**
-   * The store node that fails is the one from which a writer takes its updates, which is the worst
-   * case for writes. {@code findWriterHome} returns it.
-   */
+  /** {@code findFaultAddress} returns the store node that fails, or null for any. */
   FaultInjector(
       LocalCluster cluster,
       @Nullable Namespaces namespaces,
-      Supplier<@Nullable Address> findWriterHome,
+      Supplier<@Nullable Address> findFaultAddress,
       CpuMeter serverCpu,
       EventLog events) {
     this.cluster = cluster;
     this.namespaces = namespaces;
-    this.findWriterHome = findWriterHome;
+    this.findFaultAddress = findFaultAddress;
     this.serverCpu = serverCpu;
     this.events = events;
     health = new ClusterHealth(cluster);
@@ -145,10 +142,10 @@ final class FaultInjector implements AutoCloseable {
   }
 
   private String chooseStoreNode() {
-    Address home = findWriterHome.get();
+    Address address = findFaultAddress.get();
     List<LocalNode> stores = cluster.getNodes(NodeRole.STORE);
     return stores.stream()
-        .filter(node -> node.getAddress().equals(home))
+        .filter(node -> node.getAddress().equals(address))
         .findFirst()
         .orElse(stores.getFirst())
         .getId();

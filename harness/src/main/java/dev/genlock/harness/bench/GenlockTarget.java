@@ -5,6 +5,8 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.harness.workload.Oracle;
 import dev.genlock.harness.workload.RowEncoder;
@@ -50,8 +52,21 @@ final class GenlockTarget implements Target {
     manifests = new ManifestCache(adminClient);
   }
 
-  /** Returns the store node from which one writing client takes its updates, if there is one. */
-  @Nullable Address findWriterHome() {
+  /**
+   * Returns the store node whose failure is the worst case. If a streamed entity has one key, that
+   * is the key's primary. Otherwise it is the node from which a writing client takes its updates.
+   */
+  @Nullable Address findFaultAddress() {
+    for (WorkloadView view : workload.getViews()) {
+      if (view.isStreaming() && view.getEntity().spec().keyCount() == 1) {
+        int keyspaceId =
+            new AdminCalls(adminClient).getSources(List.of(view)).getFirst().keyspaceId();
+        byte[] key = KeyCodec.encodeInt64(0);
+        return adminClient
+            .findPrimaryAddress(keyspaceId, KeyHash.compute(key, 0, key.length))
+            .orElseThrow();
+      }
+    }
     GenlockClient client = writingClient;
     return client == null ? null : client.findHomeAddress();
   }

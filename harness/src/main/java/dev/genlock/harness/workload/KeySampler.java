@@ -9,10 +9,11 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
  * drifts with the wall clock, so all processes agree on the hot set. Not thread-safe.
  */
 public final class KeySampler {
-  /** Returned when a view covers so few keys that none was drawn. */
+  /** Returned when a view covers no key. */
   public static final long NO_KEY = -1;
 
-  private static final int MAX_ATTEMPT_COUNT = 10_000;
+  /** The limit on the draws for one key, as a multiple of their mean number without skew. */
+  private static final int MAX_ATTEMPT_FACTOR = 4;
 
   private final RandomGenerator random;
   private final WorkloadSpec.Reads reads;
@@ -39,10 +40,18 @@ public final class KeySampler {
     return sampleKnownKey(entity, nowMicros);
   }
 
-  /** Returns a key that {@code view} covers, or {@link #NO_KEY}. */
+  /**
+   * Returns a key that {@code view} covers, or {@link #NO_KEY}. At a high skew nearly all draws can
+   * be the same uncovered key, so after a few the next covered key is taken.
+   */
   public long sampleWriteKey(WorkloadView view, long nowMicros) {
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      long key = sampleKnownKey(view.getEntity(), nowMicros);
+    int drawCount = (int) Math.ceil(MAX_ATTEMPT_FACTOR / view.getGroup().coverage());
+    long key = 0;
+    for (long attempt = 0; attempt < drawCount + view.keyCount; attempt++) {
+      key =
+          attempt < drawCount
+              ? sampleKnownKey(view.getEntity(), nowMicros)
+              : (key + 1) % view.keyCount;
       if (Oracle.isCovered(view, key)) {
         return key;
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,32 @@ class WorkloadTest {
     // The first of 1,000 ranks has 1 / 7.485 of the traffic, and has moved by 40 keys.
     assertThat(Arrays.stream(keys).filter(key -> key == 40).count()).isBetween(12_800L, 13_700L);
     assertThat(Arrays.stream(keys).filter(key -> key >= 1000).count()).isBetween(900L, 1100L);
+  }
+
+  @Test
+  void writeKeyNeedsFewDrawsWhenTheHottestKeyIsNotCovered() {
+    Workload skewed =
+        new Workload(WorkloadFile.readBundled("dense.yaml", "entities.zone.zipf_exponent=10"));
+    WorkloadView view = skewed.getViews().getLast();
+    int uncoveredKey =
+        IntStream.range(0, 1000)
+            .filter(key -> !Oracle.isCovered(view, key))
+            .findFirst()
+            .orElseThrow();
+    long nowMicros = uncoveredKey * 1_000_000L + 500_000;
+    RandomGenerator random = new SplittableRandom(1);
+    AtomicLong drawCount = new AtomicLong();
+    KeySampler keys =
+        new KeySampler(
+            skewed,
+            () -> {
+              drawCount.incrementAndGet();
+              return random.nextLong();
+            });
+    for (int i = 0; i < 1000; i++) {
+      assertThat(Oracle.isCovered(view, keys.sampleWriteKey(view, nowMicros))).isTrue();
+    }
+    assertThat(drawCount).hasValueLessThan(10_000);
   }
 
   @Test
