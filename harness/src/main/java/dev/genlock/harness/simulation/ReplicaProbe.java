@@ -25,19 +25,29 @@ import dev.genlock.protocol.transport.Network;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads each acknowledged key from every store node, with raw read frames, from a host that no cut
  * reaches. It stands for a client whose topology is out of date and that never gives up on a node.
  * The real client avoids failed nodes so quickly that it would conceal most of their stale answers.
+ *
+ * <p>It can also poll the hottest keys. When one node shows a changed row, it reads that key from
+ * every node, which compares them while the write is still in flight.
  */
 final class ReplicaProbe {
   /** The reply's lease is shortened by the relative drift of two clocks. */
   private static final long LEASE_NANOS_PER_MICRO = 980;
+
+  private static final int HOT_KEY_COUNT = 2;
+  private static final long MAX_POLL_INTERVAL_NANOS = 10_000_000;
 
   private final SimulatedCluster cluster;
   private final String deploymentName;
@@ -45,6 +55,7 @@ final class ReplicaProbe {
   private final SimulatedLoop loop;
   private final Network network;
   private final Map<Address, Link> links = new HashMap<>();
+  private final Set<RowRead> observedRows = new HashSet<>();
   private int nextRequestId;
 
   private record Request(Route route, ViewGeneration view, long key, long invokeNanos) {}
@@ -60,20 +71,50 @@ final class ReplicaProbe {
   }
 
   void readAcknowledgedRow(Write write) {
+    Request request = createRequest(write.rows().getFirst().key());
+    if (request != null
+        && request.view.definition().source().name().equals(write.source().name())) {
+      sendRequest(request, cluster.storeServers);
+    }
+  }
+
+  /** Reads a hot key from a random node at short intervals, until {@code endNanos}. */
+  void pollHotKeys(long endNanos) {
+    RandomGenerator random = loop.getRandom();
+    Request request = createRequest(random.nextInt(HOT_KEY_COUNT));
+    if (request != null) {
+      List<SimulatedStoreServer> servers = cluster.storeServers;
+      sendRequest(request, List.of(servers.get(random.nextInt(servers.size()))));
+    }
+    if (cluster.scheduler.getNowNanos() < endNanos) {
+      cluster.scheduler.schedule(
+          random.nextLong(MAX_POLL_INTERVAL_NANOS), () -> pollHotKeys(endNanos));
+    }
+  }
+
+  private void readChangedRow(RowRead row) {
+    Request request =
+        row.key() < HOT_KEY_COUNT && observedRows.add(row) ? createRequest(row.key()) : null;
+    if (request != null) {
+      sendRequest(request, cluster.storeServers);
+    }
+  }
+
+  /** Returns null until the deployment exists. */
+  private @Nullable Request createRequest(long key) {
     ClusterImage image = cluster.getImage();
     Deployment deployment = image.deployments().get(deploymentName);
     if (deployment == null) {
-      return;
+      return null;
     }
     Route route = deployment.routes().getFirst();
     ViewGeneration view = Objects.requireNonNull(image.views().get(route.viewIds().getFirst()));
-    if (view.definition().source().name().equals(write.source().name())) {
-      long key = write.rows().getFirst().key();
-      Request request = new Request(route, view, key, cluster.scheduler.takeTimestampNanos());
-      for (SimulatedStoreServer server : cluster.storeServers) {
-        loop.execute(
-            () -> links.computeIfAbsent(server.getClientAddress(), Link::new).send(request));
-      }
+    return new Request(route, view, key, cluster.scheduler.takeTimestampNanos());
+  }
+
+  private void sendRequest(Request request, List<SimulatedStoreServer> servers) {
+    for (SimulatedStoreServer server : servers) {
+      loop.execute(() -> links.computeIfAbsent(server.getClientAddress(), Link::new).send(request));
     }
   }
 
@@ -144,6 +185,7 @@ final class ReplicaProbe {
         recorder.accept(
             new Operation(
                 "probe-" + address.host(), request.invokeNanos, completeNanos, read, null));
+        readChangedRow(read.rows().getFirst());
       }
     }
 

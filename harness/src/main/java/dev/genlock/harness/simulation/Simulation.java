@@ -37,6 +37,9 @@ public final class Simulation {
   /** The limit on the setup without faults, and on the final calls. */
   private static final long PHASE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
 
+  /** With more keys, a poll too rarely meets a write of its key. */
+  private static final int MAX_POLLED_KEY_COUNT = 16;
+
   private final Scheduler scheduler;
   private final ScenarioSchema schema = new ScenarioSchema("sim");
   private final List<Operation> operations = new ArrayList<>();
@@ -96,6 +99,9 @@ public final class Simulation {
       }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
+      if (settings.keyCount() <= MAX_POLLED_KEY_COUNT) {
+        probe.pollHotKeys(scheduler.getNowNanos() + faultNanos);
+      }
       if (random.nextInt(4) > 0) {
         scheduler.schedule(
             faultNanos + random.nextLong(5 * SECOND_NANOS), scenario::stopRandomCalls);

@@ -49,6 +49,8 @@ class SimulationTest {
             "store.snapshots.installed",
             "store.log.truncations",
             "store.commit.queries",
+            "store.witnessed.reads",
+            "store.unconfirmed.decisions",
             "store.refusals.LEASE_EXPIRED",
             "consensus.append_by_deposed_leader",
             "consensus.snapshot_installed",

@@ -84,7 +84,12 @@ public final class StoreNode {
             settings.registryAddresses(),
             registration,
             new SessionListener());
-    links = new PeerLinks(host.loop, host.network, session);
+    links =
+        new PeerLinks(
+            host.loop,
+            host.network,
+            session,
+            host.meterRegistry.counter("genlock.store.peer.frames"));
     replicas =
         new ReplicaSet(
             new ReplicaContext(

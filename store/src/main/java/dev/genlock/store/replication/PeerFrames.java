@@ -10,12 +10,17 @@ import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.Confirmation;
+import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.PeerMessage.ImportAck;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.replication.PeerMessage.WitnessList;
+import dev.genlock.store.replication.PeerMessage.WitnessQuery;
+import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import dev.genlock.store.state.LogEntry;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -38,6 +43,15 @@ public final class PeerFrames {
   private static final byte LOG_REPLY = 8;
   private static final byte IMPORT = 9;
   private static final byte IMPORT_ACK = 10;
+  private static final byte WITNESS_LIST = 11;
+  private static final byte DECISION = 12;
+  private static final byte CONFIRMATION = 13;
+  private static final byte WITNESS_QUERY = 14;
+  private static final byte WITNESS_REPLY = 15;
+
+  /** A value of an ack's {@code accepted} byte, in which any value but 0 means true. */
+  private static final byte ACCEPTED_WITH_WITNESS_SUPPORT = 2;
+
   private static final int MAX_FIXED_BYTES = 64;
 
   private ByteBuffer output = allocate(1024);
@@ -73,7 +87,23 @@ public final class PeerFrames {
       }
       case Ack ack -> {
         putHeader(ACK, message).putLong(ack.replicaId()).putLong(ack.rosterVersion());
-        output.put(toByte(ack.hasDisk())).put(toByte(ack.accepted())).putLong(ack.index());
+        byte accepted =
+            ack.supportsWitnesses() ? ACCEPTED_WITH_WITNESS_SUPPORT : toByte(ack.accepted());
+        output.put(toByte(ack.hasDisk())).put(accepted).putLong(ack.index());
+      }
+      case WitnessList list -> {
+        putHeader(WITNESS_LIST, message).putLong(list.index()).putInt(list.replicaIds().size());
+        reserve(list.replicaIds().size() * Long.BYTES);
+        list.replicaIds().forEach(output::putLong);
+      }
+      case Decision decision ->
+          putHeader(DECISION, message).putLong(decision.index()).putLong(decision.replicaId());
+      case Confirmation confirmation ->
+          putHeader(CONFIRMATION, message).putLong(confirmation.index());
+      case WitnessQuery query -> putHeader(WITNESS_QUERY, message).putLong(query.queryId());
+      case WitnessReply reply -> {
+        putHeader(WITNESS_REPLY, message).putLong(reply.queryId()).putLong(reply.replicaId());
+        output.putLong(reply.commitIndex()).putLong(reply.commitTerm());
       }
       case CommitQuery query -> putHeader(COMMIT_QUERY, message).putLong(query.queryId());
       case CommitReply reply ->
@@ -135,15 +165,14 @@ public final class PeerFrames {
               input.getLong(),
               input.get() != 0,
               getEntries(input));
-      case ACK ->
-          new Ack(
-              shardId,
-              term,
-              input.getLong(),
-              input.getLong(),
-              input.get() != 0,
-              input.get() != 0,
-              input.getLong());
+      case ACK -> getAck(input, shardId, term);
+      case WITNESS_LIST -> new WitnessList(shardId, term, input.getLong(), getReplicaIds(input));
+      case DECISION -> new Decision(shardId, term, input.getLong(), input.getLong());
+      case CONFIRMATION -> new Confirmation(shardId, term, input.getLong());
+      case WITNESS_QUERY -> new WitnessQuery(shardId, input.getLong());
+      case WITNESS_REPLY ->
+          new WitnessReply(
+              shardId, input.getLong(), input.getLong(), input.getLong(), input.getLong());
       case COMMIT_QUERY -> new CommitQuery(shardId, term, input.getLong());
       case COMMIT_REPLY -> new CommitReply(shardId, term, input.getLong(), input.getLong());
       case SNAPSHOT_CHUNK ->
@@ -164,6 +193,30 @@ public final class PeerFrames {
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
       default -> throw GenlockException.invalidArgument("unknown peer message kind " + kind);
     };
+  }
+
+  private static Ack getAck(ByteBuffer input, int shardId, long term) {
+    long replicaId = input.getLong();
+    long rosterVersion = input.getLong();
+    boolean hasDisk = input.get() != 0;
+    byte accepted = input.get();
+    return new Ack(
+        shardId,
+        term,
+        replicaId,
+        rosterVersion,
+        hasDisk,
+        accepted != 0,
+        accepted >= ACCEPTED_WITH_WITNESS_SUPPORT,
+        input.getLong());
+  }
+
+  private static List<Long> getReplicaIds(ByteBuffer input) {
+    List<Long> replicaIds = new ArrayList<>(2);
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      replicaIds.add(input.getLong());
+    }
+    return replicaIds;
   }
 
   private static List<LogEntry> getEntries(ByteBuffer input) {

@@ -7,6 +7,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.lease.RegistrySession;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,11 +28,13 @@ public final class PeerLinks {
   private final EventLoop loop;
   private final Network network;
   private final RegistrySession session;
+  private final Counter sentFrames;
   private final Map<String, Link> links = new HashMap<>();
   private final List<Link> dirtyLinks = new ArrayList<>();
   private final PeerFrames frames = new PeerFrames();
 
-  public PeerLinks(EventLoop loop, Network network, RegistrySession session) {
+  public PeerLinks(EventLoop loop, Network network, RegistrySession session, Counter sentFrames) {
+    this.sentFrames = sentFrames;
     this.loop = loop;
     this.network = network;
     this.session = session;
@@ -123,6 +126,7 @@ public final class PeerLinks {
         frames.add(link.queue.get(next++));
       }
       frames.sendFrame(connection);
+      sentFrames.increment();
     }
     link.queue.clear();
   }

@@ -7,7 +7,10 @@ import java.util.List;
 public sealed interface PeerMessage {
   int shardId();
 
-  /** Returns the sender's highest term, or 0 between shards. A replica ignores older terms. */
+  /**
+   * Returns the sender's highest term, or 0 if the message does not depend on one. A replica
+   * ignores older terms, except in a {@link WitnessList}.
+   */
   default long term() {
     return 0;
   }
@@ -33,6 +36,8 @@ public sealed interface PeerMessage {
    * @param replicaId grows whenever the process recreates or demotes its replica
    * @param rosterVersion the newest roster that the sender has seen
    * @param hasDisk whether the sender keeps source rows and acknowledges only what is on disk
+   * @param supportsWitnesses whether the sender decodes the messages of witnessed commits; false
+   *     unless {@code accepted}
    * @param index if accepted, the sender's log matches up to here; else its commit index
    */
   record Ack(
@@ -42,6 +47,7 @@ public sealed interface PeerMessage {
       long rosterVersion,
       boolean hasDisk,
       boolean accepted,
+      boolean supportsWitnesses,
       long index)
       implements PeerMessage {}
 
@@ -50,6 +56,26 @@ public sealed interface PeerMessage {
 
   /** Sent only by a primary that has committed an entry of its own term. */
   record CommitReply(int shardId, long term, long queryId, long commitIndex)
+      implements PeerMessage {}
+
+  /**
+   * The witnesses of the entry {@code (term, index)}, which its primary chose when it appended the
+   * entry. They never change, so a later primary may forward the list.
+   */
+  record WitnessList(int shardId, long term, long index, List<Long> replicaIds)
+      implements PeerMessage {}
+
+  /** Tells the witness {@code replicaId} that every member holds the entry at {@code index}. */
+  record Decision(int shardId, long term, long index, long replicaId) implements PeerMessage {}
+
+  /** Tells the primary that a witness has applied the entry at {@code index}. */
+  record Confirmation(int shardId, long term, long index) implements PeerMessage {}
+
+  /** A reader whose primary is late asks a durable member for its commit index. */
+  record WitnessQuery(int shardId, long queryId) implements PeerMessage {}
+
+  /** The last entry that the replica {@code replicaId} has applied. */
+  record WitnessReply(int shardId, long queryId, long replicaId, long commitIndex, long commitTerm)
       implements PeerMessage {}
 
   /** Part of a snapshot. Chunk 0 is the header, and the others are row blocks. */

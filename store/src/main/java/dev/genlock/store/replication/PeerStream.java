@@ -3,12 +3,15 @@ package dev.genlock.store.replication;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
+import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +30,18 @@ final class PeerStream {
   private final long term;
   private final ShardState state;
   private final ShardLog log;
+  private final Supplier<@Nullable WitnessList> newestWitnesses;
   private final ReplicaContext context;
   private final Runnable onReachedTail;
 
   private long replicaId;
   private long rosterVersion;
   private boolean hasDisk = true;
+  private boolean supportsWitnesses;
   private long matchIndex = UNKNOWN_INDEX;
   private long sentIndex;
   private long sentTerm;
+  private long sentDecisionIndex;
   private int silentTicks;
   private boolean readingDisk;
   private boolean closed;
@@ -57,12 +63,14 @@ final class PeerStream {
       long term,
       ShardState state,
       ShardLog log,
+      Supplier<@Nullable WitnessList> newestWitnesses,
       ReplicaContext context,
       Runnable onReachedTail) {
     this.peer = peer;
     this.term = term;
     this.state = state;
     this.log = log;
+    this.newestWitnesses = newestWitnesses;
     this.context = context;
     this.onReachedTail = onReachedTail;
     sentIndex = log.getCommitIndex();
@@ -71,6 +79,14 @@ final class PeerStream {
 
   Roster.Reader getPeer() {
     return peer;
+  }
+
+  long getReplicaId() {
+    return replicaId;
+  }
+
+  boolean supportsWitnesses() {
+    return supportsWitnesses;
   }
 
   long getMatchIndex() {
@@ -103,8 +119,15 @@ final class PeerStream {
     }
   }
 
+  void sendDecision(long index) {
+    sentDecisionIndex = index;
+    context.links.send(peer.nodeId(), new Decision(state.getShardId(), term, index, replicaId));
+  }
+
   void announceCommit() {
-    if (matchIndex >= log.getCommitIndex() && matchIndex >= sentIndex) {
+    if (sentDecisionIndex < log.getCommitIndex()
+        && matchIndex >= log.getCommitIndex()
+        && matchIndex >= sentIndex) {
       sendAppend(log.getCommitIndex(), log.getCommitTerm(), false, List.of());
     }
   }
@@ -127,6 +150,10 @@ final class PeerStream {
       endSnapshot();
     }
     rosterVersion = Math.max(rosterVersion, ack.rosterVersion());
+    if (ack.supportsWitnesses() && !supportsWitnesses) {
+      supportsWitnesses = true;
+      sendWitnessList();
+    }
     if (ack.accepted()) {
       matchIndex = Math.max(matchIndex, ack.index());
       if (snapshot != null && matchIndex >= snapshot.scan.getHeader().index()) {
@@ -233,6 +260,14 @@ final class PeerStream {
         previousTerm,
         true,
         hasDisk ? entries : entries.stream().map(LogEntry::getWithoutSourceRows).toList());
+    sendWitnessList();
+  }
+
+  private void sendWitnessList() {
+    WitnessList list = newestWitnesses.get();
+    if (list != null && supportsWitnesses) {
+      context.links.send(peer.nodeId(), list);
+    }
   }
 
   private void sendAppend(

@@ -5,7 +5,10 @@ import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
 import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
+import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import java.util.ArrayList;
@@ -21,9 +24,17 @@ import org.jspecify.annotations.Nullable;
  * The primary of one shard for one term. It appends entries, commits them, and moves the roster
  * towards its target.
  *
- * <p>An entry commits when every durable member has it on disk and every reader, departing reader
- * and awaited joiner has it in memory. The first entry of the term is empty, and older entries
- * commit only with it. Later entries are appended one at a time, each after the last has committed.
+ * <p>An entry is decided when every durable member has it on disk and every reader, departing
+ * reader and awaited joiner has it in memory. The first entry of the term is empty, and older
+ * entries commit only with it. Later entries are appended one at a time, each after the last has
+ * committed.
+ *
+ * <p>Each later entry has witnesses, which are other durable members. They apply it first, and the
+ * primary commits it when one has confirmed that. From the decision until then, the primary serves
+ * neither the old nor the new rows. Readers can thus learn from the witnesses whether the entry is
+ * visible anywhere; see {@link WitnessPoll}. An entry without witnesses commits with its decision.
+ * If no witness confirms, an empty entry without witnesses follows and commits both: a reader that
+ * holds it no longer relies on the witnesses.
  *
  * <p>A joiner first catches up without delaying commits. Once it is near the end of the log,
  * commits wait for it, and it is proposed when it holds every entry from before that wait. The
@@ -35,10 +46,15 @@ public final class Primary {
   private static final int JOINER_BACKOFF_TICKS = 20;
   private static final int PROPOSAL_RETRY_TICKS = 4;
   private static final int HANDOVER_DELAY_TICKS = 20;
+  private static final int CONFIRMATION_TIMEOUT_TICKS = 4;
+
+  /** The primary needs one witness and a reader needs all, so two tolerate any single failure. */
+  private static final int MAX_WITNESS_COUNT = 2;
 
   private final ReplicaContext context;
   private final ShardState state;
   private final ShardLog log;
+  private final WitnessPoll witnessPoll;
   private final Runnable onCommit;
   private final long term;
   private final String selfId;
@@ -47,6 +63,14 @@ public final class Primary {
   /** The joiners that commits wait for, with the last index from before the wait. */
   private final TreeMap<String, Long> awaitedJoiners = new TreeMap<>();
 
+  /** The id of each node's last commit query that arrived while {@link #isCurrent} was false. */
+  private final TreeMap<String, Long> deferredQueryIds = new TreeMap<>();
+
+  /** The replica ids of the last entry's witnesses. */
+  private List<Long> witnessIds = List.of();
+
+  private long decidedIndex;
+  private long decisionTick;
   private Roster roster;
   private @Nullable ProposeRoster proposal;
   private Listener listener = () -> {};
@@ -66,11 +90,17 @@ public final class Primary {
   }
 
   Primary(
-      Roster roster, ReplicaContext context, ShardState state, ShardLog log, Runnable onCommit) {
+      Roster roster,
+      ReplicaContext context,
+      ShardState state,
+      ShardLog log,
+      WitnessPoll witnessPoll,
+      Runnable onCommit) {
     this.roster = roster;
     this.context = context;
     this.state = state;
     this.log = log;
+    this.witnessPoll = witnessPoll;
     this.onCommit = onCommit;
     term = roster.term();
     selfId = context.session.getSelf().nodeId();
@@ -90,10 +120,7 @@ public final class Primary {
 
   /** Appends the next entry. The primary must be idle. */
   public void append(LogEntry.Content content) {
-    log.append(
-        LogEntry.create(
-            term, log.getLastIndex() + 1, log.getLastTerm(), log.getCommitIndex(), content));
-    streams.values().forEach(PeerStream::sendNewEntries);
+    appendEntry(content, chooseWitnesses());
   }
 
   /** Tells idle members the commit index. The next {@link #append} would do so too. */
@@ -106,13 +133,23 @@ public final class Primary {
     return log.getCommitTerm() == term;
   }
 
+  /** Returns whether no other replica can have applied an entry that this one has not. */
+  boolean isCurrent() {
+    return isEstablished() && decidedIndex <= log.getCommitIndex();
+  }
+
+  /** Returns whether a decision has been unconfirmed for a whole tick. */
+  boolean isConfirmationLate() {
+    return decidedIndex > log.getCommitIndex() && tickCount - decisionTick > 1;
+  }
+
   boolean needsOldEntries() {
     return streams.values().stream().anyMatch(PeerStream::isCatchingUp);
   }
 
   void start() {
     context.metrics.primaryTerms.increment();
-    append(LogEntry.Content.createEmpty());
+    appendEntry(LogEntry.Content.createEmpty(), List.of());
     updateRoster(roster);
   }
 
@@ -135,7 +172,14 @@ public final class Primary {
     for (Roster.Reader peer : peers.values()) {
       if (!streams.containsKey(peer.nodeId())) {
         PeerStream stream =
-            new PeerStream(peer, term, state, log, context, () -> awaitJoiner(peer.nodeId()));
+            new PeerStream(
+                peer,
+                term,
+                state,
+                log,
+                witnessPoll::getWitnesses,
+                context,
+                () -> awaitJoiner(peer.nodeId()));
         streams.put(peer.nodeId(), stream);
         stream.start();
       }
@@ -158,20 +202,39 @@ public final class Primary {
     }
   }
 
-  /** Commits the log if every awaited member holds it, and proposes joiners that are ready. */
+  void handleConfirmation(Confirmation confirmation) {
+    // After a timeout the entry is no longer the last, and commits together with its successor.
+    if (confirmation.index() == log.getLastIndex() && !isCurrent()) {
+      commitLog();
+    }
+  }
+
+  void handleCommitQuery(String nodeId, long queryId) {
+    if (isCurrent()) {
+      context.links.send(
+          nodeId, new CommitReply(state.getShardId(), term, queryId, log.getCommitIndex()));
+    } else {
+      deferredQueryIds.put(nodeId, queryId);
+    }
+  }
+
+  /** Decides the log if every awaited member holds it, and proposes joiners that are ready. */
   void advance() {
     long lastIndex = log.getLastIndex();
-    if (log.getCommitIndex() < lastIndex
+    if (decidedIndex < lastIndex
         && log.getStoredIndex() >= lastIndex
         && listBlockingMembers().isEmpty()
         && awaitedJoiners.keySet().stream().noneMatch(this::isBehind)) {
       stalledTicks = 0;
-      // Read loops must not see a write in one generation and afterwards miss it in another.
+      decidedIndex = lastIndex;
+      decisionTick = tickCount;
+      // Read loops must not miss a write that a witness, or another generation here, has shown.
       state.setPendingKeys(log.collectPendingKeys());
-      log.commit(lastIndex);
-      context.metrics.commits.increment();
-      onCommit.run();
-      listener.onIdle();
+      if (witnessIds.isEmpty()) {
+        commitLog();
+      } else {
+        sendDecision();
+      }
     }
     if (!awaitedJoiners.isEmpty()) {
       proposeRoster();
@@ -181,6 +244,9 @@ public final class Primary {
   void tick(Set<String> suspects) {
     tickCount++;
     streams.values().forEach(PeerStream::tick);
+    if (decidedIndex == log.getLastIndex() && isConfirmationLate()) {
+      retryDecision();
+    }
     // Members are blamed only while this node's own disk is not the cause.
     if (log.getCommitIndex() < log.getLastIndex() && log.getStoredIndex() >= log.getLastIndex()) {
       stalledTicks++;
@@ -218,6 +284,61 @@ public final class Primary {
     closed = true;
     streams.values().forEach(PeerStream::close);
     listener.onClosed();
+  }
+
+  private void appendEntry(LogEntry.Content content, List<Long> newWitnessIds) {
+    long index = log.getLastIndex() + 1;
+    log.append(LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content));
+    witnessIds = newWitnessIds;
+    if (!witnessIds.isEmpty()) {
+      witnessPoll.updateWitnesses(new WitnessList(state.getShardId(), term, index, witnessIds));
+    }
+    streams.values().forEach(PeerStream::sendNewEntries);
+  }
+
+  /** Returns no witnesses unless every durable member decodes the queries that readers send it. */
+  private List<Long> chooseWitnesses() {
+    List<Long> replicaIds = new ArrayList<>(MAX_WITNESS_COUNT);
+    for (String nodeId : roster.durable()) {
+      if (nodeId.equals(selfId)) {
+        continue;
+      }
+      PeerStream stream = streams.get(nodeId);
+      if (stream == null || !stream.supportsWitnesses()) {
+        return List.of();
+      }
+      if (replicaIds.size() < MAX_WITNESS_COUNT) {
+        replicaIds.add(stream.getReplicaId());
+      }
+    }
+    return replicaIds;
+  }
+
+  private void sendDecision() {
+    for (PeerStream stream : streams.values()) {
+      if (witnessIds.contains(stream.getReplicaId())) {
+        stream.sendDecision(decidedIndex);
+      }
+    }
+  }
+
+  private void retryDecision() {
+    if (tickCount - decisionTick > CONFIRMATION_TIMEOUT_TICKS) {
+      context.metrics.unconfirmedDecisions.increment();
+      appendEntry(LogEntry.Content.createEmpty(), List.of());
+    } else {
+      sendDecision();
+    }
+  }
+
+  private void commitLog() {
+    stalledTicks = 0;
+    log.commit(decidedIndex);
+    context.metrics.commits.increment();
+    deferredQueryIds.forEach(this::handleCommitQuery);
+    deferredQueryIds.clear();
+    onCommit.run();
+    listener.onIdle();
   }
 
   /** Returns the current process of each node that must or should hold the log. */
@@ -318,8 +439,8 @@ public final class Primary {
           PeerStream stream = getStream(nodeId);
           // A replica is dropped or demoted only under a newer roster than it last acknowledged,
           // and that makes the compare-and-set fail.
-          // One that was replaced during the wait has lost the entries committed since waitIndex.
-          if (stream.getMatchIndex() >= Math.max(waitIndex, log.getCommitIndex())
+          // One that was replaced during the wait has lost the entries decided since waitIndex.
+          if (stream.getMatchIndex() >= Math.max(waitIndex, decidedIndex)
               && stream.getRosterVersion() == roster.version()) {
             NodeInfo node = Objects.requireNonNull(image.nodes().get(nodeId));
             readyJoiners.add(

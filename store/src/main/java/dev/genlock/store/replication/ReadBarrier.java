@@ -8,28 +8,40 @@ import java.util.function.Predicate;
 /**
  * Holds reads of pending rows until the replica has applied everything that was committed when they
  * arrived. A read is released when the entries that the log held then are applied, or when the
- * primary answers a commit query that was sent after the read arrived. All waiting reads share one
- * query.
+ * primary or the witnesses answer a query that was sent after the read arrived. All waiting reads
+ * share one query. The witnesses are asked from the time that the primary is late until it answers.
  */
 final class ReadBarrier {
+  static final long NO_QUERY = 0;
+
   private static final int TIMEOUT_TICKS = 20;
-  private static final long NO_QUERY = 0;
+
+  /** The primary is late if the same query is outstanding at two consecutive checks. */
+  private static final long CHECK_INTERVAL_NANOS = 2_000_000;
 
   private final ShardLog log;
   private final ReplicaContext context;
-  private final LongConsumer sendQuery;
+  private final LongConsumer queryPrimary;
+  private final LongConsumer queryWitnesses;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long outstandingQueryId = NO_QUERY;
   private long tickCount;
+  private boolean isPrimaryLate;
+  private boolean isCheckScheduled;
 
   /** {@code arrivalId} is smaller than the id of every query sent after the read arrived. */
   private record Waiter(
       long lastIndex, long arrivalId, long arrivalTick, Consumer<Boolean> callback) {}
 
-  ReadBarrier(ShardLog log, ReplicaContext context, LongConsumer sendQuery) {
+  ReadBarrier(
+      ShardLog log,
+      ReplicaContext context,
+      LongConsumer queryPrimary,
+      LongConsumer queryWitnesses) {
     this.log = log;
     this.context = context;
-    this.sendQuery = sendQuery;
+    this.queryPrimary = queryPrimary;
+    this.queryWitnesses = queryWitnesses;
   }
 
   void add(Consumer<Boolean> callback) {
@@ -39,25 +51,39 @@ final class ReadBarrier {
     }
   }
 
-  void handleCommit(boolean leading) {
-    release(waiter -> leading || waiter.lastIndex <= log.getCommitIndex(), true);
+  /** {@code isCurrent} says that no other replica can have applied more than this one. */
+  void handleCommit(boolean isCurrent) {
+    release(waiter -> isCurrent || waiter.lastIndex <= log.getCommitIndex(), true);
   }
 
-  /** The commit index in the reply to {@code queryId} has been applied. */
-  void handleReply(long queryId) {
-    // An id outside this range was issued by another process.
-    if (queryId <= outstandingQueryId) {
-      release(waiter -> waiter.arrivalId < queryId, true);
-    }
-    if (queryId == outstandingQueryId) {
+  /** The commit index in the primary's reply to {@code queryId} has been applied. */
+  void handlePrimaryReply(long queryId) {
+    isPrimaryLate = false;
+    completeQuery(queryId);
+  }
+
+  /** The commit indexes in the replies of all witnesses to {@code queryId} have been applied. */
+  void handleWitnessReplies(long queryId) {
+    context.metrics.witnessedReads.increment(completeQuery(queryId));
+  }
+
+  void handleNewWitnesses() {
+    if (isPrimaryLate) {
       restartQuery();
     }
   }
 
   void restartQuery() {
-    outstandingQueryId = waiters.isEmpty() ? NO_QUERY : context.createId();
-    if (outstandingQueryId != NO_QUERY) {
-      sendQuery.accept(outstandingQueryId);
+    if (waiters.isEmpty()) {
+      outstandingQueryId = NO_QUERY;
+      return;
+    }
+    outstandingQueryId = context.createId();
+    queryPrimary.accept(outstandingQueryId);
+    if (isPrimaryLate) {
+      queryWitnesses.accept(outstandingQueryId);
+    } else if (!isCheckScheduled) {
+      scheduleCheck(outstandingQueryId);
     }
   }
 
@@ -69,11 +95,41 @@ final class ReadBarrier {
 
   void failAll() {
     release(_ -> true, false);
+    outstandingQueryId = NO_QUERY;
   }
 
-  private void release(Predicate<Waiter> condition, boolean result) {
-    while (!waiters.isEmpty() && condition.test(waiters.getFirst())) {
+  private void scheduleCheck(long queryId) {
+    isCheckScheduled = true;
+    context.loop.schedule(CHECK_INTERVAL_NANOS, () -> checkQuery(queryId));
+  }
+
+  private void checkQuery(long queryId) {
+    isCheckScheduled = false;
+    if (outstandingQueryId == queryId) {
+      isPrimaryLate = true;
+      restartQuery();
+    } else if (outstandingQueryId != NO_QUERY) {
+      scheduleCheck(outstandingQueryId);
+    }
+  }
+
+  /** Returns the number of released reads. */
+  private int completeQuery(long queryId) {
+    if (!context.isOwnId(queryId)) {
+      return 0;
+    }
+    int releasedCount = release(waiter -> waiter.arrivalId < queryId, true);
+    if (queryId == outstandingQueryId) {
+      restartQuery();
+    }
+    return releasedCount;
+  }
+
+  private int release(Predicate<Waiter> condition, boolean result) {
+    int releasedCount = 0;
+    for (; !waiters.isEmpty() && condition.test(waiters.getFirst()); releasedCount++) {
       waiters.removeFirst().callback.accept(result);
     }
+    return releasedCount;
   }
 }

@@ -26,6 +26,7 @@ public final class ReplicaContext {
   /** The size of all entries that were appended to the disk. */
   long appendedBytes;
 
+  private final long firstId;
   private long nextId;
   private int transferCount;
 
@@ -44,12 +45,18 @@ public final class ReplicaContext {
     this.session = session;
     this.limits = limits;
     this.metrics = metrics;
-    nextId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    firstId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    nextId = firstId;
   }
 
   /** Returns an id that grows within this process and that no other process has used. */
   long createId() {
     return nextId++;
+  }
+
+  /** Returns whether {@link #createId} has returned {@code id} in this process. */
+  boolean isOwnId(long id) {
+    return id >= firstId && id < nextId;
   }
 
   /** Reserves one of the node's outbound snapshot transfers, which throttles rebuilds. */

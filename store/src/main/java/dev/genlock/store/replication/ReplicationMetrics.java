@@ -11,6 +11,8 @@ public final class ReplicationMetrics {
   final Counter snapshots;
   final Counter truncations;
   final Counter commitQueries;
+  final Counter witnessedReads;
+  final Counter unconfirmedDecisions;
   final Counter rosterProposals;
   final Counter checkpoints;
 
@@ -21,6 +23,8 @@ public final class ReplicationMetrics {
     snapshots = registry.counter("genlock.store.snapshots.installed");
     truncations = registry.counter("genlock.store.log.truncations");
     commitQueries = registry.counter("genlock.store.commit.queries");
+    witnessedReads = registry.counter("genlock.store.witnessed.reads");
+    unconfirmedDecisions = registry.counter("genlock.store.unconfirmed.decisions");
     rosterProposals = registry.counter("genlock.store.roster.proposals");
     checkpoints = registry.counter("genlock.store.checkpoints");
   }

@@ -19,6 +19,7 @@ final class ShardLog {
   private boolean hasDisk;
   private long commitIndex;
   private long commitTerm;
+  private long clearedCommitIndex;
   private long storedIndex;
   private long checkpointIndex;
   private long truncationCount;
@@ -47,6 +48,11 @@ final class ShardLog {
 
   long getCommitTerm() {
     return commitTerm;
+  }
+
+  /** Returns whether {@link #clear} removed committed entries that have not been restored yet. */
+  boolean hasLostCommits() {
+    return commitIndex < clearedCommitIndex;
   }
 
   long getLastIndex() {
@@ -155,6 +161,7 @@ final class ShardLog {
   void clear() {
     deleteFromDisk();
     uncommitted.clear();
+    clearedCommitIndex = Math.max(clearedCommitIndex, commitIndex);
     commitIndex = 0;
     commitTerm = 0;
     storedIndex = 0;

@@ -5,10 +5,15 @@ import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.Confirmation;
+import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.replication.PeerMessage.WitnessList;
+import dev.genlock.store.replication.PeerMessage.WitnessQuery;
+import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
@@ -29,6 +34,7 @@ public final class ShardReplica {
   private final ShardState state;
   private final ShardLog log;
   private final ReadBarrier readBarrier;
+  private final WitnessPoll witnessPoll;
   private final SnapshotReceiver snapshotReceiver;
   private @Nullable Roster roster;
   private @Nullable Primary primary;
@@ -36,6 +42,9 @@ public final class ShardReplica {
   private long replicaId;
   private long term;
   private String primaryId = "";
+
+  /** The process of {@link #primaryId}, or null if the roster that named it has no such reader. */
+  private Roster.@Nullable Reader primaryProcess;
 
   /** The log is known to equal the log of this term's primary up to here. */
   private long matchIndex;
@@ -47,7 +56,8 @@ public final class ShardReplica {
     replicaId = context.createId();
     state = new ShardState(shardId, context.memory, context.loop.getRandom(), hasDisk);
     log = new ShardLog(state, context, hasDisk, this::handleStored);
-    readBarrier = new ReadBarrier(log, context, this::sendCommitQuery);
+    readBarrier = new ReadBarrier(log, context, this::sendCommitQuery, this::sendWitnessQueries);
+    witnessPoll = new WitnessPoll(log);
     snapshotReceiver = new SnapshotReceiver(state, log, context);
   }
 
@@ -74,8 +84,11 @@ public final class ShardReplica {
    * reader.
    */
   public void awaitCommitted(Consumer<Boolean> callback) {
-    if (log.getLastIndex() == log.getCommitIndex() || isLeading()) {
+    if (log.getLastIndex() == log.getCommitIndex() || isCurrentPrimary()) {
       callback.accept(true);
+    } else if (primary != null && primary.isConfirmationLate()) {
+      // Clients send pending keys to the primary. A refusal moves them to the other readers.
+      callback.accept(false);
     } else {
       readBarrier.add(callback);
     }
@@ -88,7 +101,9 @@ public final class ShardReplica {
 
   void updateRoster(Roster newRoster) {
     roster = newRoster;
-    advanceTerm(newRoster.term(), newRoster.primary());
+    if (newRoster.term() > term) {
+      advanceTerm(newRoster.term(), newRoster.primary(), findPrimaryProcess(newRoster));
+    }
     Roster.Reader self = context.session.getSelf();
     boolean appointed = newRoster.term() == term && newRoster.primary().equals(self.nodeId());
     if (primary != null) {
@@ -98,7 +113,7 @@ public final class ShardReplica {
     } else if (appointed && newRoster.recovering()) {
       recovery = new ColdRecovery(newRoster, context, createLogReply());
     } else if (appointed && newRoster.readers().contains(self)) {
-      primary = new Primary(newRoster, context, state, log, this::handleCommit);
+      primary = new Primary(newRoster, context, state, log, witnessPoll, this::handleCommit);
       primary.start();
     }
   }
@@ -121,6 +136,9 @@ public final class ShardReplica {
     readBarrier.tick();
     if (primary != null) {
       primary.tick(suspects);
+      if (primary.isConfirmationLate()) {
+        readBarrier.failAll();
+      }
     } else if (recovery != null) {
       recovery.tick();
     }
@@ -133,20 +151,24 @@ public final class ShardReplica {
   }
 
   void receive(Roster.Reader sender, PeerMessage message) {
-    if (message.term() < term) {
+    boolean isValidInAnyTerm =
+        message instanceof WitnessList
+            || message instanceof WitnessQuery
+            || message instanceof WitnessReply;
+    if (message.term() < term && !isValidInAnyTerm) {
       return;
     }
     switch (message) {
       case Append append -> {
-        advanceTerm(append.term(), sender.nodeId());
+        advanceTerm(append.term(), sender.nodeId(), sender);
         handleAppend(append);
       }
       case SnapshotChunk chunk -> {
-        advanceTerm(chunk.term(), sender.nodeId());
+        advanceTerm(chunk.term(), sender.nodeId(), sender);
         handleSnapshotChunk(chunk);
       }
       case LogQuery query -> {
-        advanceTerm(query.term(), sender.nodeId());
+        advanceTerm(query.term(), sender.nodeId(), sender);
         if (log.hasDisk()) {
           context.links.send(sender.nodeId(), createLogReply());
         }
@@ -155,16 +177,28 @@ public final class ShardReplica {
         if (reply.term() == term && reply.commitIndex() <= matchIndex) {
           log.commit(reply.commitIndex());
           handleCommit();
-          readBarrier.handleReply(reply.queryId());
+          readBarrier.handlePrimaryReply(reply.queryId());
         }
       }
       case CommitQuery query -> {
-        if (query.term() == term && isLeading()) {
-          context.links.send(
-              sender.nodeId(),
-              new CommitReply(query.shardId(), term, query.queryId(), log.getCommitIndex()));
+        if (query.term() == term && primary != null) {
+          primary.handleCommitQuery(sender.nodeId(), query.queryId());
         }
       }
+      case WitnessList list -> {
+        if (witnessPoll.updateWitnesses(list)) {
+          readBarrier.handleNewWitnesses();
+        }
+      }
+      case Decision decision -> handleDecision(decision);
+      case Confirmation confirmation -> {
+        if (confirmation.term() == term && primary != null) {
+          primary.handleConfirmation(confirmation);
+        }
+      }
+      case WitnessQuery query ->
+          answerWitnessQuery(query, reply -> context.links.send(sender.nodeId(), reply));
+      case WitnessReply reply -> handleWitnessReply(sender, reply);
       case Ack ack -> {
         if (ack.term() == term && primary != null) {
           primary.handleAck(sender, ack);
@@ -184,12 +218,24 @@ public final class ShardReplica {
     }
   }
 
-  private void advanceTerm(long newTerm, String newPrimaryId) {
+  private static Roster.@Nullable Reader findPrimaryProcess(Roster roster) {
+    return roster.readers().stream()
+        .filter(reader -> reader.nodeId().equals(roster.primary()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isCurrentPrimary() {
+    return primary != null && primary.isCurrent();
+  }
+
+  private void advanceTerm(long newTerm, String newPrimaryId, Roster.@Nullable Reader process) {
     if (newTerm <= term) {
       return;
     }
     term = newTerm;
     primaryId = newPrimaryId;
+    primaryProcess = process;
     owesAck = false;
     snapshotReceiver.abort();
     matchIndex = log.getCommitIndex();
@@ -232,6 +278,57 @@ public final class ShardReplica {
     }
   }
 
+  private void handleDecision(Decision decision) {
+    if (decision.term() == term
+        && decision.replicaId() == replicaId
+        && decision.index() <= matchIndex) {
+      log.commit(decision.index());
+      handleCommit();
+      context.links.send(primaryId, new Confirmation(decision.shardId(), term, decision.index()));
+    }
+  }
+
+  private void sendWitnessQueries(long queryId) {
+    if (isLeading() || witnessPoll.getWitnesses() == null) {
+      return;
+    }
+    Roster.Reader self = context.session.getSelf();
+    WitnessQuery query = new WitnessQuery(state.getShardId(), queryId);
+    for (String nodeId : Objects.requireNonNull(roster).durable()) {
+      if (!nodeId.equals(self.nodeId())) {
+        context.links.send(nodeId, query);
+      }
+    }
+    answerWitnessQuery(query, reply -> handleWitnessReply(self, reply));
+  }
+
+  private void answerWitnessQuery(WitnessQuery query, Consumer<WitnessReply> receiver) {
+    if (!log.hasLostCommits()) {
+      receiver.accept(
+          new WitnessReply(
+              query.shardId(),
+              query.queryId(),
+              replicaId,
+              log.getCommitIndex(),
+              log.getCommitTerm()));
+    }
+  }
+
+  private void handleWitnessReply(Roster.Reader sender, WitnessReply reply) {
+    if (isLeading()
+        || !context.isOwnId(reply.queryId())
+        || !log.contains(reply.commitIndex(), reply.commitTerm())) {
+      return;
+    }
+    if (reply.commitIndex() > log.getCommitIndex()) {
+      matchIndex = Math.max(matchIndex, reply.commitIndex());
+      log.commit(reply.commitIndex());
+      handleCommit();
+    }
+    witnessPoll.addReply(sender, reply);
+    readBarrier.handleWitnessReplies(witnessPoll.findProvenQueryId(term, primaryProcess));
+  }
+
   private void handleSnapshotChunk(SnapshotChunk chunk) {
     if (log.hasDisk() && !chunk.hasSourceRows()) {
       sendAck(false, log.getCommitIndex());
@@ -268,8 +365,8 @@ public final class ShardReplica {
 
   /** Publishes the pending keys after any change of the log, and releases waiting reads. */
   private void handleCommit() {
-    state.setPendingKeys(isLeading() ? PendingKeys.NONE : log.collectPendingKeys());
-    readBarrier.handleCommit(isLeading());
+    state.setPendingKeys(isCurrentPrimary() ? PendingKeys.NONE : log.collectPendingKeys());
+    readBarrier.handleCommit(isCurrentPrimary());
   }
 
   private void handleStored() {
@@ -290,7 +387,15 @@ public final class ShardReplica {
   private void sendAck(boolean accepted, long index) {
     long rosterVersion = Objects.requireNonNull(roster).version();
     Ack ack =
-        new Ack(state.getShardId(), term, replicaId, rosterVersion, log.hasDisk(), accepted, index);
+        new Ack(
+            state.getShardId(),
+            term,
+            replicaId,
+            rosterVersion,
+            log.hasDisk(),
+            accepted,
+            /* supportsWitnesses= */ accepted,
+            index);
     if (log.hasDisk()) {
       context.links.send(primaryId, ack);
     } else {

@@ -115,7 +115,8 @@ public final class LogEntry {
 
   @Override
   public String toString() {
-    return "entry " + getIndex() + " of term " + getTerm();
+    String content = readViewRows().next() ? " with view rows" : "";
+    return "entry " + getIndex() + " of term " + getTerm() + content;
   }
 
   public long getTerm() {

@@ -1,0 +1,218 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.TableDelta;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.Connection;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.table.TableMemory;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * One replica without a disk. The test supplies its peers' messages, and receives the replica's
+ * through the real codec.
+ */
+final class ReplicaFixture implements AutoCloseable {
+  static final int SHARD_ID = 1;
+  static final List<String> VOTER_IDS = List.of("a", "b", "c");
+  static final String CACHE_ID = "d";
+
+  private static final long INCARNATION = 1;
+  private static final Address REGISTRY_ADDRESS = new Address("registry", 1);
+
+  final ShardReplica replica;
+  final List<NodeMessage.ProposeRoster> proposals = new ArrayList<>();
+
+  private final TableMemory memory = new TableMemory();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> timers = new ArrayList<>();
+  private final List<SentMessage> sentMessages = new ArrayList<>();
+
+  private record SentMessage(String nodeId, PeerMessage message) {}
+
+  ReplicaFixture(String nodeId) {
+    EventLoop loop = createLoop();
+    Network network =
+        createProxy(Network.class, (_, args) -> connect((Address) args[0], (FrameHandler) args[2]));
+    Address address = new Address(nodeId, 1);
+    RegistrySession session =
+        new RegistrySession(
+            loop,
+            network,
+            List.of(REGISTRY_ADDRESS),
+            new NodeMessage.Register(nodeId, 1, null, "disk", "zone", address, address, 1),
+            createProxy(
+                RegistrySession.Listener.class,
+                (name, args) ->
+                    name.equals("createLeaseRequest")
+                        ? new NodeMessage.LeaseRequest(
+                            (long) args[0], nodeId, INCARNATION, 0, 0, List.of(), List.of())
+                        : null));
+    session.start();
+    runTasks();
+    runTimers();
+    timers.clear();
+    MeterRegistry meters = new SimpleMeterRegistry();
+    PeerLinks links = new PeerLinks(loop, network, session, meters.counter("frames"));
+    ReplicaContext context =
+        new ReplicaContext(
+            loop,
+            null,
+            memory,
+            links,
+            session,
+            BatchLimits.DEFAULT,
+            new ReplicationMetrics(meters));
+    replica = new ShardReplica(SHARD_ID, context, false);
+  }
+
+  /** Applies a roster in which the voters are the readers. */
+  void startTerm(long term, String primaryId, List<String> targetCacheIds) {
+    replica.updateRoster(
+        new Roster(
+            SHARD_ID,
+            1,
+            term,
+            term,
+            primaryId,
+            false,
+            VOTER_IDS.stream().map(id -> new Roster.Voter(id, "disk")).toList(),
+            VOTER_IDS,
+            VOTER_IDS.stream().map(id -> new Roster.Reader(id, INCARNATION)).toList(),
+            List.of(),
+            new Roster.Target(primaryId, VOTER_IDS, targetCacheIds)));
+    runTasks();
+  }
+
+  void deliverMessage(String senderId, PeerMessage message) {
+    replica.receive(new Roster.Reader(senderId, INCARNATION), message);
+    runTasks();
+  }
+
+  /** Starts a read of a pending row. The list receives the read's result. */
+  List<Boolean> startRead() {
+    List<Boolean> results = new ArrayList<>();
+    replica.awaitCommitted(results::add);
+    runTasks();
+    return results;
+  }
+
+  /** Returns the messages of {@code type} that the replica has sent to {@code nodeId}. */
+  <T> List<T> listSent(String nodeId, Class<T> type) {
+    runTasks();
+    return sentMessages.stream()
+        .filter(sent -> sent.nodeId.equals(nodeId) && type.isInstance(sent.message))
+        .map(sent -> type.cast(sent.message))
+        .toList();
+  }
+
+  void runTimers() {
+    tasks.addAll(timers);
+    timers.clear();
+    runTasks();
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+  }
+
+  private EventLoop createLoop() {
+    RandomGenerator random = new SplittableRandom(1);
+    return createProxy(
+        EventLoop.class,
+        (name, args) ->
+            switch (name) {
+              case "getRandom" -> random;
+              case "execute" -> tasks.add((Runnable) args[0]);
+              case "schedule" -> {
+                timers.add((Runnable) args[1]);
+                yield (EventLoop.Timer) () -> timers.remove((Runnable) args[1]);
+              }
+              default -> 0L;
+            });
+  }
+
+  private Connection connect(Address address, FrameHandler handler) {
+    return createProxy(
+        Connection.class,
+        (_, args) -> {
+          byte[] frame = (byte[]) args[0];
+          if (address.equals(REGISTRY_ADDRESS)) {
+            answerAsRegistry(
+                MessageCodec.decodeFrame(frame, 0, frame.length, NodeMessage.class), handler);
+          } else {
+            for (PeerMessage message : PeerFrames.decode(frame, 0, (int) args[2]).messages()) {
+              sentMessages.add(new SentMessage(address.host(), message));
+            }
+          }
+          return null;
+        });
+  }
+
+  private void answerAsRegistry(NodeMessage message, FrameHandler handler) {
+    if (message instanceof NodeMessage.ProposeRoster proposal) {
+      proposals.add(proposal);
+      return;
+    }
+    RegistryMessage reply =
+        message instanceof NodeMessage.LeaseRequest request
+            ? new RegistryMessage.LeaseGrant(request.requestId(), 1, 0, List.of(createImage()))
+            : new RegistryMessage.Registered("cluster", INCARNATION);
+    byte[] frame = MessageCodec.encodeFrame(reply);
+    handler.onFrame(frame, 0, frame.length);
+  }
+
+  private static ImageDelta createImage() {
+    List<NodeInfo> nodes = new ArrayList<>();
+    for (String id : List.of("a", "b", "c", CACHE_ID)) {
+      Address address = new Address(id, 1);
+      nodes.add(new NodeInfo(id, INCARNATION, "disk", "zone", address, address, 1, true, false));
+    }
+    return new ImageDelta(
+        0,
+        1,
+        createDelta(List.of()),
+        createDelta(List.of()),
+        createDelta(List.of()),
+        createDelta(List.of()),
+        createDelta(nodes),
+        createDelta(List.of()));
+  }
+
+  private static <K extends Comparable<? super K>, V> TableDelta<K, V> createDelta(List<V> values) {
+    return new TableDelta<K, V>(values, List.of());
+  }
+
+  /** {@code handler} receives the name and the arguments of each call. */
+  private static <T> T createProxy(Class<T> type, BiFunction<String, Object[], Object> handler) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, args) -> handler.apply(method.getName(), args)));
+  }
+}
