@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import java.util.BitSet;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -12,6 +13,15 @@ import java.util.UUID;
  * @param viewIds one view generation for each view binding of the manifest, in the same order
  */
 public record Route(long id, String manifestId, List<Integer> viewIds) {
+  public boolean usesAnyView(BitSet selectedViewIds) {
+    for (int index = 0; index < viewIds.size(); index++) {
+      if (selectedViewIds.get(viewIds.get(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static Route create(String deployment, String manifestId, List<Integer> viewIds) {
     byte[] text =
         (deployment + "\n" + manifestId + "\n" + viewIds).getBytes(StandardCharsets.UTF_8);

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
+import java.util.BitSet;
 import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.core.definition.DefinitionDiff;
 import dev.genlock.core.definition.EntityDefinition;
@@ -192,8 +193,13 @@ public final class DefinitionManager {
 
   private void indexDeployments(CheckedDefinitions definitions) {
     definitions.views().forEach(view -> deploymentsByView.put(view.body().name(), new TreeSet<>()));
+    BitSet viewIds = new BitSet();
+    deploymentsByView.keySet().forEach(name -> editor.views.getAllIds(name).forEach(viewIds::set));
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
       for (Route route : deployment.routes()) {
+        if (!route.usesAnyView(viewIds)) {
+          continue;
+        }
         for (StoredManifest.Binding binding : editor.getManifest(route.manifestId()).views()) {
           Set<String> names = deploymentsByView.get(binding.view());
           if (names != null) {

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.rollout;
 
+import java.util.BitSet;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.row.Timestamps;
@@ -21,16 +22,26 @@ public final class Pins {
    * manifest accepts, and those of each deployment's rollback target within the rollback window.
    */
   public static Map<Integer, Set<String>> compute(CatalogEditor editor) {
-    return compute(editor, _ -> true);
+    return compute(editor, editor.views.byId().keySet());
   }
 
   /** Like {@link #compute(CatalogEditor)}, but may omit the generations that are not selected. */
-  public static Map<Integer, Set<String>> compute(CatalogEditor editor, IntPredicate isSelected) {
+  public static Map<Integer, Set<String>> compute(CatalogEditor editor, Set<Integer> selectedIds) {
+    // A route has one generation of each view of its manifest, which excludes most without a lookup.
+    BitSet relatedIds = new BitSet();
+    for (int id : selectedIds) {
+      if (!relatedIds.get(id)) {
+        editor.views.getAllIds(editor.views.get(id).name().name()).forEach(relatedIds::set);
+      }
+    }
     Map<Integer, Set<String>> pins = new HashMap<>();
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
       for (Route route : deployment.routes()) {
+        if (!route.usesAnyView(relatedIds)) {
+ continue;
+ }
         for (StoredManifest.Binding binding : editor.getManifest(route.manifestId()).views()) {
-          if (containsSelected(editor, binding.viewIds(), isSelected)) {
+          if (containsSelected(editor, binding.viewIds(), selectedIds)) {
             String reason =
                 "deployment " + deployment.name() + " admits manifest " + route.manifestId();
             addPins(editor, pins, binding.viewIds(), reason);
@@ -55,9 +66,9 @@ public final class Pins {
   }
 
   private static boolean containsSelected(
-      CatalogEditor editor, List<Integer> viewIds, IntPredicate isSelected) {
+      CatalogEditor editor, List<Integer> viewIds, Set<Integer> selectedIds) {
     for (int viewId : viewIds) {
-      if (isSelected.test(editor.resolveViewId(viewId))) {
+      if (selectedIds.contains(editor.resolveViewId(viewId))) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.state;
 
+import java.util.Collection;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -79,6 +80,11 @@ public record GenerationIndex(
   /** Returns the ids of the unretired generations of {@code name}, the oldest first. */
   public List<Integer> getUnretiredIds(String name) {
     return List.copyOf(selectName(unretiredIds, name).values());
+  }
+
+  /** Returns the ids of all generations of {@code name}, retired or not. */
+  public Collection<Integer> getAllIds(String name) {
+    return selectName(allIds, name).values();
   }
 
   /** Returns the unretired generation with the fingerprint of {@code id}, or else {@code id}. */
