@@ -1,7 +1,7 @@
 package dev.genlock.core.image;
 
-import java.util.BitSet;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 

@@ -16,6 +16,37 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   private static final long GIB = 1 << 30;
   private static final String ZGC_OPTION = "-XX:+UseZGC";
 
+  /**
+   * The methods of a store node that only control work and backfills make hot. Optimizing one takes
+   * every node about 100 ms during a rollout, far more than it saves. See journal/rollout-cost.md.
+   */
+  private static final List<String> STORE_CONTROL_METHODS =
+      List.of(
+          "dev.genlock.core.image.*::*",
+          "dev.genlock.protocol.transport.MessageCodec::*",
+          "dev.genlock.protocol.transport.NullCheck::*",
+          "dev.genlock.store.lease.Registry*::*",
+          "dev.genlock.store.materialization.*::*Backfill*",
+          "dev.genlock.store.materialization.ShardWriter::addTableCommands",
+          "dev.genlock.store.node.CoverageSampler*::*",
+          "dev.genlock.store.node.StatusCollector*::*",
+          "dev.genlock.store.replication.*::*Roster*",
+          "dev.genlock.store.replication.ReplicaSet::update*",
+          "dev.genlock.store.replication.RosterChange*::*",
+          "dev.genlock.store.serving.RouteIndex*::*",
+          "dev.genlock.store.serving.RouteStates::*",
+          "dev.genlock.store.serving.Subscriptions*::*",
+          "dev.genlock.store.*::tick",
+          "com.google.common.collect.*::*",
+          "dev.cel.checker.*::*",
+          "dev.cel.common.navigation.*::*",
+          "dev.cel.parser.*::*",
+          "java.lang.invoke.InvokerBytecodeGenerator*::*",
+          "javax.management.*::*",
+          "jdk.internal.classfile.*::*",
+          "org.antlr.*::*",
+          "tools.jackson.databind.*::*");
+
   /** The smallest {@code memoryBytes} with which a node works. */
   public static final long MIN_MEMORY_BYTES = 256 * MIB;
 
@@ -80,6 +111,14 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
       // fault
       // discards it, and reads run in the interpreter; see journal/read-batching.md.
       options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    }
+    if (role == NodeRole.STORE) {
+      // With this limit C2 abandons a method at once, and C1 compiles it without profiling.
+      options.add("-XX:CompileCommand=quiet");
+      options.add("-XX:CompileCommand=dontinline,dev.genlock.protocol.transport.MessageCodec::*");
+      for (String pattern : STORE_CONTROL_METHODS) {
+        options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ",1000");
+      }
     }
     if (options.contains(ZGC_OPTION)) {
       // ZGC otherwise spreads over the whole heap, and each first touch of a page is a fault.

@@ -96,8 +96,7 @@ final class StatusReporter {
 
   StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes) {
     Set<Integer> viewIds = new LinkedHashSet<>(selectIds(editor.views, request.views()));
-    Map<Integer, Set<String>> pins =
-        viewIds.isEmpty() ? Map.of() : Pins.compute(editor, viewIds);
+    Map<Integer, Set<String>> pins = viewIds.isEmpty() ? Map.of() : Pins.compute(editor, viewIds);
     Collection<Deployment> deployments =
         request.deployments() == null
             ? editor.image.deployments.getAll().values()

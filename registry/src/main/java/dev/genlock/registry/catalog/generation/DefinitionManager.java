@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.generation;
 
-import java.util.BitSet;
 import dev.genlock.core.definition.DefinitionChange;
 import dev.genlock.core.definition.DefinitionDiff;
 import dev.genlock.core.definition.EntityDefinition;
@@ -26,6 +25,7 @@ import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.PackedValue;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

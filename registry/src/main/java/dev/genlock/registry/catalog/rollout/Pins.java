@@ -1,17 +1,16 @@
 package dev.genlock.registry.catalog.rollout;
 
-import java.util.BitSet;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.StoredManifest;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 
 /** Finds the view generations that must stay maintained. */
 public final class Pins {
@@ -27,7 +26,8 @@ public final class Pins {
 
   /** Like {@link #compute(CatalogEditor)}, but may omit the generations that are not selected. */
   public static Map<Integer, Set<String>> compute(CatalogEditor editor, Set<Integer> selectedIds) {
-    // A route has one generation of each view of its manifest, which excludes most without a lookup.
+    // A route has one generation of each view of its manifest, which excludes most without a
+    // lookup.
     BitSet relatedIds = new BitSet();
     for (int id : selectedIds) {
       if (!relatedIds.get(id)) {
@@ -38,8 +38,8 @@ public final class Pins {
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
       for (Route route : deployment.routes()) {
         if (!route.usesAnyView(relatedIds)) {
- continue;
- }
+          continue;
+        }
         for (StoredManifest.Binding binding : editor.getManifest(route.manifestId()).views()) {
           if (containsSelected(editor, binding.viewIds(), selectedIds)) {
             String reason =

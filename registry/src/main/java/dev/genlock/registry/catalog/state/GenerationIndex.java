@@ -1,9 +1,9 @@
 package dev.genlock.registry.catalog.state;
 
-import java.util.Collection;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
