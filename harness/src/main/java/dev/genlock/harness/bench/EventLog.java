@@ -19,7 +19,9 @@ final class EventLog {
   private final List<Entry> entries = new ArrayList<>();
   private final ConcurrentLinkedQueue<Notice> notices = new ConcurrentLinkedQueue<>();
 
-  EventLog(Consumer<String> progress) {
+  private volatile boolean closed;
+
+EventLog(Consumer<String> progress) {
     this.progress = progress;
   }
 
@@ -53,7 +55,11 @@ final class EventLog {
     return taken;
   }
 
-  private void addEntry(long startNanos, boolean succeeded, String description) {
+  /** Ignores later steps, which fail because their clients are being closed. */
+void close() { closed = true; }
+
+private void addEntry(long startNanos, boolean succeeded, String description) {
+if (closed) { return; }
     long endNanos = System.nanoTime();
     progress.accept(
         String.format(Locale.ROOT, "    %s (%.2f s)", description, (endNanos - startNanos) / 1e9));

@@ -138,7 +138,8 @@ final class GenlockTarget implements Target {
 
   @Override
   public void close() {
-    clients.forEach(GenlockClient::close);
+    events.close();
+clients.forEach(GenlockClient::close);
     adminClient.close();
   }
 

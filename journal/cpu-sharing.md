@@ -1,0 +1,72 @@
+# Sharing CPUs between threads and processes
+
+Dense reads had about the same p99 at every rate: 9 to 16 ms from 600,000 to 1,100,000 vectors/s, without rollouts, while the stores used 5.8 to 6.6 of
+8 CPUs. The read loops ran on 5.1 CPUs and waited for one for 1.6. So waits for a CPU set the capacity, not the work per vector.
+
+The runs are at *two-thirds scale*: 4 stores on 8 CPUs, 22 clients on 16, 200,000 customers and 66,667 rows/s, while builds used the other 8 vCPUs.
+
+## Method
+
+The host took between 0 and 4 CPUs, and changed within minutes. Two separate runs therefore say little, which had misled me before: I had
+[rejected](read-batching.md#deoptimization) both pinning and a higher priority for the read loops. Here a script changed the variant of one running cluster
+after every window, in a random order, for 7 rounds. The tables give the median and range of those windows.
+
+## Pinning, slices and the client's delay
+
+1,100,000 vectors/s, no rollouts, windows of 1 s. The host took 1.4 CPUs.
+
+| Variant | p50, ms | p99, ms | Store CPUs |
+|---|---|---|---|
+| All server threads on all 8 CPUs | 0.99 | 7.2 (4 to 8) | 6.31 |
+| **Each store on its own 2 CPUs** | 0.63 | **3.4** (3 to 6) | 6.04 |
+| The same, and each read loop on one of them | 0.70 | 3.7 (2 to 6) | 6.08 |
+| Only the read loops pinned | 0.72 | 4.5 (3 to 28) | 6.31 |
+| Time slices of 0.3 ms for the read loops | 1.00 | 5.0 (3 to 8) | 6.22 |
+| Read loops at nice -10 | 1.10 | 5.0 (4 to 6) | 6.40 |
+| **The client buffers for at most 1 ms** instead of 2 | 0.86 | 5.2 (4 to 9) | 6.36 |
+| At most 0.5 ms | 0.85 | 5.1 (3 to 12) | 6.46 |
+
+With 400 clients at 260,000 vectors/s, pinning the stores took p99 from 8.8 (5 to 16) to 6.3 ms (4 to 10). Short slices, nice -10 and `SCHED_BATCH`
+added nothing to it (6.1, 5.7 and 5.9 ms).
+
+**Pinning is a change to the benchmark, not to the product**: a production node has its machine to itself. The peer must get the same, so I checked that it does
+not hurt Valkey, with 9 processes on 9 CPUs and 11 rounds:
+
+| Valkey | Unpinned p99, ms | One CPU each |
+|---|---|---|
+| 24 clients, 450,000 vectors/s | 5.8 (2 to 103) | 6.3 (2 to 17) |
+| 450 clients, 150,000 vectors/s | 8.1 (6 to 14) | 5.7 (4 to 7) |
+
+## Rollouts
+
+Samples of every thread's run and wait times, 40 ms apart, showed what a definition change does. For 100 to 200 ms the registry, the CEL and JIT
+compilers, the page-fault thread and the collector took 2 to 3 CPUs, and the read loops fell from 4.4 to about 3.
+
+1,200,000 vectors/s, pinned stores, one definition change in each window of 2 s:
+
+| Variant | p99, ms |
+|---|---|
+| Default priorities for the read loops | 18.9 (3 to 108) |
+| Compilers, collector and checkpoints at nice 10 | 6.9 (3 to 28) |
+| The same, and read loops at -5 | 6.2 (3 to 44) |
+| **Read loops at -10** | **5.5** (3 to 8) |
+| Slices of 0.3 ms | 20.4 (4 to 181) |
+
+The read loops, the protocol loop and the log thread now have the same priority. The rule that lowered a busy protocol loop's is gone, since it can no longer starve reads.
+
+Each local node used to have its own session. Linux schedules a session as one group, so one busy registry thread weighed as much as a whole store: two
+spinning threads at nice 0 and 19 shared a CPU equally. The nodes of a temporary cluster now share a session. That was not timed by itself.
+
+## The client's JVM
+
+With the servers no longer the limit, each option ran once for 6 s per rate, with 100,000 customers and no time taken by the host:
+
+| Load process | CPU per vector at 1,700,000 vectors/s, µs | p99 there and at 1,900,000, ms |
+|---|---|---|
+| **ZGC, all branches compiled** | 6.6 | 3.7, 33 |
+| Parallel GC, huge pages, compact headers | 6.6 | 3.7, 20 |
+| ZGC, compact headers | 6.9 | 5.1, 182 |
+| ZGC with uncommon traps | 6.3 | 3.2, 7.8 |
+
+Compiling all branches costs about 5% in the client, and in one pair of runs 7% in the servers. I had recorded it as free, because below saturation a loop spends any
+time that it saves on smaller batches. It stays: one deoptimization storm fails a whole run.
