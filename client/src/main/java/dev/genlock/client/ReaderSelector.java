@@ -1,6 +1,7 @@
 package dev.genlock.client;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the nodes that answer a set of keys. Each key considers only its fittest readers. Among
  * those, a greedy set cover repeatedly takes the node that reads the most remaining keys, and
@@ -23,9 +24,13 @@ final class ReaderSelector {
   /** Sends each key that has a reader of {@code worstFitness} or better, and returns how many. */
   int assign(ReadCall call, KeyLookup[] lookups, int worstFitness, long nowNanos) {
     Topology.ShardMap[] shardMaps = call.getPlan().shardMaps;
-    NodeLink onlyLink = call.triedLinks == null ? findLinkForAll(shardMaps, lookups, nowNanos) : null;
-if (onlyLink != null) { sink.send(call, onlyLink, lookups, nowNanos); return lookups.length; }
-KeyLookup[] remaining = new KeyLookup[lookups.length];
+    NodeLink onlyLink =
+        call.triedLinks == null ? findLinkForAll(shardMaps, lookups, nowNanos) : null;
+    if (onlyLink != null) {
+      sink.send(call, onlyLink, lookups, nowNanos);
+      return lookups.length;
+    }
+    KeyLookup[] remaining = new KeyLookup[lookups.length];
     int remainingCount = 0;
     for (KeyLookup lookup : lookups) {
       lookup.readers =
@@ -58,24 +63,37 @@ KeyLookup[] remaining = new KeyLookup[lookups.length];
   }
 
   /**
- * Returns the cheapest healthy reader of the key with the fewest readers, if it reads every key. The set cover would choose it too, but only after visiting all links.
- */
-private static @Nullable NodeLink findLinkForAll(Topology.ShardMap[] shardMaps, KeyLookup[] lookups, long nowNanos) {
-NodeLink[] candidates = null;
-for (KeyLookup lookup : lookups) {
-  lookup.readers = shardMaps[lookup.groupIndex].getShard(lookup.hash).readers;
-  if (candidates == null || lookup.readers.length < candidates.length) { candidates = lookup.readers; }
-}
-if (candidates == null) { return null; }
-NodeLink best = null;
-for (NodeLink link : candidates) {
-  if (link.getFitness(nowNanos) == NodeLink.HEALTHY && (best == null || link.getCost() < best.getCost())) { best = link; }
-}
-for (KeyLookup lookup : lookups) { if (best == null || !containsLink(lookup.readers, best)) { return null; } }
-return best;
-}
+   * Returns the cheapest healthy reader of the key with the fewest readers, if it reads every key.
+   * The set cover would choose it too, but only after visiting all links.
+   */
+  private static @Nullable NodeLink findLinkForAll(
+      Topology.ShardMap[] shardMaps, KeyLookup[] lookups, long nowNanos) {
+    NodeLink[] candidates = null;
+    for (KeyLookup lookup : lookups) {
+      lookup.readers = shardMaps[lookup.groupIndex].getShard(lookup.hash).readers;
+      if (candidates == null || lookup.readers.length < candidates.length) {
+        candidates = lookup.readers;
+      }
+    }
+    if (candidates == null) {
+      return null;
+    }
+    NodeLink best = null;
+    for (NodeLink link : candidates) {
+      if (link.getFitness(nowNanos) == NodeLink.HEALTHY
+          && (best == null || link.getCost() < best.getCost())) {
+        best = link;
+      }
+    }
+    for (KeyLookup lookup : lookups) {
+      if (best == null || !containsLink(lookup.readers, best)) {
+        return null;
+      }
+    }
+    return best;
+  }
 
-/** Returns the fittest of {@code readers}, which is the same array when all are healthy. */
+  /** Returns the fittest of {@code readers}, which is the same array when all are healthy. */
   private static NodeLink[] keepFittest(
       ReadCall call, NodeLink[] readers, int worstFitness, long nowNanos) {
     int bestFitness = worstFitness;

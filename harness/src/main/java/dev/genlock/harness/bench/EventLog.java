@@ -21,7 +21,7 @@ final class EventLog {
 
   private volatile boolean closed;
 
-EventLog(Consumer<String> progress) {
+  EventLog(Consumer<String> progress) {
     this.progress = progress;
   }
 
@@ -56,10 +56,14 @@ EventLog(Consumer<String> progress) {
   }
 
   /** Ignores later steps, which fail because their clients are being closed. */
-void close() { closed = true; }
+  void close() {
+    closed = true;
+  }
 
-private void addEntry(long startNanos, boolean succeeded, String description) {
-if (closed) { return; }
+  private void addEntry(long startNanos, boolean succeeded, String description) {
+    if (closed) {
+      return;
+    }
     long endNanos = System.nanoTime();
     progress.accept(
         String.format(Locale.ROOT, "    %s (%.2f s)", description, (endNanos - startNanos) / 1e9));

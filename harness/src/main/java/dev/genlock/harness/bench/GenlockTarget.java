@@ -139,7 +139,7 @@ final class GenlockTarget implements Target {
   @Override
   public void close() {
     events.close();
-clients.forEach(GenlockClient::close);
+    clients.forEach(GenlockClient::close);
     adminClient.close();
   }
 

@@ -9,6 +9,8 @@ import dev.genlock.harness.workload.WorkloadDeployment;
 import dev.genlock.harness.workload.WorkloadEntity;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.transport.EventLoop;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,7 @@ final class ModelServer implements Target.ReadClient {
   private final EventLoop loop;
   private final ManifestCache manifests;
   private final EventLog events;
-  private final Map<Integer, Model> modelsByDeployment = new HashMap<>();
+  private final IntObjectMap<Model> modelsByDeployment = new IntObjectHashMap<>();
   private final Map<Integer, String> activeManifestIds = new HashMap<>();
 
   @SuppressWarnings("ArrayRecordComponent")

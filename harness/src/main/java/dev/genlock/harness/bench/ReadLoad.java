@@ -87,7 +87,10 @@ final class ReadLoad implements PoissonDriver.Operation {
     int deploymentIndex = getDeploymentIndex(clientIndexes[slot], random.nextDouble());
     WorkloadDeployment deployment = workload.getDeployments().get(deploymentIndex);
     int vectorCount = workload.getSpec().reads().vectorsPerCall();
-    long nowMicros = loop.getWallTimeMicros();
+    long nowMicros =
+        preparedReads.isEmpty()
+            ? loop.getWallTimeMicros()
+            : preparedReads.getFirst().read.getStartMicros();
     long[] keys = new long[vectorCount * entities.length];
     for (int vectorIndex = 0, index = 0; vectorIndex < vectorCount; vectorIndex++) {
       for (WorkloadEntity entity : entities) {

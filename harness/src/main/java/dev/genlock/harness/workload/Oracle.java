@@ -103,8 +103,13 @@ public final class Oracle {
     return (hash & (NULL_SCALE - 1)) < view.nullThreshold;
   }
 
-  /** Has no branch on {@code kind}, which a processor could not predict. */
-  static double getNumber(ColumnKind kind, long hash, int offset) {
+  /** Takes an element of {@link WorkloadView#numberColumns}, and has no branch or memory access. */
+  static double getNumber(long numberColumn, long hash, int generation) {
+    double scale = Double.longBitsToDouble(numberColumn & -1L << 52);
+    return (hash >> numberColumn) * scale + (numberColumn >>> 7 & 1) * generation;
+  }
+
+  private static double getNumber(ColumnKind kind, long hash, int offset) {
     return (hash >> kind.hashShift) * kind.scale + offset;
   }
 

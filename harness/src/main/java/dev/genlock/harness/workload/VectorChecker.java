@@ -187,24 +187,53 @@ public final class VectorChecker {
   private @Nullable String findValueDefect(
       ServedVector vector, int first, WorkloadView view, int generation, long key, long version) {
     long rowHash = Oracle.hashRow(view, key, version);
-    for (int column = 0; column < view.kinds.length; column++) {
-      int index = first + column;
+    int column = findWrongNumber(vector, first, view, generation, rowHash);
+    if (column < 0) {
+      column = findWrongOther(vector, first, view, generation, rowHash);
+    }
+    return column < 0
+        ? null
+        : describe(
+            WorkloadView.getColumnName(column) + " at event time " + version,
+            Oracle.getValues(view, generation, key, version).get(column),
+            formatServedValue(vector, first + column, view.kinds[column]));
+  }
 
+  /** Returns the first number column with a wrong value, or -1. */
+  private int findWrongNumber(
+      ServedVector vector, int first, WorkloadView view, int generation, long rowHash) {
+    double[] numbers = values;
+    boolean[] present = valid;
+    int offset = vectorOffset + first;
+    for (long numberColumn : view.numberColumns) {
+      int column = (int) (numberColumn >>> 8);
+      long hash = Oracle.hashColumn(rowHash, column);
+      if (Oracle.isNull(view, hash)
+          ? !isServedAsNull(vector, first + column)
+          : !present[offset + column]
+              || numbers[offset + column] != Oracle.getNumber(numberColumn, hash, generation)) {
+        return column;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the first other column with a wrong value, or -1. */
+  private int findWrongOther(
+      ServedVector vector, int first, WorkloadView view, int generation, long rowHash) {
+    for (int column : view.otherColumns) {
+      int index = first + column;
       long hash = Oracle.hashColumn(rowHash, column);
       int offset = Oracle.getOffset(view, generation, column);
       ColumnKind kind = view.kinds[column];
       boolean correct;
       if (Oracle.isNull(view, hash)) {
-        correct = !valid[vectorOffset + index] && vector.getStatus(index) == FeatureStatus.NULL;
-      } else if (kind.isNumber()) {
-        correct =
-            valid[vectorOffset + index]
-                && values[vectorOffset + index] == Oracle.getNumber(kind, hash, offset);
+        correct = isServedAsNull(vector, index);
       } else if (kind == ColumnKind.BOOL) {
         correct =
             valid[vectorOffset + index]
                 && values[vectorOffset + index] == (Oracle.getBoolean(hash, offset) ? 1 : 0);
-      } else if (vector.getStatus(index) != FeatureStatus.PRESENT) {
+      } else if (valid[vectorOffset + index] || vector.getStatus(index) != FeatureStatus.PRESENT) {
         correct = false;
       } else if (kind == ColumnKind.STRING) {
         correct = Oracle.matchesString(vector.getString(index), hash, offset);
@@ -212,13 +241,14 @@ public final class VectorChecker {
         correct = Arrays.equals(vector.getFloats(index), Oracle.getEmbedding(view, hash));
       }
       if (!correct) {
-        return describe(
-            WorkloadView.getColumnName(column) + " at event time " + version,
-            Oracle.getValues(view, generation, key, version).get(column),
-            formatServedValue(vector, index, kind));
+        return column;
       }
     }
-    return null;
+    return -1;
+  }
+
+  private boolean isServedAsNull(ServedVector vector, int index) {
+    return !valid[vectorOffset + index] && vector.getStatus(index) == FeatureStatus.NULL;
   }
 
   private Object formatServedValue(ServedVector vector, int index, ColumnKind kind) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,12 @@ public final class WorkloadView {
   final int embeddingLength;
   final ColumnKind[] kinds;
   final boolean[] transformed;
+
+  /** For each number column, a {@link #packNumberColumn} value. */
+  final long[] numberColumns;
+
+  /** The columns that are not numbers. */
+  final int[] otherColumns;
 
   WorkloadView(
       WorkloadSpec spec,
@@ -61,6 +68,24 @@ public final class WorkloadView {
     for (int column = 0; column < transformed.length; column++) {
       transformed[column] = column == 0 || random.nextDouble() < spec.views().transformedFraction();
     }
+    numberColumns =
+        IntStream.range(0, kinds.size())
+            .filter(column -> kinds.get(column).isNumber())
+            .mapToLong(this::packNumberColumn)
+            .toArray();
+    otherColumns =
+        IntStream.range(0, kinds.size()).filter(column -> !kinds.get(column).isNumber()).toArray();
+  }
+
+  /**
+   * From the top: the exponent bits of the scale, the column from bit 8, whether it is transformed,
+   * and the shift.
+   */
+  private long packNumberColumn(int column) {
+    return Double.doubleToRawLongBits(kinds[column].scale)
+        | (long) column << 8
+        | (transformed[column] ? 1 << 7 : 0)
+        | kinds[column].hashShift;
   }
 
   /** Returns the index in {@link Workload#getViews}. */
