@@ -5,10 +5,14 @@ import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelEvaluationException;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.FixedColumnCopier;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Computes generation rows from source rows into a reused buffer. Not thread-safe.
@@ -20,6 +24,11 @@ public final class TransformEvaluator {
   private final RowLayout sourceLayout;
 
   private final FeatureProgram[] programs;
+  private final FixedColumnCopier copier;
+
+  /** The features that {@link #copier} does not set. */
+  private final int[] remainingFeatures;
+
   private final RowWriter writer;
   private final RowResolver resolver;
   private long errorCount;
@@ -29,6 +38,16 @@ public final class TransformEvaluator {
     this.sourceLayout = sourceLayout;
 
     this.programs = programs.toArray(new FeatureProgram[0]);
+    Map<Integer, Integer> copiedColumns = new TreeMap<>();
+    for (int feature = 0; feature < programs.size(); feature++) {
+      if (programs.get(feature) instanceof FeatureProgram.Copy copy
+          && outputLayout.getType(feature).isFixedWidth()) {
+        copiedColumns.put(feature, copy.column());
+      }
+    }
+    copier = new FixedColumnCopier(sourceLayout, outputLayout, copiedColumns);
+    remainingFeatures =
+        IntStream.range(0, programs.size()).filter(i -> !copiedColumns.containsKey(i)).toArray();
     writer = new RowWriter(outputLayout);
     resolver = new RowResolver(sourceLayout);
   }
@@ -47,7 +66,8 @@ public final class TransformEvaluator {
       return writer.writeTombstone(eventTimeMicros, 0);
     }
     writer.begin(eventTimeMicros, 0);
-    for (int feature = 0; feature < programs.length; feature++) {
+    copier.copyColumns(sourceRow, offset, writer);
+    for (int feature : remainingFeatures) {
       try {
         if (programs[feature] instanceof FeatureProgram.Copy copy) {
           writer.copyColumn(feature, sourceLayout, sourceRow, offset, copy.column());
