@@ -11,6 +11,7 @@ import dev.genlock.core.definition.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ public final class RowLayout {
   private final int[] slotOffsets;
   private final int[] previousVariableSlots;
   final int[] variableColumns;
+  final int[] float32Columns;
+
+  /** The other fixed-width columns in which some bit patterns are invalid. */
+  final int[] constrainedColumns;
 
   private RowLayout(String fingerprint, boolean source, List<String> names, List<ValueType> types) {
     this.tag = Fingerprints.getTag(fingerprint);
@@ -66,6 +71,15 @@ public final class RowLayout {
       }
     }
     variableColumns = Arrays.copyOf(variable, variableCount);
+    float32Columns = selectColumns(types, List.of(ValueType.FLOAT32));
+    constrainedColumns =
+        selectColumns(types, List.of(ValueType.BOOL, ValueType.FLOAT64, ValueType.TIMESTAMP));
+  }
+
+  private static int[] selectColumns(List<ValueType> types, List<ValueType> selectedTypes) {
+    return IntStream.range(0, types.size())
+        .filter(column -> selectedTypes.contains(types.get(column)))
+        .toArray();
   }
 
   /** Returns the layout of source rows. Column indexes are those of {@code source.columns()}. */

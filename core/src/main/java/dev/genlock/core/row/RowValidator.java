@@ -24,40 +24,59 @@ final class RowValidator {
     if (length < end) {
       throw createError("it has " + length + " bytes; expected at least " + end);
     }
-    int columnCount = layout.getColumnCount();
-    for (int bit = columnCount; (bit & 7) != 0; bit++) {
-      if (layout.isNull(row, offset, bit)) {
-        throw createError("the null bitmap sets the unused bit " + bit);
-      }
+    validateNulls(layout, row, offset);
+    // The slot of a null holds a valid value of its type, so these need not skip nulls.
+    for (int column : layout.float32Columns) {
+      checkColumn(layout, column, isValidFloat(row, offset + layout.getSlotOffset(column)));
     }
-    for (int column = 0; column < columnCount; column++) {
+    for (int column : layout.constrainedColumns) {
       ValueType type = layout.getType(column);
-      boolean isNull = layout.isNull(row, offset, column);
-      int marker = row[offset + layout.getMarkerOffset(column)];
-      boolean validMarker =
-          marker == 0 || (isNull && marker == RowLayout.ERROR_MARKER && !layout.isSource());
-      boolean valid;
-      if (type.isFixedWidth()) {
-        int slot = offset + layout.getSlotOffset(column);
-        valid =
-            isNull
-                ? validMarker && isZero(row, slot, type.getFixedWidth() - 1)
-                : isValidScalar(type, row, slot, type.getFixedWidth());
-      } else {
-        int start = end;
-        end = layout.getInt(row, offset, column) & RowLayout.END_OFFSET_MASK;
-        valid =
-            validMarker
-                && end >= start
-                && end <= length
-                && (isNull ? end == start : isValidValue(type, row, offset + start, end - start));
-      }
-      if (!valid) {
-        throw createError("column " + layout.getName(column) + " is not a canonical " + type);
-      }
+      int slot = offset + layout.getSlotOffset(column);
+      checkColumn(layout, column, isValidScalar(type, row, slot, type.getFixedWidth()));
+    }
+    for (int column : layout.variableColumns) {
+      int start = end;
+      int slotValue = layout.getInt(row, offset, column);
+      end = slotValue & RowLayout.END_OFFSET_MASK;
+      checkColumn(
+          layout,
+          column,
+          layout.isNull(row, offset, column)
+              ? end == start
+              : slotValue == end
+                  && end >= start
+                  && end <= length
+                  && isValidValue(layout.getType(column), row, offset + start, end - start));
     }
     if (end != length) {
       throw createError("it has " + length + " bytes; expected " + end);
+    }
+  }
+
+  private static void validateNulls(RowLayout layout, byte[] row, int offset) {
+    int columnCount = layout.getColumnCount();
+    for (int firstColumn = 0; firstColumn < columnCount; firstColumn += Byte.SIZE) {
+      int bits = row[offset + layout.getHeaderSize() + (firstColumn >>> 3)] & 0xFF;
+      for (; bits != 0; bits &= bits - 1) {
+        int column = firstColumn + Integer.numberOfTrailingZeros(bits);
+        if (column >= columnCount) {
+          throw createError("the null bitmap sets the unused bit " + column);
+        }
+        int marker = row[offset + layout.getMarkerOffset(column)];
+        int slot = offset + layout.getSlotOffset(column);
+        checkColumn(
+            layout,
+            column,
+            (marker == 0 || (marker == RowLayout.ERROR_MARKER && !layout.isSource()))
+                && isZero(row, slot, layout.getType(column).getFixedWidth() - 1));
+      }
+    }
+  }
+
+  private static void checkColumn(RowLayout layout, int column, boolean valid) {
+    if (!valid) {
+      throw createError(
+          "column " + layout.getName(column) + " is not a canonical " + layout.getType(column));
     }
   }
 
@@ -108,9 +127,7 @@ final class RowValidator {
   private static boolean isValidScalar(ValueType type, byte[] row, int position, int size) {
     return switch (type) {
       case BOOL -> (row[position] & ~1) == 0;
-      case FLOAT32 ->
-          Float.floatToIntBits(LittleEndian.getFloat(row, position))
-              == LittleEndian.getInt(row, position);
+      case FLOAT32 -> isValidFloat(row, position);
       case FLOAT64 ->
           Double.doubleToLongBits(LittleEndian.getDouble(row, position))
               == LittleEndian.getLong(row, position);
@@ -118,6 +135,11 @@ final class RowValidator {
       case STRING -> Utf8.isValid(row, position, size);
       default -> true;
     };
+  }
+
+  private static boolean isValidFloat(byte[] row, int position) {
+    int bits = LittleEndian.getInt(row, position);
+    return Float.floatToIntBits(Float.intBitsToFloat(bits)) == bits;
   }
 
   private static boolean isZero(byte[] row, int position, int length) {
