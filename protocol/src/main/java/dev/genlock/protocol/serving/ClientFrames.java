@@ -1,21 +1,21 @@
 package dev.genlock.protocol.serving;
 
 import static dev.genlock.protocol.serving.FrameTemplate.FIELD;
-import static dev.genlock.protocol.serving.FrameTemplate.NO_PAYLOAD;
+import static dev.genlock.protocol.serving.FrameTemplate.NO_STRINGS;
+import static dev.genlock.protocol.serving.FrameTemplate.TEXT_FIELD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.protocol.serving.ClientRequest.Write;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import dev.genlock.protocol.serving.ClientRequest.Writer;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.protocol.transport.MessageCodec;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes and decodes client messages with the same results as {@link MessageCodec}. The frequent
- * ones (writes without a named writer, pings, and their replies) use a {@link FrameTemplate},
- * because the general codec's cache misses delay the reads on the same loop. See
- * journal/write-path.md.
+ * ones (streamed writes, pings, and their replies) use a {@link FrameTemplate}, because the general
+ * codec's cache misses delay the reads on the same loop. See journal/write-path.md.
  */
 public final class ClientFrames {
   private static final FrameTemplate PING =
@@ -24,30 +24,18 @@ public final class ClientFrames {
       new FrameTemplate(new ClientReply(FIELD, new ClientReply.Pong(FIELD, FIELD, FIELD)));
   private static final FrameTemplate DONE =
       new FrameTemplate(new ClientReply(FIELD, new ClientReply.Done()));
-  private static final Map<WriteKind, FrameTemplate> WRITES = new EnumMap<>(WriteKind.class);
-
-  static {
-    for (WriteKind kind : WriteKind.values()) {
-      Write write = new Write(FIELD, FIELD, kind, null, FrameTemplate.createPayloadField());
-      WRITES.put(kind, new FrameTemplate(new ClientRequest(FIELD, write)));
-    }
-  }
+  private static final FrameTemplate PUSH = createWriteTemplate(WriteKind.PUSH, null);
+  private static final FrameTemplate SESSION =
+      createWriteTemplate(WriteKind.SESSION, new Writer(TEXT_FIELD, FIELD));
 
   private ClientFrames() {}
 
   public static byte[] encodeRequest(ClientRequest request) {
     byte[] frame = null;
-    if (request.body() instanceof Write write && write.writer() == null) {
-      frame =
-          Objects.requireNonNull(WRITES.get(write.kind()))
-              .tryEncodeFrame(
-                  write.rows(),
-                  request.requestId(),
-                  write.shardId(),
-                  write.epoch(),
-                  write.rows().length);
+    if (request.body() instanceof Write write) {
+      frame = tryEncodeWrite(request.requestId(), write);
     } else if (request.body() instanceof ClientRequest.Ping) {
-      frame = PING.tryEncodeFrame(NO_PAYLOAD, request.requestId());
+      frame = PING.tryEncodeFrame(NO_STRINGS, request.requestId());
     }
     return frame != null ? frame : MessageCodec.encodeFrame(request);
   }
@@ -55,11 +43,11 @@ public final class ClientFrames {
   public static byte[] encodeReply(ClientReply reply) {
     byte[] frame = null;
     if (reply.body() instanceof ClientReply.Done) {
-      frame = DONE.tryEncodeFrame(NO_PAYLOAD, reply.requestId());
+      frame = DONE.tryEncodeFrame(NO_STRINGS, reply.requestId());
     } else if (reply.body() instanceof ClientReply.Pong pong) {
       frame =
           PONG.tryEncodeFrame(
-              NO_PAYLOAD,
+              NO_STRINGS,
               reply.requestId(),
               pong.epoch(),
               pong.updateEpoch(),
@@ -70,14 +58,9 @@ public final class ClientFrames {
 
   /** Has the limits and checks of {@link MessageCodec#decodeRequest}. */
   public static ClientRequest decodeRequest(byte[] buffer, int offset, int length) {
-    for (Map.Entry<WriteKind, FrameTemplate> entry : WRITES.entrySet()) {
-      FrameTemplate.Match write = entry.getValue().matchFrame(buffer, offset, offset + length);
-      if (write != null && write.fields()[1] <= Integer.MAX_VALUE) {
-        long[] fields = write.fields();
-        return new ClientRequest(
-            fields[0],
-            new Write((int) fields[1], fields[2], entry.getKey(), null, write.payload()));
-      }
+    ClientRequest write = tryDecodeWrite(buffer, offset, offset + length);
+    if (write != null) {
+      return write;
     }
     FrameTemplate.Match ping = PING.matchFrame(buffer, offset, offset + length);
     return ping != null
@@ -97,5 +80,48 @@ public final class ClientFrames {
       return new ClientReply(fields[0], new ClientReply.Pong(fields[1], fields[2], fields[3]));
     }
     return MessageCodec.decodeFrame(buffer, offset, length, ClientReply.class);
+  }
+
+  private static FrameTemplate createWriteTemplate(WriteKind kind, @Nullable Writer writer) {
+    return new FrameTemplate(
+        new ClientRequest(
+            FIELD, new Write(FIELD, FIELD, kind, writer, TEXT_FIELD.getBytes(UTF_8))));
+  }
+
+  private static byte @Nullable [] tryEncodeWrite(long requestId, Write write) {
+    byte[] rows = write.rows();
+    Writer writer = write.writer();
+    if (write.kind() == WriteKind.PUSH && writer == null) {
+      return PUSH.tryEncodeFrame(
+          new byte[][] {rows}, requestId, write.shardId(), write.epoch(), rows.length);
+    }
+    if (write.kind() == WriteKind.SESSION && writer != null) {
+      byte[] name = writer.name().getBytes(UTF_8);
+      long[] fields = {
+        requestId, write.shardId(), write.epoch(), name.length, writer.token(), rows.length
+      };
+      return SESSION.tryEncodeFrame(new byte[][] {name, rows}, fields);
+    }
+    return null;
+  }
+
+  private static @Nullable ClientRequest tryDecodeWrite(byte[] buffer, int offset, int end) {
+    Writer writer = null;
+    FrameTemplate.Match match = PUSH.matchFrame(buffer, offset, end);
+    if (match == null) {
+      match = SESSION.matchFrame(buffer, offset, end);
+      if (match == null) {
+        return null;
+      }
+      writer = new Writer(new String(match.strings()[0], UTF_8), match.fields()[4]);
+    }
+    long[] fields = match.fields();
+    // The general codec reports a shard id that is out of range, and a name that is not UTF-8.
+    if (fields[1] > Integer.MAX_VALUE || (writer != null && writer.name().indexOf('\uFFFD') >= 0)) {
+      return null;
+    }
+    WriteKind kind = writer == null ? WriteKind.PUSH : WriteKind.SESSION;
+    byte[] rows = match.strings()[match.strings().length - 1];
+    return new ClientRequest(fields[0], new Write((int) fields[1], fields[2], kind, writer, rows));
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.serving;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.GenlockException;
@@ -66,13 +67,14 @@ class ClientFramesTest {
     FrameTemplate template =
         new FrameTemplate(
             new ClientReply(
-                FrameTemplate.FIELD, new ClientReply.Admin(FrameTemplate.createPayloadField())));
+                FrameTemplate.FIELD,
+                new ClientReply.Admin(FrameTemplate.TEXT_FIELD.getBytes(UTF_8))));
     byte[] frame =
         MessageCodec.encodeFrame(new ClientReply(300, new ClientReply.Admin(new byte[] {7, 8})));
 
     assertThat(template.matchFrame(frame, 0, frame.length))
         .usingRecursiveComparison()
-        .isEqualTo(new FrameTemplate.Match(new long[] {300, 2}, new byte[] {7, 8}));
+        .isEqualTo(new FrameTemplate.Match(new long[] {300, 2}, new byte[][] {{7, 8}}));
   }
 
   private static List<Object> createMessages(long value, int rowByteCount) {
