@@ -14,81 +14,86 @@ final class WrittenRows {
   private static final int KEY_LENGTH = 2;
   private static final int ROW_OFFSET = 3;
   private static final int ROW_LENGTH = 4;
-  private static final int INITIAL_CAPACITY = 64;
+  private static final int INITIAL_SLOT_COUNT = 128;
 
-  /** A slot is empty if its row length is 0. */
-  private int[] slots = new int[INITIAL_CAPACITY * FIELD_COUNT];
+  /**
+   * The offset of each slot's record, or 0 if it is empty. An entry starts with few slots in use,
+   * so that a small one touches few cache lines.
+   */
+  private int[] slots = new int[INITIAL_SLOT_COUNT];
 
-  private int[] usedSlots = new int[INITIAL_CAPACITY / 2];
+  private int slotCount = INITIAL_SLOT_COUNT;
+
+  /** The fields of each key in order of insertion, after one unused record. */
+  private int[] records = new int[(INITIAL_SLOT_COUNT / 2 + 1) * FIELD_COUNT];
+
   private int size;
 
   void clear() {
-    for (int i = 0; i < size; i++) {
-      slots[usedSlots[i] + ROW_LENGTH] = 0;
-    }
+    slotCount = INITIAL_SLOT_COUNT;
+    Arrays.fill(slots, 0, slotCount, 0);
     size = 0;
   }
 
   /** Returns the key's slot, or the empty slot for it. It is valid until the next change. */
   int findSlot(int sourceId, long keyHash, RowBlockReader key, byte[] block) {
     int hash = combine(sourceId, keyHash);
-    int keyLength = key.getKeyLength();
-    for (int slot = getFirstSlot(hash); ; slot = (slot + FIELD_COUNT) % slots.length) {
-      int rowOffset = slots[slot + ROW_OFFSET];
-      if (slots[slot + ROW_LENGTH] == 0
-          || (slots[slot + HASH] == hash
-              && slots[slot + SOURCE_ID] == sourceId
+    for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
+      int record = slots[slot];
+      if (record == 0
+          || (records[record + HASH] == hash
+              && records[record + SOURCE_ID] == sourceId
               && Arrays.equals(
                   block,
-                  rowOffset - slots[slot + KEY_LENGTH],
-                  rowOffset,
+                  records[record + ROW_OFFSET] - records[record + KEY_LENGTH],
+                  records[record + ROW_OFFSET],
                   key.getBuffer(),
                   key.getKeyOffset(),
-                  key.getKeyOffset() + keyLength))) {
+                  key.getKeyOffset() + key.getKeyLength()))) {
         return slot;
       }
     }
   }
 
   int getRowOffset(int slot) {
-    return slots[slot + ROW_OFFSET];
+    return records[slots[slot] + ROW_OFFSET];
   }
 
   /** Returns -1 for an empty slot. */
   int getRowLength(int slot) {
-    return slots[slot + ROW_LENGTH] == 0 ? -1 : slots[slot + ROW_LENGTH];
+    return slots[slot] == 0 ? -1 : records[slots[slot] + ROW_LENGTH];
   }
 
   void put(int slot, int sourceId, long keyHash, int keyLength, int rowOffset, int rowLength) {
-    if (slots[slot + ROW_LENGTH] == 0) {
-      usedSlots[size++] = slot;
+    if (slots[slot] == 0) {
+      size++;
+      slots[slot] = size * FIELD_COUNT;
     }
-    slots[slot + HASH] = combine(sourceId, keyHash);
-    slots[slot + SOURCE_ID] = sourceId;
-    slots[slot + KEY_LENGTH] = keyLength;
-    slots[slot + ROW_OFFSET] = rowOffset;
-    slots[slot + ROW_LENGTH] = rowLength;
-    if (size == usedSlots.length) {
+    int record = slots[slot];
+    records[record + HASH] = combine(sourceId, keyHash);
+    records[record + SOURCE_ID] = sourceId;
+    records[record + KEY_LENGTH] = keyLength;
+    records[record + ROW_OFFSET] = rowOffset;
+    records[record + ROW_LENGTH] = rowLength;
+    if (2 * size == slotCount) {
       grow();
     }
   }
 
   private void grow() {
-    int[] oldSlots = slots;
-    slots = new int[2 * oldSlots.length];
-    usedSlots = Arrays.copyOf(usedSlots, 2 * size);
-    for (int i = 0; i < size; i++) {
-      int slot = getFirstSlot(oldSlots[usedSlots[i] + HASH]);
-      while (slots[slot + ROW_LENGTH] != 0) {
-        slot = (slot + FIELD_COUNT) % slots.length;
-      }
-      System.arraycopy(oldSlots, usedSlots[i], slots, slot, FIELD_COUNT);
-      usedSlots[i] = slot;
+    slotCount *= 4;
+    if (slotCount > slots.length) {
+      slots = new int[slotCount];
+      records = Arrays.copyOf(records, (slotCount / 2 + 1) * FIELD_COUNT);
     }
-  }
-
-  private int getFirstSlot(int hash) {
-    return (hash & (2 * usedSlots.length - 1)) * FIELD_COUNT;
+    Arrays.fill(slots, 0, slotCount, 0);
+    for (int record = FIELD_COUNT; record <= size * FIELD_COUNT; record += FIELD_COUNT) {
+      int slot = records[record + HASH] & (slotCount - 1);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slotCount - 1);
+      }
+      slots[slot] = record;
+    }
   }
 
   private static int combine(int sourceId, long keyHash) {
