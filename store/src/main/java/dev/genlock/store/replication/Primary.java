@@ -80,6 +80,9 @@ public final class Primary {
   private long nextJoinTick;
   private int stalledTicks;
 
+  /** True if only a new image or a joiner can lead to a proposal. */
+  private boolean isRosterSettled;
+
   /** The producer of entries. */
   public interface Listener {
     /** Every entry has committed, so {@link #append} is allowed. It must not be called inline. */
@@ -160,6 +163,7 @@ public final class Primary {
       rosterTick = tickCount;
     }
     roster = newRoster;
+    isRosterSettled = false;
     Map<String, Roster.Reader> peers = listPeers();
     for (PeerStream stream : List.copyOf(streams.values())) {
       Roster.Reader peer = stream.getPeer();
@@ -429,6 +433,7 @@ public final class Primary {
     // The registry rejects the proposals of a primary that is no live reader, each in a new epoch.
     ClusterImage image = context.session.getImage();
     if (proposal != null
+        || (isRosterSettled && awaitedJoiners.isEmpty())
         || !image.isLive(selfId)
         || !roster.readers().contains(context.session.getSelf())) {
       return;
@@ -447,9 +452,9 @@ public final class Primary {
                 new RosterChange.Joiner(stream.getPeer(), node.diskId(), stream.hasDisk()));
           }
         });
-    proposal =
-        RosterChange.propose(
-            roster, image::isLive, readyJoiners, tickCount - rosterTick >= HANDOVER_DELAY_TICKS);
+    boolean mayHandOver = tickCount - rosterTick >= HANDOVER_DELAY_TICKS;
+    proposal = RosterChange.propose(roster, image::isLive, readyJoiners, mayHandOver);
+    isRosterSettled = proposal == null && mayHandOver && readyJoiners.isEmpty();
     if (proposal != null) {
       context.metrics.rosterProposals.increment();
       context.session.send(proposal);
