@@ -17,17 +17,23 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   private static final String ZGC_OPTION = "-XX:+UseZGC";
 
   /**
-   * The methods of a store node that only control work and backfills make hot. Optimizing one takes
-   * every node about 100 ms during a rollout, far more than it saves. See journal/rollout-cost.md.
+   * The methods of a store node that run for control work, or once per round of writes. Optimizing
+   * one takes every node up to 300 ms at the same time, far more than it saves. See
+   * journal/rollout-cost.md.
    */
   private static final List<String> STORE_CONTROL_METHODS =
       List.of(
           "dev.genlock.core.image.*::*",
           "dev.genlock.protocol.transport.MessageCodec::*",
           "dev.genlock.protocol.transport.NullCheck::*",
+          "dev.genlock.store.disk.LogWriter*::*",
+          "dev.genlock.store.disk.RecordFileWriter::*",
           "dev.genlock.store.lease.Registry*::*",
           "dev.genlock.store.materialization.*::*Backfill*",
           "dev.genlock.store.materialization.ShardWriter::addTableCommands",
+          "dev.genlock.store.materialization.ShardWriter::appendEntry",
+          "dev.genlock.store.materialization.Materializer::runRound",
+          "dev.genlock.store.materialization.RoundScheduler*::run*",
           "dev.genlock.store.node.CoverageSampler*::*",
           "dev.genlock.store.node.StatusCollector*::*",
           "dev.genlock.store.replication.*::*Roster*",
