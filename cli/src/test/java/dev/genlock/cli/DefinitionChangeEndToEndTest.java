@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.genlock.client.FeatureReader;
+import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.RolloutReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -50,6 +55,57 @@ class DefinitionChangeEndToEndTest extends CheckedClusterTest {
           features: [{name: wait, type: int64, unit: s, expression: "seconds"}]
       """
           .formatted(name, SECONDS_COLUMN);
+
+  @Test
+  void massRolloutNotifiesAndCountsEverySubscribedProcess() throws IOException {
+    cluster.applyView("fleet", "s");
+    cluster.applyView("fleet", "min");
+    List<String> names = IntStream.range(0, 40).mapToObj(index -> "fleet_" + index).toList();
+    List<GenlockClient> clients =
+        IntStream.range(0, 5).mapToObj(_ -> cluster.connectClient()).toList();
+    try (GenlockClient admin = cluster.connectClient()) {
+      Manifest first =
+          admin.callAdmin(new AdminRequest.CreateManifest(List.of("fleet@1:*"), false));
+      Manifest second =
+          admin.callAdmin(new AdminRequest.CreateManifest(List.of("fleet@2:*"), false));
+      promoteAll(admin, names, first);
+      List<FeatureReader> readers = new ArrayList<>();
+      for (GenlockClient process : clients) {
+        names.forEach(name -> readers.add(process.openReader(name, first)));
+      }
+
+      RolloutReply promotion = promoteAll(admin, names, second);
+      await()
+          .until(() -> readers.stream().allMatch(r -> second.id().equals(r.getActiveManifestId())));
+      RolloutReply rollback =
+          admin.callAdmin(new AdminRequest.Rollback(null, promotion.epoch(), null, false));
+      await()
+          .until(() -> readers.stream().allMatch(r -> first.id().equals(r.getActiveManifestId())));
+
+      for (RolloutReply reply : List.of(promotion, rollback)) {
+        assertThat(reply.deployments())
+            .hasSameSizeAs(names)
+            .allSatisfy(
+                deployment ->
+                    assertThat(deployment.manifests())
+                        .containsExactly(
+                            new RolloutReply.ManifestUse(first.id(), true, clients.size()),
+                            new RolloutReply.ManifestUse(second.id(), true, 0)));
+      }
+      readers.getFirst().close();
+      clients.getLast().close();
+      AdminRequest.GetStatus status =
+          new AdminRequest.GetStatus(List.of(), List.of(), names.subList(0, 2));
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(admin.callAdmin(status).deployments())
+                      .extracting(deployment -> deployment.manifests().getFirst().processCount())
+                      .containsExactly(3, 4));
+    } finally {
+      clients.forEach(GenlockClient::close);
+    }
+  }
 
   @Test
   void changedTransformAndUnitAreBackfilledAndMaintainedTogether() throws IOException {
@@ -320,5 +376,12 @@ class DefinitionChangeEndToEndTest extends CheckedClusterTest {
               + (value.isNull() ? reply.at("/vectors/0/statuses/" + index).asString() : value));
     }
     return String.join(", ", features);
+  }
+
+  private static RolloutReply promoteAll(
+      GenlockClient admin, List<String> names, Manifest manifest) {
+    return admin.callAdmin(
+        new AdminRequest.PromoteDeployments(
+            names.stream().collect(Collectors.toMap(name -> name, _ -> manifest.id())), null));
   }
 }
