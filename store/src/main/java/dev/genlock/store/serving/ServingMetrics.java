@@ -16,6 +16,16 @@ final class ServingMetrics {
   final Counter skippedRows;
   final Counter writeRequests;
 
+  static {
+    // A counter loads this class when two threads first collide on it. If the read path is compiled
+    // before that, the collision discards its code.
+    try {
+      Class.forName("[Ljava.util.concurrent.atomic.Striped64$Cell;");
+    } catch (ClassNotFoundException otherJdk) {
+      // The counters work without it.
+    }
+  }
+
   ServingMetrics(MeterRegistry registry) {
     this.registry = registry;
     readRequests = registry.counter("genlock.store.read.requests");
