@@ -88,3 +88,67 @@ One load of 5M Parquet rows under TLS and reads had taken 108 s. It could not be
 | 3 store nodes and the command on 8 CPUs shared with builds, load average 34 to 38, 3,000 vectors/s | 35.9 s | 35.5 s |
 
 Neither TLS nor reads explain it. Contention for CPUs alone cost a factor of four, so that is the likely cause.
+
+## Work in proportion to the change
+
+Windows with a change still failed first, and grants with a new epoch held a protocol loop for 10 to 40 ms. These runs had 8 CPUs that were
+shared with other work, so they give **CPU time and no latency**. The figures are async-profiler samples of 1 ms over 40 s, summed over the
+nodes, from one run per variant unless a list is given. Each run had five single changes, the mass promotion and its rollback. Unchanged code
+(applying rows) took 4.1 to 5.0 s in the runs of the table.
+
+```sh
+./genlock bench --workload dense.yaml --set entities.customer.key_count=50000 --set entities.courier.key_count=15000 \
+  --set entities.restaurant.key_count=7000 --set cluster.store_node_count=3 --set cluster.server_core_fraction=0.625 \
+  --set writes.rows_per_second=40000 --set rollouts.interval_seconds=8 --rate 5000 --warmup 20 --duration 45
+```
+
+| Change | Measured in | Before, ms | After, ms |
+|---|---|---|---|
+| `RouteIndex` follows the delta; each epoch had rebuilt 3,000 routes | Stores: building routes | 151 | 36 |
+| Subscribers are indexed by deployment, and updated in tasks of about 32 routes | Stores: publishing | 110 | 48 |
+| A rollout's survey lists the open routes of its own deployments | Stores: listing them | 45 | 16 |
+| Records are constructed by reflection; Jackson adapted a method handle for each | Registry: decoding, dense and sparse | 502, 574 | 271, 331 |
+| A bit set of view ids skips routes before their manifests are looked up | Registry: affected deployments, pins | 89, 156 | 46, 61 |
+
+A grant for one view or ten deployments had taken 4 to 10 ms, three times per change. Afterwards none reached 3 samples.
+
+**Clients were the wrong guess for the sparse workload.** With 600 clients, publishing cost the stores 149 ms against 110 ms with 32. A mass
+change cost all client loops together about 300 ms, and the thread that opens readers about 350 ms, most of it for fingerprints. A single
+change did not show in the clients' CPU per second. Client code for epochs was left alone. Their pings did matter; see [write-path.md](write-path.md).
+
+### The optimizing compiler cost ten times the work
+
+With six stores and 100,000 rows/s, C2 used 2.4 CPU-seconds in the three seconds from the mass rollback, on all nodes at once. Loops over 1,200
+routes or 512 sampled rows reach its thresholds in the first rollouts, and without traps it compiles every branch of every inlined callee:
+145 ms per node for `RouteIndex.updateDeployment`, and 120 ms each for `takeSample` and `addBackfill`. The new route code had made this worse.
+
+`-XX:CompileCommand=MaxNodeLimit,PATTERN,1000` makes C2 abandon a method; the log shows C1 code without profiling 1 to 2 ms later. `exclude` would
+also stop C1, and compiler directives need a file. `MessageCodec` is not inlined, which had pulled Jackson into its callers at 110 ms per node.
+
+| C2 time, ms | Before | After |
+|---|---|---|
+| Six stores, the three seconds from the mass rollback | 2,432 | 373 (1) |
+| Six stores, whole run; a first list of patterns | 6,270 | 3,156 |
+| Three stores, whole run | 1,905, 1,716; sparse 1,584, 2,695 | 1,182; 1,479 and 1,121 (1) |
+
+(1) With later changes to tables, replication and thread priorities, and for three stores other row counts or rates.
+
+The price is slower control code: decoding registry messages on the stores went from about 100 to 145 ms per run. The methods that run once per round
+of writes are on the list too. They became hot 15 to 35 s after the load began, and took C2 up to 320 ms each per node; C2's total did not clearly
+change (9.0 and 8.7 s over the first minute). **The rest of the write path still compiles late**: two six-store runs on crowded CPUs spent 16.0 and 6.4 s in C2, most of it
+in the 12 s after a warm-up of 20 s. `JitWarmup` does not cover replication.
+
+The deoptimization log showed `ReadExecutor.execute` discarded in mid-run, when two threads first collided on a counter and loaded
+`Striped64$Cell`. The class is now loaded at start. In a loop over one `DoubleAdder` that removed the trap in three of three runs. Pattern switches
+still trap on speculated types; `-XX:-UseTypeSpeculation` was no faster or slower beyond noise in a transform loop, and was not tried in a cluster.
+
+### What remains above 2 ms
+
+| Task | CPU, ms | Why it stays |
+|---|---|---|
+| A mass change on a store | 4 to 6 to decode, and 3 to 7 for routes, in one task | Splitting it would separate the image from its lease, or need another thread in the simulated host. |
+| The status poll, every 2 s | About 3 | It misses the cache on each source table of each led shard, and takes 0.15% of the loop. |
+| A mass change on a registry node | About 50, and 35 more for the leader's own plan | The profile is flat: persistent tree maps in C1 code. |
+
+The three registry processes use about 0.2 CPUs together, half of it in Ratis and gRPC. Aligning the nodes' lease requests would reduce up to 10
+barriers a second to 4, for an estimated 0.05 CPUs, but would concentrate the requests of a large cluster. It was not built.

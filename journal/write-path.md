@@ -129,9 +129,58 @@ The loops waited for a CPU for the rest of their time, so the rate is at the lim
 strings changed length; 19% building entries; 11% network; 6% checkpoints; 4% pending keys; 3% validation. After it, rows were also overwritten
 in place within their size class, which was not timed.
 
+## CPU outside the tables
+
+These figures are CPU samples from the runs on shared CPUs that [rollout-cost.md](rollout-cost.md#work-in-proportion-to-the-change) describes.
+
+**Frame templates.** Decoding a write cost a read loop about 30 µs, a sixth of its samples. `ClientFrames` compares the constant bytes of the
+frame that Jackson would produce and reads the few fields between them, so the wire format is unchanged, and any other CBOR still goes to
+Jackson. Subscribers' pings are answered on the read loop while the node has a reader lease. With 600 clients, three stores and 40,000 rows/s:
+
+| CPU in 40 s, ms | Before | After |
+|---|---|---|
+| Stores: receiving frames, after the socket read | 4,343 | 1,029 |
+| Stores: encoding and queueing replies on the protocol loop | 1,858 | 596 |
+| Stores: requests other than writes on the protocol loop, mostly pings; overlaps the row above | 879 | 200 |
+| Clients: encoding and decoding | 1,938 | 330 |
+| Stores: applying rows, which did not change | 5,048 | 4,962 |
+| Stores: all threads, including the changes to epochs and a different load on the machine | 69,638 | 56,090 |
+
+The template for session writes came later and was not timed.
+
+**Building entries.** The loop has 240 views of 10 features, runs of 16 rows, and three pairs of JVMs that ran at the same time. In the cluster
+the variants alternated every second.
+
+| Change | Loop, ns per row | Cluster |
+|---|---|---|
+| Fixed-width copies from one array of positions | 456 to 661, then 279 to 458 | Transforms: 34, then 31 ms per second |
+| Validation by type, visiting only the set null bits | 110 to 205, then 46 to 137 | 12, then 8 ms per second |
+| `WrittenRows` starts each entry with 128 slots; it had kept the size of the largest | | 640, then 155 ms per run, six stores |
+| A settled roster is not recomputed at each tick | | 343 to 464 ms per run with six stores, then under 1 ms per second with three |
+| A stack machine instead of closures (a prototype, dropped) | Expressions only: 334 to 458, then 374 to 461 | |
+
+I expected the closures' virtual calls to be the cost of expressions, but one switch was no faster. In the same loop the JVM's default trap
+limits gave 169 to 430 ns against 219 to 553 ns with the stores' limits of 0, and were faster in each of three pairs.
+
+**Intervals**, with six stores and 100,000 rows/s. Five variants alternated every second for 45 s; other work made the tails meaningless.
+
+| Variant | Protocol, log, read loops: ms of CPU per second | Write p50, ms |
+|---|---|---|
+| As committed | 1,616, 392, 563 | 21.1 |
+| 2.5 ms of linger before a sync | 1,679, 350, 564 | 24.4 |
+| Rounds every 16 ms | 1,375, 305, 554 | 24.4 |
+| Never less than 8 ms | 1,573, 366, 571 | 21.2 |
+| Clients flush every 4 ms | 1,619, 422, 534 | 24.9 |
+
+None was kept. Rounds of 16 ms save 13% of these threads' CPU, but leave too little of a p99 of 25 ms.
+
+**Writes remain far above the roofline.** In that configuration, before these changes to entries, the protocol loops spent 26% on applying rows, 19% in socket
+calls and `epoll`, 10% on building entries and 5% on checkpoints. The log threads used 0.38 CPUs, of which 61% was in `write` and `fdatasync`.
+
 ## Not built
 
 - Several protocol loops per node, each owning some shards. It is the way past 500,000 rows/s, but the lease, the table memory and the
   log all have one owner today.
 - Several uncommitted entries per shard. Once a commit is shorter than the interval, the wait for the previous entry has a median of 0.3 ms.
-- A binary write frame. CBOR still costs the read loops about 0.2 CPUs, but a new frame type would need a new wire version.
+- A binary write frame. The templates give most of its gain without a new wire version.
+- A log limit of twice the checkpoints. Checkpoints take about 0.3 CPUs while they run, and would run half as often, but restarts would replay more.
