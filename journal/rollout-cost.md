@@ -139,7 +139,8 @@ change (9.0 and 8.7 s over the first minute). **The rest of the write path still
 in the 12 s after a warm-up of 20 s. `JitWarmup` does not cover replication.
 
 The deoptimization log showed `ReadExecutor.execute` discarded in mid-run, when two threads first collided on a counter and loaded
-`Striped64$Cell`. The class is now loaded at start. In a loop over one `DoubleAdder` that removed the trap in three of three runs. Pattern switches
+`Striped64$Cell`. The class is now initialized at start. In a loop over one `DoubleAdder` that removed the trap in three of three runs; loading it
+without initializing it had only moved the trap. Pattern switches
 still trap on speculated types; `-XX:-UseTypeSpeculation` was no faster or slower beyond noise in a transform loop, and was not tried in a cluster.
 
 ### What remains above 2 ms
@@ -147,7 +148,7 @@ still trap on speculated types; `-XX:-UseTypeSpeculation` was no faster or slowe
 | Task | CPU, ms | Why it stays |
 |---|---|---|
 | A mass change on a store | 4 to 6 to decode, and 3 to 7 for routes, in one task | Splitting it would separate the image from its lease, or need another thread in the simulated host. |
-| The status poll, every 2 s | About 3 | It misses the cache on each source table of each led shard, and takes 0.15% of the loop. |
+| The status poll, every 2 s | About 3; one survey took 9 | It misses the cache on each source table of each led shard, and takes 0.15% of the loop. |
 | A mass change on a registry node | About 50, and 35 more for the leader's own plan | The profile is flat: persistent tree maps in C1 code. |
 
 The three registry processes use about 0.2 CPUs together, half of it in Ratis and gRPC. Aligning the nodes' lease requests would reduce up to 10

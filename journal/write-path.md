@@ -175,7 +175,7 @@ limits gave 169 to 430 ns against 219 to 553 ns with the stores' limits of 0, an
 None was kept. Rounds of 16 ms save 13% of these threads' CPU, but leave too little of a p99 of 25 ms.
 
 **Writes remain far above the roofline.** In that configuration, before these changes to entries, the protocol loops spent 26% on applying rows, 19% in socket
-calls and `epoll`, 10% on building entries and 5% on checkpoints. The log threads used 0.38 CPUs, of which 61% was in `write` and `fdatasync`.
+calls and `epoll`, 10% on building entries and 5% on checkpoints. The log threads used 0.38 CPUs, of which 62% was in `write` and `fdatasync`.
 
 ## Not built
 

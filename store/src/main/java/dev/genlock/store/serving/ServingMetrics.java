@@ -17,10 +17,11 @@ final class ServingMetrics {
   final Counter writeRequests;
 
   static {
-    // A counter loads this class when two threads first collide on it. If the read path is compiled
+    // A counter loads these classes when two threads first collide on it. If the read path is
+    // compiled
     // before that, the collision discards its code.
     try {
-      Class.forName("[Ljava.util.concurrent.atomic.Striped64$Cell;");
+      var _ = Class.forName("java.util.concurrent.atomic.Striped64$Cell").arrayType();
     } catch (ClassNotFoundException otherJdk) {
       // The counters work without it.
     }
