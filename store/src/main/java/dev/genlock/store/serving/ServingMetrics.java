@@ -18,8 +18,7 @@ final class ServingMetrics {
 
   static {
     // A counter loads these classes when two threads first collide on it. If the read path is
-    // compiled
-    // before that, the collision discards its code.
+    // compiled before that, the collision discards its code.
     try {
       var _ = Class.forName("java.util.concurrent.atomic.Striped64$Cell").arrayType();
     } catch (ClassNotFoundException otherJdk) {
