@@ -10,6 +10,7 @@ import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.Import;
@@ -92,9 +93,11 @@ public final class PeerFrames {
         output.put(toByte(ack.hasDisk())).put(accepted).putLong(ack.index());
       }
       case WitnessList list -> {
-        putHeader(WITNESS_LIST, message).putLong(list.index()).putInt(list.replicaIds().size());
-        reserve(list.replicaIds().size() * Long.BYTES);
-        list.replicaIds().forEach(output::putLong);
+        putHeader(WITNESS_LIST, message).putLong(list.index()).putInt(list.members().size());
+        for (CommitWitness witness : list.members()) {
+          putBytes(witness.nodeId().getBytes(UTF_8));
+          output.putLong(witness.replicaId());
+        }
       }
       case Decision decision ->
           putHeader(DECISION, message).putLong(decision.index()).putLong(decision.replicaId());
@@ -166,7 +169,7 @@ public final class PeerFrames {
               input.get() != 0,
               getEntries(input));
       case ACK -> getAck(input, shardId, term);
-      case WITNESS_LIST -> new WitnessList(shardId, term, input.getLong(), getReplicaIds(input));
+      case WITNESS_LIST -> new WitnessList(shardId, term, input.getLong(), getWitnesses(input));
       case DECISION -> new Decision(shardId, term, input.getLong(), input.getLong());
       case CONFIRMATION -> new Confirmation(shardId, term, input.getLong());
       case WITNESS_QUERY -> new WitnessQuery(shardId, input.getLong());
@@ -211,12 +214,12 @@ public final class PeerFrames {
         input.getLong());
   }
 
-  private static List<Long> getReplicaIds(ByteBuffer input) {
-    List<Long> replicaIds = new ArrayList<>(2);
+  private static List<CommitWitness> getWitnesses(ByteBuffer input) {
+    List<CommitWitness> witnesses = new ArrayList<>(2);
     for (int remaining = input.getInt(); remaining > 0; remaining--) {
-      replicaIds.add(input.getLong());
+      witnesses.add(new CommitWitness(getText(input), input.getLong()));
     }
-    return replicaIds;
+    return witnesses;
   }
 
   private static List<LogEntry> getEntries(ByteBuffer input) {

@@ -62,8 +62,11 @@ public sealed interface PeerMessage {
    * The witnesses of the entry {@code (term, index)}, which its primary chose when it appended the
    * entry. They never change, so a later primary may forward the list.
    */
-  record WitnessList(int shardId, long term, long index, List<Long> replicaIds)
+  record WitnessList(int shardId, long term, long index, List<CommitWitness> members)
       implements PeerMessage {}
+
+  /** One replica object, whose memory of a decision ends with its {@code replicaId}. */
+  record CommitWitness(String nodeId, long replicaId) {}
 
   /** Tells the witness {@code replicaId} that every member holds the entry at {@code index}. */
   record Decision(int shardId, long term, long index, long replicaId) implements PeerMessage {}
@@ -71,7 +74,7 @@ public sealed interface PeerMessage {
   /** Tells the primary that a witness has applied the entry at {@code index}. */
   record Confirmation(int shardId, long term, long index) implements PeerMessage {}
 
-  /** A reader whose primary is late asks a durable member for its commit index. */
+  /** A reader whose primary is late asks a witness for its commit index. */
   record WitnessQuery(int shardId, long queryId) implements PeerMessage {}
 
   /** The last entry that the replica {@code replicaId} has applied. */

@@ -6,6 +6,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
@@ -66,8 +67,8 @@ public final class Primary {
   /** The id of each node's last commit query that arrived while {@link #isCurrent} was false. */
   private final TreeMap<String, Long> deferredQueryIds = new TreeMap<>();
 
-  /** The replica ids of the last entry's witnesses. */
-  private List<Long> witnessIds = List.of();
+  /** The witnesses of the last entry. */
+  private List<CommitWitness> witnesses = List.of();
 
   private long decidedIndex;
   private long decisionTick;
@@ -234,7 +235,7 @@ public final class Primary {
       decisionTick = tickCount;
       // Read loops must not miss a write that a witness, or another generation here, has shown.
       state.setPendingKeys(log.collectPendingKeys());
-      if (witnessIds.isEmpty()) {
+      if (witnesses.isEmpty()) {
         commitLog();
       } else {
         sendDecision();
@@ -290,19 +291,19 @@ public final class Primary {
     listener.onClosed();
   }
 
-  private void appendEntry(LogEntry.Content content, List<Long> newWitnessIds) {
+  private void appendEntry(LogEntry.Content content, List<CommitWitness> newWitnesses) {
     long index = log.getLastIndex() + 1;
     log.append(LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content));
-    witnessIds = newWitnessIds;
-    if (!witnessIds.isEmpty()) {
-      witnessPoll.updateWitnesses(new WitnessList(state.getShardId(), term, index, witnessIds));
+    witnesses = newWitnesses;
+    if (!witnesses.isEmpty()) {
+      witnessPoll.updateWitnesses(new WitnessList(state.getShardId(), term, index, witnesses));
     }
     streams.values().forEach(PeerStream::sendNewEntries);
   }
 
-  /** Returns no witnesses unless every durable member decodes the queries that readers send it. */
-  private List<Long> chooseWitnesses() {
-    List<Long> replicaIds = new ArrayList<>(MAX_WITNESS_COUNT);
+  /** Returns no witnesses unless every durable member supports them. */
+  private List<CommitWitness> chooseWitnesses() {
+    List<CommitWitness> chosen = new ArrayList<>(MAX_WITNESS_COUNT);
     for (String nodeId : roster.durable()) {
       if (nodeId.equals(selfId)) {
         continue;
@@ -311,16 +312,17 @@ public final class Primary {
       if (stream == null || !stream.supportsWitnesses()) {
         return List.of();
       }
-      if (replicaIds.size() < MAX_WITNESS_COUNT) {
-        replicaIds.add(stream.getReplicaId());
+      if (chosen.size() < MAX_WITNESS_COUNT) {
+        chosen.add(new CommitWitness(nodeId, stream.getReplicaId()));
       }
     }
-    return replicaIds;
+    return chosen;
   }
 
   private void sendDecision() {
-    for (PeerStream stream : streams.values()) {
-      if (witnessIds.contains(stream.getReplicaId())) {
+    for (CommitWitness witness : witnesses) {
+      PeerStream stream = streams.get(witness.nodeId());
+      if (stream != null && stream.getReplicaId() == witness.replicaId()) {
         stream.sendDecision(decidedIndex);
       }
     }

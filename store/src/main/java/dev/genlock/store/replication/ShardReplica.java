@@ -5,6 +5,7 @@ import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
@@ -289,14 +290,15 @@ public final class ShardReplica {
   }
 
   private void sendWitnessQueries(long queryId) {
-    if (isLeading() || witnessPoll.getWitnesses() == null) {
+    WitnessList witnesses = witnessPoll.getWitnesses();
+    if (isLeading() || witnesses == null) {
       return;
     }
     Roster.Reader self = context.session.getSelf();
     WitnessQuery query = new WitnessQuery(state.getShardId(), queryId);
-    for (String nodeId : Objects.requireNonNull(roster).durable()) {
-      if (!nodeId.equals(self.nodeId())) {
-        context.links.send(nodeId, query);
+    for (CommitWitness witness : witnesses.members()) {
+      if (!witness.nodeId().equals(self.nodeId())) {
+        context.links.send(witness.nodeId(), query);
       }
     }
     answerWitnessQuery(query, reply -> handleWitnessReply(self, reply));

@@ -1,6 +1,7 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.Roster;
+import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import java.util.HashMap;
@@ -53,7 +54,8 @@ final class WitnessPoll {
 
   /** The log must have been committed up to the commit index in {@code reply}. */
   void addReply(Roster.Reader sender, WitnessReply reply) {
-    if (witnesses != null && witnesses.replicaIds().contains(reply.replicaId())) {
+    if (witnesses != null
+        && witnesses.members().contains(new CommitWitness(sender.nodeId(), reply.replicaId()))) {
       answersByReplicaId.put(reply.replicaId(), new Answer(sender, reply.queryId()));
     }
   }
@@ -70,8 +72,8 @@ final class WitnessPoll {
     }
     boolean coversTerm = term == witnesses.term();
     long queryId = Long.MAX_VALUE;
-    for (long replicaId : witnesses.replicaIds()) {
-      Answer answer = answersByReplicaId.get(replicaId);
+    for (CommitWitness witness : witnesses.members()) {
+      Answer answer = answersByReplicaId.get(witness.replicaId());
       if (answer == null) {
         return ReadBarrier.NO_QUERY;
       }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
@@ -32,7 +33,10 @@ class WitnessPollTest {
     fixture.startTerm(1, "a", List.of(CACHE_ID));
     deliverEntry("a", 1, 1, 0);
     deliverEntry("a", 1, 2, 1);
-    fixture.deliverMessage("a", new WitnessList(SHARD_ID, 1, 2, List.of(20L, 30L)));
+    fixture.deliverMessage(
+        "a",
+        new WitnessList(
+            SHARD_ID, 1, 2, List.of(new CommitWitness("b", 20), new CommitWitness("c", 30))));
   }
 
   @AfterEach
@@ -75,6 +79,18 @@ class WitnessPollTest {
     fixture.startRead();
 
     assertThat(listQueries()).hasSize(2);
+  }
+
+  /** Another durable member may be of a version that does not decode the query. */
+  @Test
+  void onlyWitnessesAreQueried() {
+    fixture.deliverMessage(
+        "a", new WitnessList(SHARD_ID, 1, 3, List.of(new CommitWitness("b", 20))));
+
+    startLateRead();
+
+    assertThat(listQueries()).hasSize(1);
+    assertThat(fixture.listSent("c", WitnessQuery.class)).isEmpty();
   }
 
   @Test
@@ -132,7 +148,8 @@ class WitnessPollTest {
 
   @Test
   void witnessesDoNotCoverThePreviousEntry() {
-    fixture.deliverMessage("a", new WitnessList(SHARD_ID, 1, 3, List.of(20L)));
+    fixture.deliverMessage(
+        "a", new WitnessList(SHARD_ID, 1, 3, List.of(new CommitWitness("b", 20))));
     List<Boolean> read = startLateRead();
 
     deliverReply("b", 20, 1, 1);
