@@ -53,6 +53,10 @@ final class LoadRunner {
           new WriteLoad(workload, target, loop, clients.length, versions, random.split()));
     }
     int maxLoopCount = Math.max(1, cpuCount - writeLoads.size());
+    if (maxLoopCount > 1 && spec.reads().clientCount() <= 2 * maxLoopCount) {
+      // Loops with two clients would saturate while those with one left their CPUs half idle.
+      maxLoopCount *= 2;
+    }
     for (int[] clients : share.assignClients(spec.reads().clientCount(), maxLoopCount)) {
       EventLoop loop = network.createLoop("bench-read-" + readLoads.size());
       readLoads.add(new ReadLoad(workload, target, loop, clients, versions, random.split()));
