@@ -70,3 +70,29 @@ With the servers no longer the limit, each option ran once for 6 s per rate, wit
 
 Compiling all branches costs about 5% in the client, and in one pair of runs 7% in the servers. I had recorded it as free, because below saturation a loop spends any
 time that it saves on smaller batches. It stays: one deoptimization storm fails a whole run.
+
+## A loop per client
+
+At full scale the load process used 16 of its 20 CPUs when it failed: 14 of its 18 loops had two clients each. Three alternating runs on an otherwise
+idle machine, with the full data set and 20 s per rate. Worst-window p99 in ms:
+
+| Vectors/s | 18 loops (`9b81178`) | **32 loops** |
+|---|---|---|
+| 900,000 | 4.1, 3.5, 3.2 | 3.1, 3.5, 3.7 |
+| 1,700,000 | 11.2, 7.1, 10.5 | 6.0, 10.7, 6.9 |
+| 2,000,000 | 65, 35, 38 | 14.5, 15.3, 17.6 |
+| 2,300,000 | 474, 444, 140 | 22, 63, 36 |
+
+The vCPUs waited 48, 32 and 56 s for the host with 18 loops, and 4, 30 and 7 s with 32, which favours the latter. This too changes only the benchmark.
+
+## Tried without a gain
+
+All by switching one cluster between windows.
+
+| Change | Load | p99 without and with it, ms | Remark |
+|---|---|---|---|
+| A busy client always waits 0.5 ms before it sends | Dense, 1,200,000 vectors/s, 10 rounds | 4.7, 4.1 | It saves 5 to 10% of the stores' CPU, but would limit a caller with 16 reads outstanding to about 25,000 a second. |
+| The same with 1 ms | The same | 4.7, 6.1 | |
+| Peer frames are written one loop pass earlier | `hot-key.yaml`, 600,000 vectors/s, 9 rounds | 6.6, 7.1 | |
+| A client sends 1/32 or 1/256 of its keys to their primary when they are pending, instead of 1/8 | The same | 6.6, 8.8 and 8.2 | |
+| Deferred reads and their replies change loops in batches | The same, 14 rounds | 5.0, 5.8 | I had blamed one wake-up per reply. |
