@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's judgement of which store processes have failed or returned. A wrong judgement costs
@@ -23,8 +25,10 @@ import java.util.Set;
  *
  * <p>A process that returns was only slow or cut off. While that keeps happening, the cluster is
  * probably overloaded and each eviction adds load, so silence and stalls are tolerated for longer.
+ * The same holds, before any eviction, while {@link CongestionMonitor} reports congestion.
  */
 public final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
   /** Two missed heartbeats, after which a node is quiet: neither trusted nor failed. */
   private static final long QUIET_NANOS = 2 * LeaseTimes.RENEWAL_INTERVAL_NANOS;
@@ -61,6 +65,9 @@ public final class FailureDetector {
   private final Map<String, Observation> observations = new HashMap<>();
   private final Suspicions suspicions = new Suspicions();
   private final Map<String, Long> returnNanosByNodeId = new HashMap<>();
+  private final CongestionMonitor congestion = new CongestionMonitor();
+  private final Set<String> withdrawnSuspectIds = new HashSet<>();
+  private boolean congested;
   private long nowNanos;
   private long widespreadEndNanos;
   private long failureDueNanos = NEVER;
@@ -72,11 +79,17 @@ public final class FailureDetector {
 
   public void onHeartbeat(NodeInfo node, List<String> suspects) {
     Observation observation = getObservation(node);
+    if (observation.heard && nowNanos - observation.heardNanos > QUIET_NANOS) {
+      congestion.recordDelay(node, nowNanos);
+    }
     observation.heard = true;
     observation.heardNanos = nowNanos;
     observation.disconnectedNanos = NEVER;
     observation.hasSuccessor = false;
-    suspicions.record(node.id(), suspects, nowNanos);
+    List<String> withdrawnIds = suspicions.record(node.id(), suspects, nowNanos);
+    if (node.live()) {
+      withdrawnSuspectIds.addAll(withdrawnIds);
+    }
   }
 
   public void onDisconnected(NodeInfo node) {
@@ -105,6 +118,7 @@ public final class FailureDetector {
   public Verdict evaluate(ClusterImage image) {
     observations.keySet().retainAll(image.nodes().keySet());
     returnNanosByNodeId.values().removeIf(nanos -> nowNanos - nanos > RETURN_HISTORY_NANOS);
+    updateCongestion(image);
     List<ProcessRef> returned = new ArrayList<>();
     List<NodeInfo> quietNodes = new ArrayList<>();
     Set<String> responsiveIds = new HashSet<>();
@@ -130,10 +144,26 @@ public final class FailureDetector {
     }
     List<ProcessRef> failed = findTimedOut(quietNodes, responsiveIds.size(), hasOverdueNode);
     for (String nodeId :
-        suspicions.chooseExclusions(image, responsiveIds, getExtraTimeoutNanos(), nowNanos)) {
+        suspicions.chooseExclusions(
+            image, responsiveIds, getExtraTimeoutNanos(), congested, nowNanos)) {
       failed.add(ProcessRef.of(Objects.requireNonNull(image.nodes().get(nodeId))));
     }
     return new Verdict(failed, returned);
+  }
+
+  private void updateCongestion(ClusterImage image) {
+    withdrawnSuspectIds.stream()
+        .map(image.nodes()::get)
+        .filter(Objects::nonNull)
+        .forEach(node -> congestion.recordDelay(node, nowNanos));
+    withdrawnSuspectIds.clear();
+    if (congested != congestion.isCongested(nowNanos)) {
+      congested = !congested;
+      LOG.info(
+          congested
+              ? "Store nodes in several zones are delayed; raising the failure timeouts"
+              : "The delays of store nodes have ended");
+    }
   }
 
   private List<ProcessRef> findTimedOut(
@@ -168,6 +198,9 @@ public final class FailureDetector {
   }
 
   private long getExtraTimeoutNanos() {
+    if (congested) {
+      return MAX_EXTRA_TIMEOUT_NANOS;
+    }
     return Math.clamp(
         (returnNanosByNodeId.size() - FREE_RETURN_COUNT) * EXTRA_TIMEOUT_PER_RETURN_NANOS,
         0,

@@ -1,6 +1,7 @@
 package dev.genlock.registry.membership;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.registry.roster.MemberHealth;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +28,10 @@ import org.slf4j.LoggerFactory;
  * resolves it. A greedy vertex cover approximates the fewest exclusions, so a primary that reaches
  * nobody is excluded instead of its peers. An excluded node stays failed for a back-off that
  * doubles with each repetition. At most a third of the nodes are excluded at once.
+ *
+ * <p>Exclusion resolves a local fault, but worsens an overload. Reports that neither a few nodes
+ * nor one zone explain therefore count only after a much longer time. A cut link stays reported
+ * that long, whereas a congested one makes progress, which withdraws its report.
  */
 final class Suspicions {
   private static final Logger LOG = LoggerFactory.getLogger(Suspicions.class);
@@ -37,6 +43,9 @@ final class Suspicions {
 
   /** How long a node is spared if some shard cannot commit without it. */
   private static final long INDISPENSABLE_GRACE_NANOS = 5_000_000_000L;
+
+  private static final int MAX_LOCAL_FAULT_NODE_COUNT = 2;
+  private static final long WIDESPREAD_REPORT_AGE_NANOS = 10_000_000_000L;
 
   private static final long MIN_BACKOFF_NANOS = 2_000_000_000L;
   private static final long MAX_BACKOFF_NANOS = 64_000_000_000L;
@@ -53,12 +62,12 @@ final class Suspicions {
   private final Map<String, List<Report>> reportsByPrimary = new TreeMap<>();
   private final Map<String, Exclusion> exclusions = new TreeMap<>();
 
-  /** Replaces the reports of {@code primary}. */
-  void record(String primary, List<String> suspects, long nowNanos) {
-    List<Report> previous = reportsByPrimary.remove(primary);
+  /** Replaces the reports of {@code primary}, and returns the suspects that it no longer names. */
+  List<String> record(String primary, List<String> suspects, long nowNanos) {
+    List<Report> previous = Objects.requireNonNullElse(reportsByPrimary.remove(primary), List.of());
     for (String suspect : new TreeSet<>(suspects)) {
       long firstNanos = nowNanos;
-      for (Report report : previous == null ? List.<Report>of() : previous) {
+      for (Report report : previous) {
         if (report.suspect.equals(suspect)) {
           firstNanos = report.firstNanos;
         }
@@ -67,6 +76,7 @@ final class Suspicions {
           .computeIfAbsent(primary, _ -> new ArrayList<>())
           .add(new Report(primary, suspect, firstNanos, nowNanos));
     }
+    return previous.stream().map(Report::suspect).filter(id -> !suspects.contains(id)).toList();
   }
 
   /** Forgets what concerned the previous process of a node. */
@@ -85,7 +95,11 @@ final class Suspicions {
    * only once it has been repeated for {@code minAgeNanos}.
    */
   List<String> chooseExclusions(
-      ClusterImage image, Set<String> responsiveIds, long minAgeNanos, long nowNanos) {
+      ClusterImage image,
+      Set<String> responsiveIds,
+      long minAgeNanos,
+      boolean congested,
+      long nowNanos) {
     exclusions.values().removeIf(entry -> nowNanos - entry.endNanos > BACKOFF_RESET_NANOS);
     Set<String> excludedIds = new TreeSet<>(exclusions.keySet());
     excludedIds.removeIf(nodeId -> !isExcluded(nodeId, nowNanos));
@@ -98,9 +112,16 @@ final class Suspicions {
                 || !responsiveIds.contains(report.primary)
                 || !responsiveIds.contains(report.suspect)
                 || excludedIds.stream().anyMatch(report::involves));
-    if (reports.stream()
-        .anyMatch(report -> nowNanos - report.firstNanos >= minAgeNanos + GATHERING_NANOS)) {
+    if (isGathered(reports, minAgeNanos, nowNanos)) {
       retainResolvable(reports, image);
+      if (!isLocalFault(reports, image, congested)) {
+        // Each exclusion that did not end the congestion makes the next one less promising.
+        long ageNanos = WIDESPREAD_REPORT_AGE_NANOS * (congested ? 2 + exclusions.size() : 1);
+        reports.removeIf(report -> nowNanos - report.firstNanos < ageNanos);
+        if (!isGathered(reports, ageNanos, nowNanos)) {
+          reports.clear();
+        }
+      }
       int limit = Math.max(1, image.nodes().size() / 3);
       while (excludedIds.size() < limit) {
         String nodeId = chooseNode(reports, image, excludedIds, nowNanos);
@@ -113,6 +134,37 @@ final class Suspicions {
       }
     }
     return excludedIds.stream().filter(responsiveIds::contains).toList();
+  }
+
+  private static boolean isGathered(List<Report> reports, long minAgeNanos, long nowNanos) {
+    return reports.stream()
+        .anyMatch(report -> nowNanos - report.firstNanos >= minAgeNanos + GATHERING_NANOS);
+  }
+
+  /**
+   * Returns whether a few nodes or one zone explain {@code reports}. Congestion stalls one link
+   * after another, so while it lasts the recently excluded nodes count among those few.
+   */
+  private boolean isLocalFault(List<Report> reports, ClusterImage image, boolean congested) {
+    List<Report> unresolved = new ArrayList<>(reports);
+    for (int nodeCount = congested ? exclusions.size() : 0;
+        nodeCount < MAX_LOCAL_FAULT_NODE_COUNT && !unresolved.isEmpty();
+        nodeCount++) {
+      String nodeId = findMostReportedNode(unresolved);
+      unresolved.removeIf(report -> report.involves(nodeId));
+    }
+    return unresolved.isEmpty() || (!congested && haveCommonZone(reports, image.nodes()));
+  }
+
+  private static boolean haveCommonZone(List<Report> reports, Map<String, NodeInfo> nodes) {
+    Set<String> zones = new HashSet<>(nodes.values().stream().map(NodeInfo::zone).toList());
+    for (Report report : reports) {
+      zones.retainAll(
+          List.of(
+              Objects.requireNonNull(nodes.get(report.primary)).zone(),
+              Objects.requireNonNull(nodes.get(report.suspect)).zone()));
+    }
+    return !zones.isEmpty();
   }
 
   /** Keeps the reports about members that the primary's shards can commit without. */
@@ -140,25 +192,28 @@ final class Suspicions {
   }
 
   /** Returns the node in the most reports, preferring a suspect to its accuser. */
-  private static @Nullable String chooseNode(
-      List<Report> reports, ClusterImage image, Set<String> excludedIds, long nowNanos) {
+  private static String findMostReportedNode(List<Report> reports) {
     Map<String, Set<String>> neighbours = new TreeMap<>();
     Map<String, Integer> accuserCounts = new HashMap<>();
-    long longestNanos = 0;
     for (Report report : reports) {
       neighbours.computeIfAbsent(report.primary, _ -> new HashSet<>()).add(report.suspect);
       neighbours.computeIfAbsent(report.suspect, _ -> new HashSet<>()).add(report.primary);
       accuserCounts.merge(report.suspect, 1, Integer::sum);
-      longestNanos = Math.max(longestNanos, nowNanos - report.firstNanos);
     }
+    return Collections.max(
+        neighbours.keySet(),
+        Comparator.comparingInt((String id) -> neighbours.getOrDefault(id, Set.of()).size())
+            .thenComparingInt(id -> accuserCounts.getOrDefault(id, 0)));
+  }
+
+  private static @Nullable String chooseNode(
+      List<Report> reports, ClusterImage image, Set<String> excludedIds, long nowNanos) {
+    long longestNanos =
+        reports.stream().mapToLong(report -> nowNanos - report.firstNanos).max().orElse(0);
     if (longestNanos < GATHERING_NANOS) {
       return null;
     }
-    String nodeId =
-        Collections.max(
-            neighbours.keySet(),
-            Comparator.comparingInt((String id) -> neighbours.getOrDefault(id, Set.of()).size())
-                .thenComparingInt(id -> accuserCounts.getOrDefault(id, 0)));
+    String nodeId = findMostReportedNode(reports);
     boolean spared =
         longestNanos < INDISPENSABLE_GRACE_NANOS && isIndispensable(nodeId, image, excludedIds);
     return spared ? null : nodeId;
