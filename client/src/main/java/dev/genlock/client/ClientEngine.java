@@ -174,6 +174,11 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
   }
 
   @Override
+  public boolean isCongested() {
+    return reads.isCongested();
+  }
+
+  @Override
   public void onSubscribed() {
     routes.resolveAll();
     List<CompletableFuture<Void>> waiters = new ArrayList<>(connectionWaiters);

@@ -14,16 +14,16 @@ final class HedgePolicy {
   private static final int MAX_CREDITS = 100 * CREDITS_PER_TOKEN;
 
   /** Lets a client whose few calls all fail keep retrying, 20 times a second. */
-  private static final long NANOS_PER_CREDIT = 5_000_000L;
+  private static final long FREE_RETRY_INTERVAL_NANOS = 50_000_000L;
 
   private final long maxDelayNanos;
   private long percentileNanos = MIN_DELAY_NANOS / 2;
   private long credits = MAX_CREDITS;
-  private long refilledAtNanos;
+  private long freeRetryNanos;
 
   HedgePolicy(long readTimeoutNanos, long nowNanos) {
     maxDelayNanos = Math.max(MIN_DELAY_NANOS, readTimeoutNanos / 4);
-    refilledAtNanos = nowNanos;
+    freeRetryNanos = nowNanos;
   }
 
   long getDelayNanos(int rowCount) {
@@ -46,10 +46,19 @@ final class HedgePolicy {
     credits = Math.min(MAX_CREDITS, credits + 1);
   }
 
-  boolean hasToken(long nowNanos) {
-    long earnedCredits = Math.max(0, (nowNanos - refilledAtNanos) / NANOS_PER_CREDIT);
-    refilledAtNanos += earnedCredits * NANOS_PER_CREDIT;
-    credits = Math.min(MAX_CREDITS, credits + earnedCredits);
+  /** Returns whether a call that has backed off may be sent again, and charges for it. */
+  boolean tryAcquireRetry(long nowNanos) {
+    if (nowNanos - freeRetryNanos >= FREE_RETRY_INTERVAL_NANOS) {
+      freeRetryNanos = nowNanos;
+    } else if (hasToken()) {
+      spendToken();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  boolean hasToken() {
     return credits >= CREDITS_PER_TOKEN;
   }
 

@@ -35,6 +35,9 @@ final class HomeSubscription {
 
     /** Called when a new home is ready, or updates from the current one were missed. */
     void onSubscribed();
+
+    /** Returns whether the replies of most nodes are slow. */
+    boolean isCongested();
   }
 
   private final ClientContext context;
@@ -201,6 +204,13 @@ final class HomeSubscription {
               }
               if (replyType.isInstance(reply)) {
                 onReply.accept(replyType.cast(reply));
+              } else if (body instanceof ClientRequest.Ping
+                  && reply instanceof ClientReply.Failure failure
+                  && failure.code() == ErrorCode.TIMEOUT
+                  && timeoutNanos == PING_TIMEOUT_NANOS
+                  && listener.isCongested()) {
+                // Another home would be as slow, and would have to send the whole topology.
+                send(body, MAX_SUBSCRIBE_TIMEOUT_NANOS, replyType, onReply);
               } else {
                 failOver(reply instanceof ClientReply.Failure f ? f.message() : reply.toString());
               }

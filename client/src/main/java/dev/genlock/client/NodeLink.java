@@ -59,6 +59,7 @@ final class NodeLink {
   private static final long MIN_RECONNECT_NANOS = 20_000_000L;
   private static final long MAX_RECONNECT_NANOS = 500_000_000L;
   private static final long MIN_PROBE_INTERVAL_NANOS = 100_000_000L;
+  private static final long MAX_PROBE_INTERVAL_NANOS = 4_000_000_000L;
   private static final long PROBE_TIMEOUT_NANOS = 3_000_000_000L;
   private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
 
@@ -106,6 +107,8 @@ final class NodeLink {
   private boolean live = true;
   private boolean suspect;
   private long probedAtNanos;
+  private long probeIntervalNanos;
+  private boolean probing;
   private int closeCount;
   private long reconnectAtNanos;
   private long holdNanos = MIN_HOLD_NANOS;
@@ -181,9 +184,8 @@ final class NodeLink {
 
   /** Records that the node refused a read, and asks it when it serves again. */
   void markRefusing(long nowNanos) {
-    boolean probeDue = !suspect || nowNanos - probedAtNanos >= MIN_PROBE_INTERVAL_NANOS;
     markSilent(nowNanos);
-    if (probeDue && connection != null) {
+    if (connection != null) {
       sendProbe(nowNanos);
     }
   }
@@ -203,6 +205,7 @@ final class NodeLink {
       suspect = false;
       hedgesPrepaid = false;
       closeCount = 0;
+      probeIntervalNanos = 0;
       heldUntilNanos = lastReceivedNanos + holdNanos;
     }
   }
@@ -222,13 +225,21 @@ final class NodeLink {
     return connection != null;
   }
 
+  /** Sends one probe at a time, with back-off, because every client probes an overloaded node. */
   private void sendProbe(long nowNanos) {
+    if (probing || nowNanos - probedAtNanos < probeIntervalNanos) {
+      return;
+    }
+    probing = true;
+    probeIntervalNanos =
+        Math.min(
+            MAX_PROBE_INTERVAL_NANOS, Math.max(MIN_PROBE_INTERVAL_NANOS, 3 * probeIntervalNanos));
     probedAtNanos = nowNanos;
     sendRequest(
         new ClientRequest.Ping(),
         PROBE_TIMEOUT_NANOS,
         reply -> {
-
+          probing = false;
           // The handler has already counted a Pong as a sign of health.
           if (reply instanceof ClientReply.Failure failure
               && failure.code() == ErrorCode.TIMEOUT

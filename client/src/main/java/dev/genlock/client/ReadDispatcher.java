@@ -163,7 +163,8 @@ final class ReadDispatcher {
   }
 
   private void sendLookups(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos) {
-    boolean skipsPending = pendingKeys.maySkipPendingKeys(call);
+    // In an overload, hot keys stay pending, and their reads would saturate the primaries.
+    boolean skipsPending = !admission.isShedding() && pendingKeys.maySkipPendingKeys(call);
     if (call.rowOffsets.length <= MAX_ROWS_PER_FRAME) {
       sendAttempt(new ReadAttempt(call, link, lookups, skipsPending, nowNanos));
       return;
@@ -222,6 +223,7 @@ final class ReadDispatcher {
     long leaseMicros = LittleEndian.getInt(frame, offset + ReadFrames.REPLY_LEASE_OFFSET);
     long leaseEndNanos = attempt.sentNanos + leaseMicros * LEASE_NANOS_PER_MICRO;
     if (arrivalNanos - leaseEndNanos >= 0) {
+      recordFailedRoundTrip(attempt);
       retry(attempt, "the reply arrived after its lease had ended");
       return;
     }
@@ -263,6 +265,17 @@ final class ReadDispatcher {
     if (call.missingLookupCount == 0) {
       finishRound(call);
     }
+  }
+
+  /** Congestion can delay the nodes' leases too, and then no read succeeds that could reveal it. */
+  private void recordFailedRoundTrip(ReadAttempt attempt) {
+    long arrivalNanos = attempt.link.getLastReceivedNanos();
+    admission.recordRoundTrip(
+        arrivalNanos - attempt.sentNanos, attempt.call.rowOffsets.length, arrivalNanos);
+  }
+
+  boolean isCongested() {
+    return admission.isCongested(loop.getNanoTime());
   }
 
   private void resendPendingKeys(ReadAttempt attempt, long nowNanos) {
@@ -322,12 +335,15 @@ final class ReadDispatcher {
         }
       }
       case LEASE_EXPIRED, NOT_READER -> {
+        if (code == ErrorCode.LEASE_EXPIRED) {
+          recordFailedRoundTrip(attempt);
+        }
         call.readCountAtLeaseRefusal = readCount;
         link.markRefusing(link.getLastReceivedNanos());
         retry(attempt, reason);
       }
       case OVERLOADED -> {
-        if (hedgePolicy.hasToken(link.getLastReceivedNanos())) {
+        if (hedgePolicy.hasToken()) {
           hedgePolicy.spendToken();
           retry(attempt, reason);
         } else {
@@ -335,6 +351,9 @@ final class ReadDispatcher {
         }
       }
       default -> {
+        if (code == ErrorCode.UNAVAILABLE) {
+          admission.recordStalledCommit();
+        }
         if (code.isRetryable()) {
           retry(attempt, reason);
         } else {
@@ -441,12 +460,8 @@ final class ReadDispatcher {
     }
     // The budget is too small for all the calls that a short loss of every lease leaves waiting.
     boolean free = !call.usedFreeRetry && readCount > call.readCountAtLeaseRefusal;
-    if (free || hedgePolicy.hasToken(nowNanos)) {
-      if (free) {
-        call.usedFreeRetry = true;
-      } else {
-        hedgePolicy.spendToken();
-      }
+    if (free || hedgePolicy.tryAcquireRetry(nowNanos)) {
+      call.usedFreeRetry |= free;
       call.triedLinks = null;
       resend(call, missing, NodeLink.SUSPECT, nowNanos);
     } else {
@@ -500,8 +515,9 @@ final class ReadDispatcher {
     if (link.getLastReceivedNanos() - attempt.sentNanos <= 0) {
       link.markSilent(nowNanos);
     }
+    boolean mayPay = hedgePolicy.hasToken() && !admission.isCongested(nowNanos);
     // One token pays for all the reads that a silent node holds: it is sent no more.
-    if (link.isSuspect() && !link.hedgesPrepaid && hedgePolicy.hasToken(nowNanos)) {
+    if (link.isSuspect() && !link.hedgesPrepaid && mayPay) {
       hedgePolicy.spendToken();
       link.hedgesPrepaid = true;
     }
@@ -509,7 +525,7 @@ final class ReadDispatcher {
     boolean forced =
         ageNanos >> call.forcedHedgeCount >= Math.max(MIN_FORCED_HEDGE_NANOS, 4 * delayNanos);
     boolean free = link.hedgesPrepaid || (forced && link.isSuspect());
-    if (!free && !hedgePolicy.hasToken(nowNanos)) {
+    if (!free && !mayPay) {
       return;
     }
     call.markTried(link);

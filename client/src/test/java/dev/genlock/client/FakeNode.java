@@ -39,6 +39,8 @@ final class FakeNode {
   ByteBuffer pendingKey;
 
   ErrorCode readRefusal;
+  boolean refusesPings;
+  int refusedPingCount;
   int leaseMillis = 3000;
   long epochLag;
 
@@ -219,6 +221,9 @@ final class FakeNode {
       if (body instanceof ClientRequest.Subscribe) {
         updateEpoch = cluster.epoch;
         return cluster.createUpdate(0, routeKeys);
+      } else if (body instanceof ClientRequest.Ping && refusesPings) {
+        refusedPingCount++;
+        return new ClientReply.Failure(ErrorCode.LEASE_EXPIRED, "no lease", cluster.epoch);
       } else if (body instanceof ClientRequest.Ping) {
         return new ClientReply.Pong(
             Math.min(cluster.epoch, isolatedAtEpoch), updateEpoch, getClusterTimeMicros());

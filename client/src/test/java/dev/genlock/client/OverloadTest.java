@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +15,8 @@ import org.junit.jupiter.api.Test;
  * One node, which answers 2 reads per millisecond of virtual time, is the reader of every shard.
  */
 class OverloadTest extends ClientFixture {
-  private FeatureReader reader;
+  private final List<FeatureReader> readers = new ArrayList<>();
+  private int offeredCount;
 
   /** The latency in milliseconds of each successful read, and the error of each other one. */
   private record Outcomes(List<Long> latencies, List<Throwable> errors) {}
@@ -23,7 +25,7 @@ class OverloadTest extends ClientFixture {
   void openReaderOfOneNode() {
     List.copyOf(cluster.shards.keySet()).forEach(shardId -> cluster.setReaders(shardId, "a"));
     getNode("a").serviceNanos = 500_000;
-    reader = openReader();
+    readers.add(openReader());
   }
 
   private Outcomes offerReads(int readsPerMilli, int millis) {
@@ -32,7 +34,8 @@ class OverloadTest extends ClientFixture {
       long startNanos = loop.getNanoTime();
       for (int i = 0; i < readsPerMilli; i++) {
         CompletableFuture<FeatureVector> unused =
-            reader
+            readers
+                .get(offeredCount++ % readers.size())
                 .getVectorAsync(KEYS)
                 .whenComplete(
                     (vector, error) -> {
@@ -65,6 +68,25 @@ class OverloadTest extends ClientFixture {
   }
 
   @Test
+  void manyClientsWithFewReadsEachShedTheExcess() {
+    while (readers.size() < 100) {
+      connect();
+      readers.add(openReader());
+    }
+
+    offerReads(4, 10_000);
+    getNode("a").readCount = 0;
+    Outcomes overloaded = offerReads(4, 10_000);
+    offerReads(1, 2000);
+    Outcomes recovered = offerReads(1, 500);
+    loop.runForMillis(3000);
+
+    assertThat(overloaded.latencies.size()).isGreaterThan(2 * 10_000 * 90 / 100);
+    assertThat(Collections.max(overloaded.latencies)).isLessThan(500);
+    assertThat(recovered.latencies).hasSize(500).allMatch(millis -> millis < 2);
+  }
+
+  @Test
   void delaysABurstWithoutShedding() {
     Outcomes outcomes = offerReads(4, 700);
     loop.runForMillis(3000);
@@ -86,7 +108,7 @@ class OverloadTest extends ClientFixture {
   @Test
   void closingFailsTheWaitingReads() {
     offerReads(6, 500);
-    CompletableFuture<FeatureVector> waiting = reader.getVectorAsync(KEYS);
+    CompletableFuture<FeatureVector> waiting = readers.get(0).getVectorAsync(KEYS);
     loop.runForMillis(1);
 
     loop.execute(client::close);

@@ -105,6 +105,22 @@ class ReadRoutingTest extends ClientFixture {
   }
 
   @Test
+  void probesANodeWithoutALeaseAtGrowingIntervals() {
+    FeatureReader reader = openReader();
+    FakeNode node = getNode(findHome().id.equals("c") ? "d" : "c");
+    cluster.setReaders(3, node.id);
+    cluster.publish();
+    loop.runForMillis(10);
+    node.readRefusal = ErrorCode.LEASE_EXPIRED;
+    node.refusesPings = true;
+
+    awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.UNAVAILABLE);
+    loop.runForMillis(18_000);
+
+    assertThat(node.refusedPingCount).isBetween(5, 10);
+  }
+
+  @Test
   void sendsLittleToANodeThatIsConsistentlySlow() {
     FeatureReader reader = openReader();
     getNode("c").replyDelayMillis = 20;

@@ -2,8 +2,8 @@ package dev.genlock.client;
 
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.Comparator;
-import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -17,9 +17,8 @@ final class VirtualLoop implements EventLoop {
 
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private final TreeSet<Task> tasks =
+      new TreeSet<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private final Random random = new Random(7);
   private long elapsedNanos;
   private long nextSequence;
@@ -71,7 +70,7 @@ final class VirtualLoop implements EventLoop {
 
   void runForMillis(long millis) {
     long endNanos = elapsedNanos + millis * 1_000_000;
-    while (!tasks.isEmpty() && tasks.peek().dueNanos <= endNanos) {
+    while (!tasks.isEmpty() && tasks.first().dueNanos <= endNanos) {
       runNextTask();
     }
     elapsedNanos = endNanos;
@@ -90,7 +89,7 @@ final class VirtualLoop implements EventLoop {
   }
 
   private void runNextTask() {
-    Task task = tasks.remove();
+    Task task = tasks.pollFirst();
     elapsedNanos = task.dueNanos;
     running = true;
     try {
