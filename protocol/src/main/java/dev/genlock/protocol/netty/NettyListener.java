@@ -13,6 +13,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
@@ -68,6 +69,11 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
     NettyListener listener = new NettyListener(serverChannel, policy, loops, createHandler);
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    // A busy loop that accepts few connections per pass finds only ones that have timed out.
+    serverChannel
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG));
     serverChannel.pipeline().addLast(listener);
     ChannelFuture result =
         loops.get(0).getExecutor().register(serverChannel).awaitUninterruptibly();

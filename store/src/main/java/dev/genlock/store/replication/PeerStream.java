@@ -25,6 +25,7 @@ final class PeerStream {
   private static final int PROBE_TICKS = 3;
   private static final int CHUNK_RETRY_TICKS = 10;
   private static final int ABANDON_TICKS = 60;
+  private static final int MAX_RESEND_BACKOFF_TICKS = 20;
 
   private final Roster.Reader peer;
   private final long term;
@@ -43,6 +44,12 @@ final class PeerStream {
   private long sentTerm;
   private long sentDecisionIndex;
   private int silentTicks;
+
+  /** The index of the last rejection that led to a resend, and the back-off for repeating that. */
+  private long rejectedIndex = UNKNOWN_INDEX;
+
+  private int resendBackoffTicks;
+  private int remainingBackoffTicks;
   private boolean readingDisk;
   private boolean closed;
   private @Nullable Snapshot snapshot;
@@ -146,6 +153,7 @@ final class PeerStream {
     if (ack.replicaId() > replicaId) {
       replicaId = ack.replicaId();
       hasDisk = ack.hasDisk();
+      rejectedIndex = UNKNOWN_INDEX;
       matchIndex = UNKNOWN_INDEX;
       endSnapshot();
     }
@@ -163,7 +171,7 @@ final class PeerStream {
         onReachedTail.run();
       }
       sendNewEntries();
-    } else if (!isBusy()) {
+    } else if (!isBusy() && tryStartResend(ack.index())) {
       if (matchIndex < log.getCommitIndex()) {
         matchIndex = UNKNOWN_INDEX;
       }
@@ -194,6 +202,7 @@ final class PeerStream {
   }
 
   void tick() {
+    remainingBackoffTicks = Math.max(0, remainingBackoffTicks - 1);
     if (snapshot == null && matchIndex >= sentIndex) {
       sendNewEntries();
       return;
@@ -217,6 +226,19 @@ final class PeerStream {
   void close() {
     closed = true;
     endSnapshot();
+  }
+
+  /** A congested link holds many probes, and their rejections must not each repeat the entries. */
+  private boolean tryStartResend(long index) {
+    if (index != rejectedIndex) {
+      rejectedIndex = index;
+      resendBackoffTicks = 1;
+    } else if (remainingBackoffTicks > 0) {
+      return false;
+    }
+    resendBackoffTicks = Math.min(MAX_RESEND_BACKOFF_TICKS, 2 * resendBackoffTicks);
+    remainingBackoffTicks = resendBackoffTicks;
+    return true;
   }
 
   private boolean isBusy() {
@@ -286,6 +308,7 @@ final class PeerStream {
 
   /** If no transfer is free, the next probe is rejected and leads here again. */
   private void startSnapshot() {
+    rejectedIndex = UNKNOWN_INDEX;
     sentIndex = log.getCommitIndex();
     sentTerm = log.getCommitTerm();
     if (matchIndex >= sentIndex || !context.tryStartTransfer()) {

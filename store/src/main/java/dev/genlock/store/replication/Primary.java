@@ -47,6 +47,7 @@ public final class Primary {
   private static final int JOINER_BACKOFF_TICKS = 20;
   private static final int PROPOSAL_RETRY_TICKS = 4;
   private static final int HANDOVER_DELAY_TICKS = 20;
+  private static final int JOIN_BATCH_TICKS = 20;
   private static final int CONFIRMATION_TIMEOUT_TICKS = 4;
 
   /** The primary needs one witness and a reader needs all, so two tolerate any single failure. */
@@ -431,6 +432,14 @@ public final class Primary {
     }
   }
 
+  /** Caches that join together share a roster change, because every node and client receives it. */
+  private boolean waitsForMoreJoiners(List<RosterChange.Joiner> readyJoiners) {
+    return tickCount - rosterTick < JOIN_BATCH_TICKS
+        && !readyJoiners.isEmpty()
+        && readyJoiners.stream().noneMatch(RosterChange.Joiner::hasDisk)
+        && readyJoiners.size() < streams.values().stream().filter(this::isJoiner).count();
+  }
+
   private void proposeRoster() {
     // The registry rejects the proposals of a primary that is no live reader, each in a new epoch.
     ClusterImage image = context.session.getImage();
@@ -454,6 +463,10 @@ public final class Primary {
                 new RosterChange.Joiner(stream.getPeer(), node.diskId(), stream.hasDisk()));
           }
         });
+    if (waitsForMoreJoiners(readyJoiners)) {
+      isRosterSettled = false;
+      return;
+    }
     boolean mayHandOver = tickCount - rosterTick >= HANDOVER_DELAY_TICKS;
     proposal = RosterChange.propose(roster, image::isLive, readyJoiners, mayHandOver);
     isRosterSettled = proposal == null && mayHandOver && readyJoiners.isEmpty();

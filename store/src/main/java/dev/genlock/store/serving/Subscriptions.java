@@ -18,6 +18,7 @@ import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.serving.ShardLocation;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.store.lease.RegistrySession;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -196,7 +197,8 @@ final class Subscriptions {
     if (!(topology.nodes().isEmpty()
         && topology.keyspaces().isEmpty()
         && topology.shards().isEmpty())) {
-      clients.forEach(client -> sendUpdate(client, topology, true));
+      Map<Long, byte[]> framesByFromEpoch = new HashMap<>();
+      clients.forEach(client -> sendTopology(client, topology, framesByFromEpoch));
     }
     if (!hasScheduledTask && !outdatedClients.isEmpty()) {
       loop.schedule(0, this::updateOutdatedClients);
@@ -208,21 +210,38 @@ final class Subscriptions {
     for (int count = 0; count < ROUTES_PER_TASK && !outdatedClients.isEmpty(); ) {
       ClientConnection client = outdatedClients.removeFirst();
       count += client.subscription.outdatedKeys.size();
-      sendUpdate(client, topology, false);
+      sendOutdatedRoutes(client, topology);
     }
     if (!outdatedClients.isEmpty()) {
       loop.schedule(0, this::updateOutdatedClients);
     }
   }
 
-  private void sendUpdate(
-      ClientConnection client, ClientReply.Update topology, boolean topologyChanged) {
+  /** Clients share the encoded frame, which after a failure names the readers of every shard. */
+  private void sendTopology(
+      ClientConnection client, ClientReply.Update topology, Map<Long, byte[]> framesByFromEpoch) {
     Subscription subscription = client.subscription;
-    List<RouteState> routes = refreshRoutes(subscription);
-    if (subscription.updateEpoch != 0 && (topologyChanged || !routes.isEmpty())) {
-      client.send(new ClientReply(0, withRoutes(topology, subscription.updateEpoch, routes)));
+    if (!sendOutdatedRoutes(client, topology) && subscription.updateEpoch != 0) {
+      client.sendFrame(
+          framesByFromEpoch.computeIfAbsent(
+              subscription.updateEpoch,
+              fromEpoch ->
+                  MessageCodec.encodeFrame(
+                      new ClientReply(0, withRoutes(topology, fromEpoch, List.of())))));
       subscription.updateEpoch = topology.epoch();
     }
+  }
+
+  /** Returns whether it sent an update, which includes {@code topology}. */
+  private boolean sendOutdatedRoutes(ClientConnection client, ClientReply.Update topology) {
+    Subscription subscription = client.subscription;
+    List<RouteState> routes = refreshRoutes(subscription);
+    if (subscription.updateEpoch == 0 || routes.isEmpty()) {
+      return false;
+    }
+    client.send(new ClientReply(0, withRoutes(topology, subscription.updateEpoch, routes)));
+    subscription.updateEpoch = topology.epoch();
+    return true;
   }
 
   private void add(ClientConnection client) {
