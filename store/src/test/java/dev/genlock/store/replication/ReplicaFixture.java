@@ -33,6 +33,7 @@ final class ReplicaFixture implements AutoCloseable {
   static final int SHARD_ID = 1;
   static final List<String> VOTER_IDS = List.of("a", "b", "c");
   static final String CACHE_ID = "d";
+  static final String SECOND_CACHE_ID = "e";
 
   private static final long INCARNATION = 1;
   private static final Address REGISTRY_ADDRESS = new Address("registry", 1);
@@ -188,7 +189,7 @@ final class ReplicaFixture implements AutoCloseable {
 
   private static ImageDelta createImage() {
     List<NodeInfo> nodes = new ArrayList<>();
-    for (String id : List.of("a", "b", "c", CACHE_ID)) {
+    for (String id : List.of("a", "b", "c", CACHE_ID, SECOND_CACHE_ID)) {
       Address address = new Address(id, 1);
       nodes.add(new NodeInfo(id, INCARNATION, "disk", "zone", address, address, 1, true, false));
     }
