@@ -96,3 +96,5 @@ All by switching one cluster between windows.
 | Peer frames are written one loop pass earlier | `hot-key.yaml`, 600,000 vectors/s, 9 rounds | 6.6, 7.1 | |
 | A client sends 1/32 or 1/256 of its keys to their primary when they are pending, instead of 1/8 | The same | 6.6, 8.8 and 8.2 | |
 | Deferred reads and their replies change loops in batches | The same, 14 rounds | 5.0, 5.8 | I had blamed one wake-up per reply. |
+| A backfill's share grows quadratically, with a smaller burst; and the same from half the share | Dense, 630,000 customers, 1,400,000 vectors/s, a customer backfill in each window of 6 s | 2.7, 2.5 and 2.8 | Backfills took up to twice as long. |
+| Shorter slices, `SCHED_BATCH` or nice -10 for the clients' loops; shorter slices for the read loops | Dense, 1,300,000 vectors/s, a definition change each second, 9 rounds | 5.3 and 6.1, 3.7 to 8.3 | Within the noise |
