@@ -50,6 +50,8 @@ the first peer message. In a new cluster that message comes while the first defi
 
 ### Rows in flight: not fixed
 
+This was fixed later; see [witnessed-commit.md](witnessed-commit.md).
+
 When a primary fails, the rows of its uncommitted entry stay unreadable until it is fenced, about 1.2 s. The other readers cannot return the
 old row, because the primary may have committed and served the new one. They cannot return the new row, because the primary may still serve
 the old one under its lease.

@@ -79,7 +79,7 @@ One read loop, 500,000 vectors/s, no mass promotion, on a busy machine (load ave
 
 - **io_uring** showed no gain, so epoll stays.
 - **Caches** cost the protocol loops 0.7 CPUs (2.4 against 1.7) and raise write latency, but cut the messages by a third or more.
-- **Majority reads** double the messages. The variant neither compares nor repairs the copies, so it is a lower bound. It was not run under failure.
+- **Majority reads** double the messages. The variant neither compares nor repairs the copies, so it is a lower bound. [witnessed-commit.md](witnessed-commit.md) has its runs under failure.
 - **G1** with its default pause goal paused for up to 177 ms at a load average of 70. With the 5 ms goal it had the best run above. One
   noisy run did not justify replacing ZGC, but it is the first thing to repeat.
 - **Low compiler priority with a pre-touched heap**, on an idle machine: worst-window p99 of 20.7, 21.9 and 99 ms against 23.3, 36.9 and
