@@ -32,6 +32,7 @@ final class ReadAdmission {
   private static final long MIN_THRESHOLD_NANOS = 5_000_000L;
   private static final long NANOS_PER_ROW = 1_000L;
   private static final int MAX_INEFFECTIVE_CUT_COUNT = 5;
+  private static final int IDLE_TIMEOUT_COUNT = 3;
 
   /** A shared queue drains only once most clients have cut their limits, which takes seconds. */
   private static final long MIN_SLOW_PATH_NANOS = 20_000_000_000L;
@@ -87,6 +88,14 @@ final class ReadAdmission {
 
   /** Returns true if {@code call} may start now. Otherwise it is started or shed later. */
   boolean tryAdmit(ReadCall call, long nowNanos) {
+    if (limit != NO_LIMIT && nowNanos - admittedNanos >= IDLE_TIMEOUT_COUNT * timeoutNanos) {
+      // An idle client receives no replies that could end the limit.
+      limit = NO_LIMIT;
+      pacingNanos = 0;
+      shedding = false;
+      wasSlow = false;
+      startInterval(nowNanos);
+    }
     if (hasCapacity(nowNanos) && queue.isEmpty()) {
       markAdmitted(call, nowNanos);
       return true;
@@ -227,6 +236,10 @@ final class ReadAdmission {
       thresholdNanos = Math.max(baseThresholdNanos, thresholdNanos / 2);
     }
     wasSlow = isSlow;
+    startInterval(nowNanos);
+  }
+
+  private void startInterval(long nowNanos) {
     intervalStartNanos = nowNanos;
     replyCount = 0;
     slowReplyCount = 0;

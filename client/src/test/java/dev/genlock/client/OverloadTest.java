@@ -87,6 +87,25 @@ class OverloadTest extends ClientFixture {
   }
 
   @Test
+  void clientThatWasIdleSinceAnOverloadShedsNothing() {
+    while (readers.size() < 100) {
+      connect();
+      readers.add(openReader());
+    }
+    offerReads(4, 10_000);
+    loop.runForMillis(30_000);
+
+    for (FeatureReader reader : List.copyOf(readers)) {
+      readers.clear();
+      readers.add(reader);
+      Outcomes outcomes = offerReads(1, 500);
+      loop.runForMillis(200);
+
+      assertThat(outcomes.latencies.size()).isEqualTo(500);
+    }
+  }
+
+  @Test
   void delaysABurstWithoutShedding() {
     Outcomes outcomes = offerReads(4, 700);
     loop.runForMillis(3000);
