@@ -116,3 +116,21 @@ neither system passed. It should be repeated on a steady host.
 
 Ranking is limited by the load process at 3 to 4 µs per candidate. Before the checker was made strict again it took 2.0 to 2.7 µs, and the servers answered
 6,900,000 candidates/s at two-thirds scale, far outside the latency limit.
+
+## Later: fewer cache lines per lookup
+
+[Sharing CPUs](cpu-sharing.md) explains most of the failed windows above, and corrects two conclusions: pinning and nice -10 do help. One shard per node is now the default
+on six nodes. These changes to the work per vector came with it. The shares are of one profile each, at two-thirds scale and 1,100,000 vectors/s.
+
+| Change | Before | After |
+|---|---|---|
+| One array per shard describes its tables, index directories are off the heap, and the copy uses the record that the prefetch found | Read loops: 4.6 µs per vector, 12% of it in `findTable` and `findSegment` | 4.1 µs, with a larger share in system calls |
+| The number decoder has a loop per type and writes nulls afterwards, and the checker builds no expected string | Load process: 9.6 µs | 9.4 µs, within the noise |
+| A client's table of attempts shrinks after a burst, also while it is never empty | Its scan took 4.0% of the client | 0.8% |
+| A node that reads all keys is chosen without a set cover | 2.8% | 1.0% |
+| The checker compares a ranking call's shared rows with saved values | 3.6 µs per candidate, on another day | 2.2 µs, with the decoder's change |
+
+I had left the array unbuilt because its entry must be read after the pending check. Both now happen in one loop inside the reader's epoch, and
+`LookupBatchTest` races a reader against growing indexes.
+
+The client's profile is flat after this: checking 28%, decoding 12%, starting a read 10%, system calls 9%, taking the rows out of the reply 7%.
