@@ -40,6 +40,14 @@ The 8 CPUs were shared with builds and other clusters, **so the runs without a f
 No answer was wrong. Without a fault p99 was higher in all three pairs. The next table does not repeat that, but a read of a decided row does now
 depend on two protocol loops, which hurts most when they wait for a CPU.
 
+A second series, with `--fault kill,pause`, was meant for quiet CPUs, but other test clusters started on them (load average 53 on 32 CPUs). The clients of both
+builds shed reads with `OVERLOADED`; only the old build had timeouts. That CPU contention caused the shedding is an inference.
+
+| | Before: p99, ms | Before: success | After: p99, ms | After: success |
+|---|---|---|---|---|
+| Kill | infinite, infinite, infinite | 90.47, 91.2, 86.66% | 155, 362, infinite | 100, 100, 93.92% |
+| Pause | infinite, infinite, infinite | 86.09, 98.17, 96.03% | 65, infinite, 108 | 100, 96.34, 100% |
+
 ## Cost without faults
 
 `small-hot-key.yaml` with 100,000 customers, 5,000 vectors/s, 20,000 rows/s in calls of 100 and no rollouts, in the order of the runs. The machine's other
