@@ -78,3 +78,50 @@ The fast fence assumes that a process marked failed reads nothing, so such a rea
 On 480 overloaded stores the registry evicted about one healthy store a second. Each node beyond three that failed and returned within a minute now adds 0.5 s to the
 timeouts for silence and stalls, up to 2 s. The cost: for a minute after a zone returns, a silent failure stalls writes up to 2 s longer. This is no cure. In an overload of 48
 stores there were still 30 evictions in 90 s.
+
+## Congestion
+
+The overload of 48 stores was reproduced on 15 with 2 cores, 900 clients and a cap of 12 Mbit/s per store. Each version ran once: 60 s at 45,000 vectors/s, then 30 s at 6,000, with
+2,000 rows/s throughout. Pairs are the two halves of the overload. The later versions also have the witnessed commit.
+
+| Version | Evictions | Answered vectors/s | Saved rows/s | Messages per answer | Afterwards |
+|---|---:|---|---|---|---|
+| fe7cf5d | 68 | 1,600; 2,700 | 0; 0 | 77; 25 | 36% of the reads, no writes |
+| Changes 1 to 8 | 7 | 12,000; 15,500 | 107; 7 | 1.8; 1.8 | Everything |
+| Changes 1 to 9 | 7 | 9,200; 18,300 | 133; 2,047 | 1.2; 1.2 | Everything |
+
+I expected the detector to be the defect. It was one of several loops that each turned delay into more traffic. Only change 9 was measured by itself on machines.
+
+| | Cause | Change | Evidence by itself |
+|---|---|---|---|
+| 1 | Any stall report led to an exclusion, up to a third of the nodes at a time. | Widespread reports count only after 10 s or more. | `CongestionTest`: a stall of all links evicted 12 of 24 nodes, now none |
+| 2 | Timeouts rose only after four evictions. | They rise when delays end by themselves in several zones. | The same class: late heartbeats evicted 6, now none |
+| 3 | A client's limit was at least 16 reads, which a quiet client never reaches, and cuts that did not help at once were undone. | The limit halves down to 1, and is kept while no replies arrive. | `OverloadTest`, 100 clients at twice the capacity: no read succeeded, then 99% of the capacity |
+| 4 | Every client earned 20 hedges a second, whatever its rate. | Only retries get those, and a congested client pays for no hedge. | None |
+| 5 | Every client probed every suspect node 2 to 10 times a second, and changed its home after a ping of 1 s. | Probes back off to 4 s; a congested client keeps its home. | None |
+| 6 | Each rejection of a queued probe made the primary resend its entries, up to 512 KiB. | Resends back off. | `PrimaryTrafficTest`: one resend for 20 rejections |
+| 7 | A busy loop accepted about 120 connections a second. Its backlog of 4,096 overflowed, and clients give up after 3 s. | It accepts the whole backlog in a pass. | On 24 stores with 1 core, 7.5% of the reads failed for 3 minutes at any rate. Not run again, and no test. |
+| 8 | Each joining cache was a roster change, encoded again for each client. | Caches share a change, and clients a frame. | See below |
+| 9 | One read in flight per client still saturated some stores, and pending hot keys all went to their primaries. | A shedding client paces its calls, cuts at a sixteenth of slow replies, counts stalled commits, and leaves pending keys with their readers. | The table above |
+
+Wrong guesses:
+
+- "A congested link makes progress, so its report never lasts 10 s." With 5,000 rows/s under caps of 8 and 4 Mbit/s, the links stayed full after the clients had shed nearly all reads. There
+  were 30 evictions, against 46 before, and under 10% of the reads succeeded. The required age now grows with each exclusion. That case was not run again, and nothing sheds writes.
+- Lifting the limit at the first timely interval made 100 clients oscillate, with latencies of 1.1 s. It now lasts for a timeout after the last cut.
+- A delay between calls of up to 500 ms that fell by an eighth still shed 9% of the reads 2 s after the overload.
+
+Five of the remaining seven evictions were for silence or a closed connection. Heartbeats share the saturated link, and after 3 s the node's lease has ended anyway.
+
+### A zone returns
+
+Five of the 15 stores were cut off for 20 s at 15,000 vectors/s. **The failed reads of the large run did not reproduce**, but the return was again worse than the loss.
+
+| Version | p99 of the loss's 5 s window | Of the return's | Roster proposals, about |
+|---|---:|---:|---:|
+| fe7cf5d | 29 ms | 339 ms | 450 |
+| With change 8 | 32 ms | 233 ms | 375 |
+| Also change 6, and 2,000 instead of 5,000 rows/s | 20 ms | 271 ms | 375 |
+
+That gain is within the noise. A loss is one update to each client. A return changes each of the 120 shards about three times, and doubled the bytes that the stores sent in that window, while
+900 clients connected to each returning store. Which of these sets the tail is not established. Not tried: updates that name only the changed readers, and returning the nodes one at a time.

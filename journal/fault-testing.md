@@ -152,3 +152,11 @@ for. `tools/check-mutations` did not run; its 21 mutations still match the sourc
 Afterwards, on the same product code and not independently, `genlock verify --secure --faults full_registry_disk --duration 60` had no violation in 151,867
 calls. Nine mutations were run and all were caught: `node-lease-check`, `lease-check-order`, `reader-lease-check`, `reader-fence-wait`, `barrier`, `join-wait`,
 `pending-row-query`, `fsync-wait` and `tag-check`.
+
+## Power loss with reused segments
+
+Commit fe7cf5d, on 3 registry and 4 store machines. `genlock bench` wrote 15,000 rows/s with embeddings and checked 4,000 vectors/s, beside the scenario. In 9 minutes the power of one store
+was cut 5 times, of two 3 times, and of all four 8 times. At 42 of the 43 restarts, the last segment had 2 to 61 MiB of old content after its synced end.
+
+Every node started, and none logged a warning or quarantined its data. The history had no violation in 1,018,847 calls, and the benchmark no wrong answer. These machines drop unsynced
+writes in whole 4 KiB blocks, and any sync saves all renames, so torn blocks and a lost rename of a spare were not tested.

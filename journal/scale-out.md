@@ -152,3 +152,26 @@ In the large run I meant to cut the power 20 s before killing the leader, but sc
   and reads needed 1.7 messages each. Clients shed almost nothing: 3,328 of 372,000 failures were `OVERLOADED`. Excluding no
   store while most of them report stalls would be the next thing to try.
 - The return of the zone failed more reads than its loss. I did not trace that; the 15 stores joined all their shards at once.
+
+[Failure detection](failure-detection.md#congestion) continues with both.
+
+## One core again
+
+After the large run, 6, 24 and 96 stores with 1 core had p99 of 30, 44 and 59 ms at 750 vectors/s each, on machines that paused when idle. At 6,000 vectors/s, doubling 6 stores
+had a window at 16.4 ms, and a rolling restart one at 12.4 ms.
+
+## Two cores
+
+`docs/capacity.md` has the figures. Doubling, draining and restarting now keep p99 below 10 ms at twice the rate. The cores and the code changed together, so the
+cause is not isolated; a starting store did keep 1.2 to 1.5 cores busy for 10 s.
+
+I expected two cores to flatten the curve, and they did so only up to 24 stores. Three observations:
+
+- The host takes CPU time from busy machines: 19 to 31% of a 1-core store's, and up to 0.9 of a core from the worst of 96 with 2 cores. A larger cluster has more such machines.
+- At 2,000 vectors/s a store process used 0.2 of a core, and its machine 0.8 to 0.9. The rest is the kernel and the tunnels.
+- Throughput at saturation is not independent of the size either. The machines were equally busy at 197,000 vectors/s each in a cluster of 6, and at 65,000 in one of 96.
+  Equal messages per vector are not equal packets per vector. I did not count the packets per read.
+
+Not tried: keeping each client to one zone, which would cut its connections to a third.
+
+Three runs were lost to load processes that were not ready at their start time. With 2 cores they need about 20 s.
