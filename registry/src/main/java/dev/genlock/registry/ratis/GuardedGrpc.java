@@ -1,10 +1,12 @@
 package dev.genlock.registry.ratis;
 
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -23,6 +25,8 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The gRPC transport of Ratis with an {@link RpcGuard} in both directions. Ratis instantiates it by
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GuardedGrpc implements RpcType {
   private static final String GUARD_KEY = "genlock.guard";
+  private static final Logger LOGGER = LoggerFactory.getLogger(GuardedGrpc.class);
+  private static final long APPENDER_RESTART_DELAY_NANOS = 100_000_000L;
 
   /** Selects this transport in {@code properties}, and returns the parameters that it needs. */
   static Parameters configure(RaftProperties properties, RpcGuard guard) {
@@ -112,6 +118,20 @@ public final class GuardedGrpc implements RpcType {
         @Override
         public GrpcServicesImpl getServerRpc() {
           return unguarded;
+        }
+
+        // In Ratis 3.2.2 an assertion fails if a reply changes the follower's next index while a
+        // request is being built, and a failed appender is never restarted.
+        @Override
+        public void run() throws IOException {
+          do {
+            try {
+              super.run();
+            } catch (RuntimeException e) {
+              LOGGER.warn("Restarting the log appender of {}", follower.getName(), e);
+              LockSupport.parkNanos(APPENDER_RESTART_DELAY_NANOS);
+            }
+          } while (isRunning());
         }
       };
     }

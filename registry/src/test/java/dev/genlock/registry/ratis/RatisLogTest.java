@@ -7,13 +7,18 @@ import static org.awaitility.Awaitility.await;
 import dev.genlock.registry.consensus.ConsensusLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +115,40 @@ class RatisLogTest {
 
       group.waitUntilAllApplied("last");
       assertThat(group.getNode(follower).values).contains("first", "entry 0", "entry 19");
+    }
+  }
+
+  @Test
+  void followerCatchesUpAfterItsNextIndexChangedWhileARequestWasBuilt() throws Exception {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      // The assertion skips the entry that follows the snapshot.
+      IntStream.range(0, 3).forEach(number -> group.commit("entry " + number));
+      group.waitUntilAllApplied("entry 2");
+      LogAppender appender = findAppender(group.getNode(group.waitForLeader()).log);
+      FollowerInfo follower = appender.getFollower();
+      AtomicBoolean changed = new AtomicBoolean();
+      // Ratis reads the snapshot index between its two reads of the next index.
+      Field field = follower.getClass().getDeclaredField("snapshotIndex");
+      field.setAccessible(true);
+      field.set(
+          follower,
+          new RaftLogIndex("snapshotIndex", follower.getSnapshotIndex()) {
+            @Override
+            public long get() {
+              if (Stream.of(new Throwable().getStackTrace())
+                      .anyMatch(frame -> frame.getMethodName().equals("newAppendEntriesRequest"))
+                  && !changed.getAndSet(true)) {
+                follower.setNextIndex(follower.getNextIndex() - 1);
+              }
+              return super.get();
+            }
+          });
+
+      group.commit("next");
+      waitUntil(changed::get);
+      group.commit("last");
+
+      group.waitUntilAllApplied("last");
     }
   }
 
@@ -266,6 +305,18 @@ class RatisLogTest {
       group.waitUntilAllApplied("next");
       assertThat(group.getNode(0).values.getFirst().length()).isEqualTo(large.length());
     }
+  }
+
+  private static LogAppender findAppender(RatisLog log) throws ReflectiveOperationException {
+    Object role = readField(readField(readField(log, "group"), "division"), "role");
+    Object leaderState = ((AtomicReference<?>) readField(role, "leaderState")).get();
+    return (LogAppender) ((Iterable<?>) readField(leaderState, "senders")).iterator().next();
+  }
+
+  private static Object readField(Object target, String name) throws ReflectiveOperationException {
+    Field field = target.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(target);
   }
 
   private static List<Path> findFiles(Path directory, String namePattern) throws IOException {
