@@ -130,17 +130,17 @@ class InFlightRowsTest {
     runAtFrame(roster.shardId(), frameCount, () -> injectFailure(cluster, nodeId, failure));
     scheduler.runUntil(scheduler.getNowNanos() + FAULT_NANOS);
     assertThat(cluster.getImage().isLive(nodeId)).isFalse();
-    List<Operation> reads =
-        operations.stream()
-            .skip(firstIndex)
-            .filter(operation -> operation.call() instanceof Operation.Read)
-            .toList();
+    long faultEndNanos = scheduler.takeTimestampNanos();
 
     scenario.stopRandomCalls();
     scheduler.runUntil(scheduler.getNowNanos() + TimeUnit.SECONDS.toNanos(15));
     runUntilDone(scheduler, scenario.finish());
     assertThat(HistoryChecker.check(new History(0, operations), schema)).isEmpty();
-    return reads;
+    return operations.stream()
+        .skip(firstIndex)
+        .filter(operation -> operation.call() instanceof Operation.Read)
+        .filter(read -> read.invokeNanos() < faultEndNanos)
+        .toList();
   }
 
   /** Counts the shard's frames from the next one that carries view rows. */
