@@ -3,6 +3,7 @@ package dev.genlock.registry.ratis;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.consensus.LogListener;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -68,9 +69,22 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
+    rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
     storage.init(raftStorage);
     DirectorySync.force(raftStorage.getStorageDir().getRoot().toPath());
     reinitialize();
+  }
+
+  /** Ratis ignores a snapshot whose digest file is damaged. A snapshot has its own checksum. */
+  private static void rewriteDigests(Path directory) throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Files.createDirectories(directory))) {
+      for (Path file : files) {
+        if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches()) {
+          MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+        }
+      }
+    }
   }
 
   /** Ratis calls this before each chunk of a snapshot that it installs. */

@@ -295,6 +295,27 @@ class RatisLogTest {
   }
 
   @Test
+  void restoresASnapshotWhoseDigestFileIsDamaged() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, 16)) {
+      IntStream.range(0, 20).forEach(number -> group.commit("entry " + number));
+      group.stop(0);
+      List<Path> digestFiles = findFiles(group.getDirectory(0), "snapshot.*md5");
+      assertThat(digestFiles).isNotEmpty();
+      for (Path file : digestFiles) {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length - 3] ^= 2;
+        Files.write(file, content);
+      }
+
+      TestGroup.Node restarted = group.start(0, false);
+      group.commit("last");
+
+      assertThat(restarted.snapshotRestored).isTrue();
+      assertThat(restarted.values).contains("entry 0", "entry 19");
+    }
+  }
+
+  @Test
   void commitsAnEntryOfTheMaximumLength() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
       String large = "x".repeat(ConsensusLog.MAX_ENTRY_BYTES);
