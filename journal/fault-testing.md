@@ -160,3 +160,25 @@ was cut 5 times, of two 3 times, and of all four 8 times. At 42 of the 43 restar
 
 Every node started, and none logged a warning or quarantined its data. The history had no violation in 1,018,847 calls, and the benchmark no wrong answer. These machines drop unsynced
 writes in whole 4 KiB blocks, and any sync saves all renames, so torn blocks and a lost rename of a spare were not tested.
+
+## Fourteen machines with witnessed commits
+
+Commit 5a58fbd, on 5 registry machines with 1 core and 6 stores with 2. Two machines each ran a scenario of their own, one also through a gateway, so each history has a clock
+uncertainty of 50 µs. `genlock bench` added 6,000 vectors/s and 6,000 rows/s with embeddings, which made the stores reuse their segments. This run was not independent of the changes for congestion.
+
+| Fault, one at a time for 29 minutes | Times |
+|---|---|
+| Power loss of one node; two stores; all eleven | 17; 7; 7 |
+| Partition of a node or a zone, also one-way or only from the registry | 23 |
+| Pause of one or two nodes | 10 |
+| 15% packet loss at one store | 5 |
+
+**The histories had no violation in 2,770,844 and 1,028,928 calls**, and the benchmark had no wrong answer. No store quarantined its data, and every shard ended fully replicated. Simulator seeds
+1,000,001 to 1,101,250 passed at the same commit.
+
+- The benchmark's reads failed only around faults of two stores, up to 2.2% of a window, and of all nodes. In all, 89.7% succeeded.
+- A power loss of all nodes failed reads for 22 to 33 s, against 15 to 20 s in the earlier run. In the last one the registry took 24 s to start and elect a leader. Its machines had half the cores; that
+  this is the whole cause is an inference. Of the scenarios' writes, 66 reached their timeout.
+- The detector also reported congestion for 10 s after a zone's return and after some cold starts. That only raises its timeouts.
+
+Wiped, old and corrupt disks and clock steps were not part of this run.
