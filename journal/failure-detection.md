@@ -125,3 +125,9 @@ Five of the 15 stores were cut off for 20 s at 15,000 vectors/s. **The failed re
 
 That gain is within the noise. A loss is one update to each client. A return changes each of the 120 shards about three times, and doubled the bytes that the stores sent in that window, while
 900 clients connected to each returning store. Which of these sets the tail is not established. Not tried: updates that name only the changed readers, and returning the nodes one at a time.
+
+## A returning node looked like congestion
+
+In a series of faults, isolating a store stalled writes for 3.25 s, against 1.3 s before the congestion rules. Three isolations in a row on `small.yaml` gave
+1.2, 1.4 and 1.3 s at fe7cf5d, and 1.4, 3.0 and 3.1 s with the rules. An isolated primary suspects all its peers, and withdraws those reports just after it is live
+again, which counted as a delay of each peer. Withdrawals in a node's first 3 s after its return are now ignored, and the same series gave 1.3, 1.1 and 1.1 s.

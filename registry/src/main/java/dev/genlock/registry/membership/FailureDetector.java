@@ -87,7 +87,9 @@ public final class FailureDetector {
     observation.disconnectedNanos = NEVER;
     observation.hasSuccessor = false;
     List<String> withdrawnIds = suspicions.record(node.id(), suspects, nowNanos);
-    if (node.live()) {
+    // A node that was cut off suspected all its peers, and withdraws those reports on its return.
+    Long returnNanos = returnNanosByNodeId.get(node.id());
+    if (node.live() && (returnNanos == null || nowNanos - returnNanos > LeaseTimes.LEASE_NANOS)) {
       withdrawnSuspectIds.addAll(withdrawnIds);
     }
   }

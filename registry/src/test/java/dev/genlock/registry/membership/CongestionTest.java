@@ -76,6 +76,24 @@ class CongestionTest {
   }
 
   @Test
+  void returnOfAnIsolatedNodeDoesNotRaiseTheTimeouts() {
+    FakeStoreNode isolated = registry.stores.get("n4");
+    isolated.silent = true;
+    isolated.suspects = List.of("n0", "n1", "n2", "n3");
+    registry.loop.runUntil(1200, () -> !registry.isLive("n4"));
+    registry.loop.runForMillis(3000);
+    isolated.silent = false;
+    registry.loop.runUntil(1000, () -> registry.isLive("n4"));
+    isolated.suspects = List.of();
+    registry.loop.runForMillis(2000);
+
+    registry.stores.get("n8").silent = true;
+    recordEvictions(1200);
+
+    assertThat(evictedIds).containsExactly("n8");
+  }
+
+  @Test
   void zoneThatReachesOnlyTheRegistryIsExcludedAtOnce() {
     List<String> zoneIds = List.of("n0", "n3", "n6", "n9", "n12", "n15", "n18", "n21");
     cutOffFromPeers(zoneIds);
