@@ -98,3 +98,32 @@ All by switching one cluster between windows.
 | Deferred reads and their replies change loops in batches | The same, 14 rounds | 5.0, 5.8 | I had blamed one wake-up per reply. |
 | A backfill's share grows quadratically, with a smaller burst; and the same from half the share | Dense, 630,000 customers, 1,400,000 vectors/s, a customer backfill in each window of 6 s | 2.7, 2.5 and 2.8 | Backfills took up to twice as long. |
 | Shorter slices, `SCHED_BATCH` or nice -10 for the clients' loops; shorter slices for the read loops | Dense, 1,300,000 vectors/s, a definition change each second, 9 rounds | 5.3 and 6.1, 3.7 to 8.3 | Within the noise |
+
+## Together
+
+The [cheaper lookups](read-batching.md#later-fewer-cache-lines-per-lookup), one shard per node, pinning, the priorities and the 1 ms delay, in three alternating runs on an otherwise
+idle machine with the full data set. Worst-window p99 in ms, 20 s per rate:
+
+| Vectors/s | `fe7cf5d` | `4cf3802` |
+|---|---|---|
+| 900,000 | 14.7, 13.7, 13.4 | 4.2, 3.6, 11.3 |
+| 1,300,000 | 12.9, 23.2, 9.4 | 5.5, 5.9, 11.5 |
+| 1,700,000 | 71, 64, 32 | 10.1, 9.1, 371 |
+| 2,000,000 | 136, 49, 70 | 105, 44, 79 |
+| Wait of the vCPUs for the host, s | 35, 34, 16 | 56, 24, 414 |
+
+The host spoiled the last run. At 2,000,000 both were limited by the load process, which led to the loop per client.
+
+## What limits each workload now
+
+| Workload | Limit | Profile |
+|---|---|---|
+| Dense | The load process, at 7.6 to 8.5 µs per vector on 20 CPUs | Flat; checking is 28%. At 1,700,000 vectors/s and two-thirds scale the read loops took 2.9 µs per vector, and whole servers 3.8 µs, against a roofline of 2.4. |
+| Sparse | One socket read and write per vector, and waits for a CPU | 64% of the read loops is in the kernel, and 46% in `send` alone. In one run with windows of 2 s, p99 was 1.8 to 4 ms without a rollout and 4 to 10 ms with one. |
+| Ranking | The load process, at 1.9 to 2.5 µs per candidate; the servers use half of their CPUs | Checking is 50%, and decoding 8%. |
+| A hot key that is written continuously | Up to half of the reads need a second message, to the key's primary | With the primary paused, the second of the stall itself had p99 3.2 ms, and later seconds 4 to 48 ms. I did not find why. |
+
+Faults on `hot-key.yaml` at other rates, all without a failed read: at 600,000 vectors/s, a kill, a pause and a cut-off gave p99 of 19, 102 and 89 ms. While the host was busy, a
+search found only 273,000 vectors/s, and at 60% of that two kills gave 7.3 and 9.1 ms, two pauses 11.7 and 11.0 ms, and a cut-off 8.2 ms.
+
+With TLS at two-thirds scale on a busy host, 600,000, 900,000, 1,200,000 and 1,500,000 vectors/s had p99 of 9.3, 10.4, 8.2 and 148 ms, for 10 s each.
