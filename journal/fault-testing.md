@@ -182,3 +182,38 @@ uncertainty of 50 µs. `genlock bench` added 6,000 vectors/s and 6,000 rows/s wi
 - The detector also reported congestion for 10 s after a zone's return and after some cold starts. That only raises its timeouts.
 
 Wiped, old and corrupt disks and clock steps were not part of this run.
+
+## After witnessed commits
+
+The changes since fe7cf5d were checked independently of their authors, against P1 to P7 and the smaller promises. Reading found no wrong answer,
+and no test or check of `VectorChecker` and `Oracle` that had become weaker. No recorded history had a wrong answer. Findings 11 and 12 are in code that fe7cf5d has too.
+
+| | Finding | Found by | Fix | Test that fails without it |
+|---|---|---|---|---|
+| 10 | A client that fell idle in an overload kept its read limit. 30 s later only 230 of 500 reads succeeded, at half of the node's capacity. | Reading | The limit ends after three read timeouts without a read. | `OverloadTest.clientThatWasIdle...` |
+| 11 | A restarted registry node was not ready after 120 s. Ratis 3.2.2 reads a follower's next index twice while it builds a request. The index changed in between, an assertion failed, and the appender was never restarted. | Run 1 | `GuardedGrpc` runs the appender again. | `RatisLogTest.followerCatchesUpAfter...` |
+| 12 | A flipped bit in the file name within a snapshot's `.md5` file made Ratis report no snapshot. The node was not ready after 120 s. | Run 4 | Digest files are rewritten at start; a snapshot has its own checksum. | `RatisLogTest.restoresASnapshotWhose...` |
+| 13 | The mutation `lease-check-order` survived 5,000 seeds, probably because tables are now found after the point at which the simulator pauses that read. The product's order was correct. | `tools/check-mutations` | A direct test | `ReadExecutorTest` |
+
+The other 36 mutations were caught at 1604a9d. `InFlightRowsTest` ignored the reads that were unanswered at the end of the fault; it passes with them.
+The first test for finding 11 failed for a reason of its own, and the second passed without the fix, because the assertion skips a log's first entry.
+
+Two or three of these ran at once on 8 shared CPUs.
+
+| Run | Commit | Program and faults | Checked | Result |
+|---|---|---|---|---|
+| 1 | b17a1e5 | `verify`, seed 21; ended in round 23 | 1,077,063 calls | Failed: finding 11 |
+| 2 | b17a1e5 | Hot keys: a rolling upgrade from fe7cf5d, then 23 faults | 2,222,748 reads, 127,816 writes | No violation; no failed read in the upgrade |
+| 3 | 094a71a | The command of run 1: all faults but `clock_step`, then overlapping ones | 1,405,341 calls | Passed |
+| 4 | 094a71a | `verify --secure`, seed 22: all 25 faults; ended in round 28 | 1,050,854 calls | Failed: finding 12 |
+| 5 | 094a71a | Hot keys: 75 faults in 10 minutes | 6,119,979 reads of 45,189,825 rows, 302,761 writes | No violation |
+| 6 | 233f7b7 | `verify`, seed 23: five registry faults, `kill_store` and `isolate_store`, also overlapping | 810,335 calls | Passed |
+
+The hot-key program has its own checker. Six threads wrote 12 keys, one grew the tables to 587,732 keys, and 12 threads read through four clients and up to seven views.
+Every value had to match the row's version, and the version had to be at least the highest that was acknowledged or returned before the read began. At least half of
+the faults were drawn for the hottest key's primary: kills, pauses, cut-offs, isolation, one-way cuts, pairs of faults and kills of all store nodes. No fault of one node failed a read.
+With the primary's marking of decided rows as pending removed, the program reported 173 violations within 10 s.
+
+In run 1 a pause of the registry leader made 779 reads unavailable; all were of routes that are otherwise refused. In run 3, 275 reads were unavailable in a round
+with a full registry disk, and up to 27 in rounds with one failed store node; these were not examined. A restart of all nodes on these CPUs often stalled writes beyond their 30 s timeout.
+Not covered: `fsync` and power loss, real congestion, and old clients against new nodes.
