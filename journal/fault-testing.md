@@ -208,6 +208,8 @@ Two or three of these ran at once on 8 shared CPUs.
 | 4 | 094a71a | `verify --secure`, seed 22: all 25 faults; ended in round 28 | 1,050,854 calls | Failed: finding 12 |
 | 5 | 094a71a | Hot keys: 75 faults in 10 minutes | 6,119,979 reads of 45,189,825 rows, 302,761 writes | No violation |
 | 6 | 233f7b7 | `verify`, seed 23: five registry faults, `kill_store` and `isolate_store`, also overlapping | 810,335 calls | Passed |
+| 7 | 233f7b7 | Seed 22 again. It recovered from the same damaged digest file, and was interrupted 2 minutes later. | No history check | Incomplete |
+| 8 | 5f99878 | `verify`, not independent: six kinds of kills, pauses and partitions, also overlapping | 309,512 calls | Passed |
 
 The hot-key program has its own checker. Six threads wrote 12 keys, one grew the tables to 587,732 keys, and 12 threads read through four clients and up to seven views.
 Every value had to match the row's version, and the version had to be at least the highest that was acknowledged or returned before the read began. At least half of
