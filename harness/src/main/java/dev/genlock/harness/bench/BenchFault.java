@@ -1,6 +1,7 @@
 package dev.genlock.harness.bench;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.genlock.harness.cluster.ClusterOptions;
 import java.util.Locale;
 
 /** What goes wrong in a run of the benchmark. All but the overload begin after a third of it. */
@@ -21,13 +22,38 @@ public enum BenchFault {
   /** A store node is killed, and stays down until its replicas are rebuilt on the others. */
   LOSE,
   /** See {@link OverloadRun}. */
-  OVERLOAD;
+  OVERLOAD,
+  /** As many store nodes again are started, up to the limit of a local cluster. */
+  DOUBLE_STORES,
+  /** The last store node is drained, removed and stopped. */
+  DRAIN,
+  /** Every registry and store node is stopped and started, one at a time. */
+  ROLLING_RESTART,
+  /** All packets to and from the nodes of one zone are dropped for 20 s. */
+  CUT_OFF_ZONE;
 
   /** The share of the capacity at which faults are measured. */
   static final double CAPACITY_FRACTION = 0.6;
 
   public boolean needsNamespaces() {
-    return this == CUT_OFF || this == ISOLATE;
+    return this == CUT_OFF || this == ISOLATE || this == CUT_OFF_ZONE;
+  }
+
+  /** Returns whether the run lasts until the placement has settled; see {@link ClusterChanges}. */
+  boolean isClusterChange() {
+    return this == DOUBLE_STORES
+        || this == DRAIN
+        || this == ROLLING_RESTART
+        || this == CUT_OFF_ZONE;
+  }
+
+  /** Returns the number of store nodes after a run that began with {@code storeNodeCount}. */
+  int computeStoreNodeCount(int storeNodeCount) {
+    return switch (this) {
+      case DOUBLE_STORES -> Math.min(2 * storeNodeCount, ClusterOptions.MAX_STORE_NODE_COUNT);
+      case DRAIN -> storeNodeCount - 1;
+      default -> storeNodeCount;
+    };
   }
 
   @JsonValue

@@ -41,4 +41,23 @@ public record BenchOptions(
   public boolean needsNamespaces() {
     return faults.stream().anyMatch(BenchFault::needsNamespaces);
   }
+
+  /** Returns the most store nodes that any run has, and refuses a drain that could never end. */
+  int computeMaxStoreNodeCount(int initialCount) {
+    int replicationFactor = ClusterOptions.getReplicationFactor(initialCount);
+    int count = initialCount;
+    int maxCount = initialCount;
+    for (int rateIndex = 0; rateIndex < (findCapacity ? 1 : rates.size()); rateIndex++) {
+      for (BenchFault fault : faults) {
+        count = fault.computeStoreNodeCount(count);
+        maxCount = Math.max(maxCount, count);
+        if (count < replicationFactor) {
+          throw GenlockException.invalidArgument(
+              "the fault %s would leave %d store nodes for %d replicas; raise cluster.store_node_count"
+                  .formatted(fault, count, replicationFactor));
+        }
+      }
+    }
+    return maxCount;
+  }
 }

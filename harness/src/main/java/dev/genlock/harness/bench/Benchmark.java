@@ -14,6 +14,7 @@ import dev.genlock.protocol.netty.NettyNetwork;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the benchmark from one process: on Genlock, and then on the peer, never on both at once. */
@@ -47,7 +48,7 @@ public final class Benchmark {
         options
             .clusterOptions()
             .withRegistryNodeCount(size.registryNodeCount())
-            .withStoreNodeCount(size.storeNodeCount());
+            .withStoreNodeCount(options.computeMaxStoreNodeCount(size.storeNodeCount()));
     if (!pinning.getServerCpus().isEmpty()) {
       for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.STORE, NodeRole.GATEWAY)) {
         clusterOptions = clusterOptions.withCpus(role, pinning.getServerCpus());
@@ -59,7 +60,9 @@ public final class Benchmark {
     Namespaces namespaces = options.needsNamespaces() ? new Namespaces() : null;
     try (LocalCluster cluster =
         LocalCluster.startTemporary(
-            clusterOptions, namespaces == null ? NodeHosts.LOOPBACK : namespaces)) {
+            clusterOptions,
+            namespaces == null ? NodeHosts.LOOPBACK : namespaces,
+            size.storeNodeCount())) {
       progress.accept("  data and logs are in " + cluster.getDirectory() + " until the run ends");
       return measureGenlock(cluster.getStoreAddresses(), cluster, namespaces);
     }
@@ -70,11 +73,11 @@ public final class Benchmark {
     ClientOptions clientOptions =
         cluster == null ? ClientOptions.fromEnvironment() : cluster.getClientOptions();
     ClusterSetup.run(workload, addresses, clientOptions, progress);
-    List<LocalNode> nodes = cluster == null ? List.of() : cluster.getNodes();
+    Supplier<List<LocalNode>> nodes = cluster == null ? List::of : cluster::getNodes;
     CpuMeter serverCpu =
         new CpuMeter(
-            () -> listProcesses(nodes, role -> role == NodeRole.STORE),
-            () -> listProcesses(nodes, role -> role != NodeRole.STORE));
+            () -> listProcesses(nodes.get(), role -> role == NodeRole.STORE),
+            () -> listProcesses(nodes.get(), role -> role != NodeRole.STORE));
     EventLog events = new EventLog(progress);
     try (NettyNetwork network = new NettyNetwork();
         GenlockTarget target =
@@ -91,7 +94,7 @@ public final class Benchmark {
           series = measure(runner, rollouts);
         } else {
           try (FaultInjector injector =
-              new FaultInjector(cluster, namespaces, target::findFaultAddress, serverCpu, events)) {
+              new FaultInjector(cluster, namespaces, target, serverCpu, events)) {
             series =
                 new RunSeries(workload.getSpec(), runner, rollouts, progress)
                     .measureFaults(

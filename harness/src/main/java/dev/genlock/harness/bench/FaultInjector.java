@@ -1,13 +1,10 @@
 package dev.genlock.harness.bench;
 
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.cluster.ClusterHealth;
 import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.LocalNode;
 import dev.genlock.harness.cluster.NodeRole;
-import dev.genlock.harness.cluster.Polling;
 import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.verify.Namespaces;
 import java.io.IOException;
@@ -16,39 +13,37 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Injects the faults of runs into the local cluster, and repairs each before the next run. */
 final class FaultInjector implements AutoCloseable {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
-
-  /** Each poll costs the servers CPU time during the measurement. */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_CHANGE_DURATION = Duration.ofHours(1);
 
   private final LocalCluster cluster;
   private final ClusterHealth health;
+  private final PlacementWatcher watcher;
   private final @Nullable Namespaces namespaces;
-  private final Supplier<@Nullable Address> findFaultAddress;
+  private final GenlockTarget target;
+  private final ClusterChanges changes;
   private final CpuMeter serverCpu;
   private final EventLog events;
   private volatile Runnable repair = () -> {};
 
-  /** {@code findFaultAddress} returns the store node that fails, or null for any. */
   FaultInjector(
       LocalCluster cluster,
       @Nullable Namespaces namespaces,
-      Supplier<@Nullable Address> findFaultAddress,
+      GenlockTarget target,
       CpuMeter serverCpu,
       EventLog events) {
     this.cluster = cluster;
     this.namespaces = namespaces;
-    this.findFaultAddress = findFaultAddress;
+    this.target = target;
     this.serverCpu = serverCpu;
     this.events = events;
     health = new ClusterHealth(cluster);
+    watcher = new PlacementWatcher(cluster, health);
+    changes = new ClusterChanges(cluster, target.createAdminCalls(), watcher, serverCpu, events);
   }
 
   /** Returns {@code others} together with {@code fault}, for one run. */
@@ -72,13 +67,23 @@ final class FaultInjector implements AutoCloseable {
       }
 
       @Override
+      public Duration getMaxExtension() {
+        return fault.isClusterChange() ? MAX_CHANGE_DURATION : Duration.ZERO;
+      }
+
+      @Override
+      public boolean isInProgress() {
+        return !injection.isDone();
+      }
+
+      @Override
       public void finish() {
         injection.join();
         others.finish();
         repair.run();
         repair = () -> {};
         cluster.startMissingNodes();
-        waitUntilHealthy(null);
+        watcher.waitUntilHealthy(null);
       }
     };
   }
@@ -94,6 +99,7 @@ final class FaultInjector implements AutoCloseable {
 
   @Override
   public void close() {
+    watcher.close();
     health.close();
   }
 
@@ -101,6 +107,12 @@ final class FaultInjector implements AutoCloseable {
     String nodeId = chooseStoreNode();
     switch (fault) {
       case NONE, OVERLOAD -> {}
+      case DOUBLE_STORES -> events.runStep("the doubling", changes::doubleStores);
+      case DRAIN -> events.runStep("the drain", changes::drainLastStore);
+      case ROLLING_RESTART -> events.runStep("the rolling restart", changes::restartAllNodes);
+      case CUT_OFF_ZONE ->
+          events.runStep(
+              "the zone's cut-off", () -> changes.cutOffZone(Objects.requireNonNull(namespaces)));
       case KILL -> events.runStep("the kill", () -> killNode(nodeId));
       case PAUSE ->
           events.runStep(
@@ -125,7 +137,7 @@ final class FaultInjector implements AutoCloseable {
             "the restart",
             () -> {
               cluster.startNode(nodeId);
-              waitUntilHealthy(null);
+              watcher.waitUntilHealthy(null);
               return nodeId + " was started, and is a reader of all its shards again";
             });
       }
@@ -134,7 +146,7 @@ final class FaultInjector implements AutoCloseable {
         events.runStep(
             "the rebuild",
             () -> {
-              waitUntilHealthy(nodeId);
+              watcher.waitUntilHealthy(nodeId);
               return "the replicas of " + nodeId + " were rebuilt on the other nodes";
             });
       }
@@ -142,7 +154,7 @@ final class FaultInjector implements AutoCloseable {
   }
 
   private String chooseStoreNode() {
-    Address address = findFaultAddress.get();
+    Address address = target.findFaultAddress();
     List<LocalNode> stores = cluster.getNodes(NodeRole.STORE);
     return stores.stream()
         .filter(node -> node.getAddress().equals(address))
@@ -168,21 +180,6 @@ final class FaultInjector implements AutoCloseable {
           restoreOutput.run();
         };
     return nodeId + " cut off from the other servers";
-  }
-
-  private void waitUntilHealthy(@Nullable String lostNodeId) {
-    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-    for (Optional<String> problem = health.findProblem(lostNodeId);
-        problem.isPresent();
-        problem = health.findProblem(lostNodeId)) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new GenlockException(
-            ErrorCode.UNAVAILABLE,
-            "the cluster did not recover within %d s: %s"
-                .formatted(RECOVERY_TIMEOUT.toSeconds(), problem.get()));
-      }
-      Polling.waitFor(POLL_INTERVAL);
-    }
   }
 
   private static long readResidentBytes(ProcessHandle process) {

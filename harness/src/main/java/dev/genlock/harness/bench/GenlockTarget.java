@@ -71,6 +71,10 @@ final class GenlockTarget implements Target {
     return client == null ? null : client.findHomeAddress();
   }
 
+  AdminCalls createAdminCalls() {
+    return new AdminCalls(adminClient);
+  }
+
   RolloutDriver createRolloutDriver() {
     return new RolloutDriver(workload, new AdminCalls(adminClient), manifests, events);
   }

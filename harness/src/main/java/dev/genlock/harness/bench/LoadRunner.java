@@ -68,10 +68,11 @@ final class LoadRunner {
   /** Makes one run, and returns when its calls have completed. */
   RunRecord run(
       double vectorsPerSecond,
-      RunSchedule schedule,
+      RunSchedule plannedSchedule,
       boolean endsAtFailedWindow,
       Disturbances disturbances) {
-    disturbances.schedule(schedule);
+    disturbances.schedule(plannedSchedule);
+    RunSchedule schedule = plannedSchedule.extendBy(disturbances.getMaxExtension());
     List<PoissonDriver> readers = startReads(schedule, vectorsPerSecond);
     List<PoissonDriver> writers = startWrites(schedule);
     List<CompletableFuture<RunRecord.Counters>> samples = new ArrayList<>();
@@ -99,12 +100,15 @@ final class LoadRunner {
       if (index > 0 && schedule.getWindowCount() > 1) {
         progress.accept("  window " + index + ": " + window.format());
       }
-      if (index > 0 && endsAtFailedWindow && !window.passed()) {
+      if ((index > 0 && endsAtFailedWindow && !window.passed())
+          || (index >= plannedSchedule.getWindowCount() && !disturbances.isInProgress())) {
         break;
       }
     }
     int lastIndex = readWindows.size() - 1;
     RunRecord.Counters counters = samples.get(lastIndex).join().subtract(samples.getFirst().join());
+    samples.forEach(sample -> sample.cancel(false));
+    storeCpuSamples.forEach(sample -> sample.cancel(false));
     readers.forEach(PoissonDriver::stop);
     writers.forEach(PoissonDriver::stop);
     CallStatistics writes = new CallStatistics();

@@ -20,9 +20,9 @@ public record ClusterOptions(
     List<String> jvmOptions,
     Map<NodeRole, List<Integer>> cpusByRole,
     boolean secure) {
-  public static final int PORT_COUNT = 200;
+  public static final int PORT_COUNT = 350;
   public static final int DEFAULT_BASE_PORT = 7700;
-  private static final int MAX_STORE_NODE_COUNT = 50;
+  public static final int MAX_STORE_NODE_COUNT = 100;
 
   public static final ClusterOptions DEFAULT =
       new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of(), false);
@@ -36,6 +36,11 @@ public record ClusterOptions(
     checkRange("store node count", storeNodeCount, 1, MAX_STORE_NODE_COUNT);
     jvmOptions = List.copyOf(jvmOptions);
     cpusByRole = Map.copyOf(cpusByRole);
+  }
+
+  /** Returns the voters per shard of a cluster that is created with {@code storeNodeCount}. */
+  public static int getReplicationFactor(int storeNodeCount) {
+    return storeNodeCount < 3 ? 1 : 3;
   }
 
   public ClusterOptions withBasePort(int port) {

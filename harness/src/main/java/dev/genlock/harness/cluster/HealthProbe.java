@@ -6,6 +6,7 @@ import dev.genlock.protocol.security.ClientCredentials;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,15 @@ public final class HealthProbe implements AutoCloseable {
   public Optional<NodesReply> fetchNodes(URI gatewayUrl) {
     return fetchBody(gatewayUrl.resolve("/v1/cluster"))
         .map(body -> JsonCodec.read(body, NodesReply.class));
+  }
+
+  /** Returns the value of a metric without labels, unless the node is unavailable or lacks it. */
+  public Optional<Double> fetchMetric(LocalNode node, String name) {
+    return fetchBody(node.getMetricsUrl().resolve("/metrics")).stream()
+        .flatMap(body -> new String(body, StandardCharsets.UTF_8).lines())
+        .filter(line -> line.startsWith(name + " "))
+        .map(line -> Double.valueOf(line.substring(name.length())))
+        .findFirst();
   }
 
   private Optional<byte[]> fetchBody(URI url) {

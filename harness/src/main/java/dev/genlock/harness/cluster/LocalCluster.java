@@ -44,19 +44,25 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final ClusterOptions options;
   private final NodeHosts hosts;
-  private final List<LocalNode> nodes;
+  private final Object launchLock = new Object();
   private final NodeLauncher launcher;
   private final @Nullable Thread cleanupHook;
+  private volatile List<LocalNode> nodes;
 
   private LocalCluster(Path directory, ClusterOptions options, boolean temporary) {
-    this(directory, options, NodeHosts.LOOPBACK, temporary);
+    this(directory, options, NodeHosts.LOOPBACK, options.storeNodeCount(), temporary);
   }
 
-  private LocalCluster(Path directory, ClusterOptions options, NodeHosts hosts, boolean temporary) {
+  private LocalCluster(
+      Path directory,
+      ClusterOptions options,
+      NodeHosts hosts,
+      int storeNodeCount,
+      boolean temporary) {
     this.directory = directory.toAbsolutePath().normalize();
     this.options = options;
     this.hosts = hosts;
-    this.nodes = createNodes(this.directory, options);
+    this.nodes = createNodes(this.directory, options.withStoreNodeCount(storeNodeCount));
     this.launcher = new NodeLauncher(options, nodes, getAuthority().getNodeDirectory(), !temporary);
     this.cleanupHook = temporary ? new Thread(this::destroy, "local-cluster-cleanup") : null;
   }
@@ -94,10 +100,20 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public static LocalCluster startTemporary(ClusterOptions options, NodeHosts hosts) {
+    return startTemporary(options, hosts, options.storeNodeCount());
+  }
+
+  /**
+   * Starts only {@code storeNodeCount} store nodes. The others of {@code options} keep their shares
+   * of the machine for {@link #addStoreNodes}.
+   */
+  public static LocalCluster startTemporary(
+      ClusterOptions options, NodeHosts hosts, int storeNodeCount) {
     LocalCluster cluster;
     try {
       cluster =
-          new LocalCluster(Files.createTempDirectory("genlock-cluster-"), options, hosts, true);
+          new LocalCluster(
+              Files.createTempDirectory("genlock-cluster-"), options, hosts, storeNodeCount, true);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -111,7 +127,7 @@ public final class LocalCluster implements AutoCloseable {
    * starting any. Only {@link #close} deletes {@code directory}.
    */
   public static LocalCluster create(Path directory, ClusterOptions options, NodeHosts hosts) {
-    return new LocalCluster(directory, options, hosts, true);
+    return new LocalCluster(directory, options, hosts, options.storeNodeCount(), true);
   }
 
   public Path getDirectory() {
@@ -233,6 +249,29 @@ public final class LocalCluster implements AutoCloseable {
         });
   }
 
+  /** Starts {@code addedCount} further store nodes at once, and returns when all nodes serve. */
+  public void addStoreNodes(int addedCount) {
+    setStoreNodeCount(getNodes(NodeRole.STORE).size() + addedCount);
+    startMissingNodes();
+  }
+
+  /** Stops the store node with the highest number, and deletes its data. */
+  public void removeLastStoreNode() {
+    LocalNode node = getNodes(NodeRole.STORE).getLast();
+    stopNode(node.getId());
+    setStoreNodeCount(node.number() - 1);
+    Directories.deleteTree(node.getDataDirectory());
+  }
+
+  private void setStoreNodeCount(int count) {
+    nodes = createNodes(directory, options.withStoreNodeCount(count));
+  }
+
+  /** Stops a node as {@link #stop} does, and returns when it has exited. */
+  public void stopNode(String nodeId) {
+    stopNodes(List.of(getNode(nodeId)));
+  }
+
   /** Sends SIGKILL to a node and returns when it has exited. */
   public void killNode(String nodeId) {
     killNodes(List.of(getNode(nodeId)));
@@ -245,6 +284,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops all nodes with SIGTERM, then SIGKILL after a timeout, and keeps their data. */
   public void stop() {
+    stopNodes(nodes);
+  }
+
+  private void stopNodes(List<LocalNode> nodes) {
     runLocked(
         () -> {
           nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
@@ -400,7 +443,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Excludes other threads and processes, so that no node is started twice. */
   private void runLocked(FileAction action) {
-    synchronized (nodes) {
+    synchronized (launchLock) {
       try {
         Files.createDirectories(directory);
         try (FileChannel lockFile =

@@ -2,6 +2,7 @@ package dev.genlock.harness.cluster;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,11 +65,10 @@ final class NodeLauncher {
     int processorCount = Runtime.getRuntime().availableProcessors();
     List<Integer> cpus = options.cpusByRole().get(node.role());
     if (cpus != null) {
-      List<LocalNode> stores =
-          nodes.stream().filter(other -> other.role() == NodeRole.STORE).toList();
+
       List<Integer> ownCpus =
-          stores.contains(node)
-              ? CpuShares.selectCpus(cpus, stores.indexOf(node), stores.size())
+          node.role() == NodeRole.STORE
+              ? CpuShares.selectCpus(cpus, node.number() - 1, options.storeNodeCount())
               : cpus;
       command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(ownCpus)));
       processorCount = cpus.size();
@@ -114,7 +114,8 @@ final class NodeLauncher {
               dataDirectory,
               registry,
               "--format",
-              "--replication-factor=" + (options.storeNodeCount() < 3 ? 1 : 3));
+              "--replication-factor="
+                  + ClusterOptions.getReplicationFactor(listAddresses(NodeRole.STORE).size()));
       case STORE ->
           List.of(dataDirectory, registry, "--id=" + node.getId(), "--zone=" + node.getZone());
       case GATEWAY, INGEST -> List.of("--stores=" + joinAddresses(NodeRole.STORE));
@@ -122,8 +123,11 @@ final class NodeLauncher {
   }
 
   private String joinAddresses(NodeRole role) {
-    return joinWithCommas(
-        nodes.stream().filter(node -> node.role() == role).map(LocalNode::getAddress).toList());
+    return joinWithCommas(listAddresses(role));
+  }
+
+  private List<Address> listAddresses(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).map(LocalNode::getAddress).toList();
   }
 
   private static String joinWithCommas(List<?> values) {

@@ -4,11 +4,11 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.transport.EventLoop;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts calls on one event loop at the times of a Poisson process, whether or not earlier calls
@@ -33,7 +33,7 @@ public final class PoissonDriver {
   private final long timeoutNanos;
   private final RandomGenerator random;
   private final Operation operation;
-  private final Window[] windows;
+  private final @Nullable Window[] windows;
   private final Runnable startDueCalls = this::startDueCalls;
   private long nextNanos;
   private int windowIndex;
@@ -61,7 +61,7 @@ public final class PoissonDriver {
     this.random = random;
     this.operation = operation;
     windows = new Window[schedule.getWindowCount() + 1];
-    Arrays.setAll(windows, index -> new Window());
+
     nextNanos = schedule.startNanos();
     advance();
     loop.execute(startDueCalls);
@@ -87,7 +87,7 @@ public final class PoissonDriver {
   }
 
   private void pollWindow(int index, CompletableFuture<CallStatistics> result) {
-    Window window = windows[index];
+    Window window = getWindow(index);
     boolean abandoned =
         loop.getNanoTime() - window.lastStartNanos > timeoutNanos + ABANDON_DELAY_NANOS;
     if (index >= windowIndex || (window.pendingCount > 0 && !abandoned)) {
@@ -107,7 +107,7 @@ public final class PoissonDriver {
     while (windowIndex < windows.length
         && nextNanos - passStartNanos <= 0
         && nowNanos - passStartNanos < MAX_PASS_NANOS) {
-      Call call = new Call(windows[windowIndex], nextNanos);
+      Call call = new Call(getWindow(windowIndex), nextNanos);
       call.window.pendingCount++;
       call.window.lastStartNanos = nowNanos;
       advance();
@@ -130,6 +130,16 @@ public final class PoissonDriver {
     } catch (RuntimeException error) {
       call.recordFailure(error);
     }
+  }
+
+  /** Allocates on first use, because a run may end long before its schedule does. */
+  private Window getWindow(int index) {
+    Window window = windows[index];
+    if (window == null) {
+      window = new Window();
+      windows[index] = window;
+    }
+    return window;
   }
 
   private void advance() {

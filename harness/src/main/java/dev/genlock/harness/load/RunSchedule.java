@@ -1,5 +1,6 @@
 package dev.genlock.harness.load;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -15,6 +16,11 @@ public record RunSchedule(long startNanos, long warmupNanos, long durationNanos,
         TimeUnit.SECONDS.toNanos(warmupSeconds),
         TimeUnit.SECONDS.toNanos(durationSeconds),
         TimeUnit.SECONDS.toNanos(windowSeconds));
+  }
+
+  public RunSchedule extendBy(Duration extension) {
+    return new RunSchedule(
+        startNanos, warmupNanos, durationNanos + extension.toNanos(), windowNanos);
   }
 
   public int getWindowCount() {

@@ -31,7 +31,8 @@ public record NodesReply(
    *
    * @param underReplicatedCount with a voter that is not both durable and a reader
    * @param unavailableCount without a live primary
-   * @param movingCount whose members differ from the placement's target
+   * @param movingCount whose members differ from the placement's target, or whose keyspace is being
+   *     resharded
    */
   public record ShardHealth(
       int shardCount, int underReplicatedCount, int unavailableCount, int movingCount) {}

@@ -1,6 +1,7 @@
 package dev.genlock.registry.roster;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.NodesReply;
 import java.util.HashMap;
@@ -53,7 +54,9 @@ public final class ClusterSummary {
               && findCaches(roster).equals(target.caches());
       underReplicatedCount += complete.size() < target.voters().size() ? 1 : 0;
       unavailableCount += complete.contains(roster.primary()) ? 0 : 1;
-      movingCount += atTarget ? 0 : 1;
+      Keyspace keyspace = image.keyspaces().get(roster.keyspaceId());
+      boolean resharding = keyspace != null && keyspace.reshard() != null;
+      movingCount += atTarget && !resharding ? 0 : 1;
     }
     return new NodesReply.ShardHealth(
         image.rosters().size(), underReplicatedCount, unavailableCount, movingCount);
