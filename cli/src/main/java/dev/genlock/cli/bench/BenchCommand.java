@@ -105,7 +105,7 @@ public final class BenchCommand implements Callable<Integer> {
                 .withFreeBasePort()
                 .withJvmOptions(serverJvmOptions)
                 .withSecure(secure));
-    if (options.needsNamespaces() && !inNamespaces) {
+    if (options.needsNamespaces(workload.getSpec().cluster()) && !inNamespaces) {
       return runInNamespaces();
     }
     return printReport(new Benchmark(workload, options, output::printMessage).run(), output);
@@ -114,7 +114,8 @@ public final class BenchCommand implements Callable<Integer> {
   private int runInNamespaces() throws IOException {
     Optional<String> obstacle = Namespaces.findObstacle();
     if (obstacle.isPresent()) {
-      throw new GenlockException(ErrorCode.UNAVAILABLE, "cannot cut off a node: " + obstacle.get());
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE, "cannot cut off a node or cap its link: " + obstacle.get());
     }
     // An interrupted child is killed, and cannot delete its cluster.
     Path directory = Files.createTempDirectory("genlock-bench-");

@@ -3,6 +3,7 @@ package dev.genlock.harness.bench;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.harness.workload.WorkloadSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,9 @@ public record BenchOptions(
   }
 
   /** Returns whether the benchmark's process must have been started in namespaces of its own. */
-  public boolean needsNamespaces() {
-    return faults.stream().anyMatch(BenchFault::needsNamespaces);
+  public boolean needsNamespaces(WorkloadSpec.Cluster cluster) {
+    return (addresses.isEmpty() && cluster.linkMegabitsPerSecond() > 0)
+        || faults.stream().anyMatch(BenchFault::needsNamespaces);
   }
 
   /** Returns the most store nodes that any run has, and refuses a drain that could never end. */

@@ -57,7 +57,7 @@ public final class Benchmark {
     progress.accept(
         "Starting %d registry and %d store nodes; %s"
             .formatted(size.registryNodeCount(), size.storeNodeCount(), pinning.describe()));
-    Namespaces namespaces = options.needsNamespaces() ? new Namespaces() : null;
+    Namespaces namespaces = options.needsNamespaces(size) ? new Namespaces() : null;
     try (LocalCluster cluster =
         LocalCluster.startTemporary(
             clusterOptions,
@@ -83,6 +83,9 @@ public final class Benchmark {
         GenlockTarget target =
             new GenlockTarget(workload, addresses, clientOptions, network, events)) {
       LoadRunner runner = createRunner(target, network, serverCpu, events);
+      if (cluster != null && namespaces != null) {
+        capStoreLinks(cluster, namespaces);
+      }
       try (RolloutDriver rollouts = target.createRolloutDriver();
           HistoryCheck history =
               options.checkHistory()
@@ -102,6 +105,15 @@ public final class Benchmark {
           }
         }
         return history == null ? series : series.withHistory(history.finish());
+      }
+    }
+  }
+
+  private void capStoreLinks(LocalCluster cluster, Namespaces namespaces) {
+    WorkloadSpec.Cluster spec = workload.getSpec().cluster();
+    if (spec.linkMegabitsPerSecond() > 0) {
+      for (LocalNode node : cluster.getNodes(NodeRole.STORE)) {
+        namespaces.capLink(node.getId(), spec.linkMegabitsPerSecond(), spec.linkQueueMillis());
       }
     }
   }

@@ -98,7 +98,10 @@ final class LoadRunner {
       RunSummary.Window window =
           RunSummary.Window.of(reads, storeCpuCount, workload.getSpec().measurement());
       if (index > 0 && schedule.getWindowCount() > 1) {
-        progress.accept("  window " + index + ": " + window.format());
+        long rowCount =
+            samples.get(index).join().subtract(samples.get(index - 1).join()).writtenRowCount();
+        progress.accept(
+            "  window " + index + ": " + window.format() + ", " + rowCount + " rows written");
       }
       if ((index > 0 && endsAtFailedWindow && !window.passed())
           || (index >= plannedSchedule.getWindowCount() && !disturbances.isInProgress())) {

@@ -39,6 +39,8 @@ public final class Namespaces implements NodeHosts {
   private static final String DISK_SIZE = "size=4g";
   private static final String FILLER_FILE_NAME = "filler";
   private static final int FILLER_BYTES = 4 << 20;
+  private static final int MIN_BURST_BYTES = 4 << 10;
+  private static final int BURSTS_PER_SECOND = 100;
 
   // The ip command is often in a directory that only root has on its path.
   private static final String SHELL_PREAMBLE = "PATH=$PATH:/usr/sbin:/sbin; ";
@@ -138,6 +140,20 @@ public final class Namespaces implements NodeHosts {
     String priority = Integer.toString(nextRulePriority++);
     runScript(rules, "add", processId, getHost(processId), priority);
     return () -> runScript(rules, "del", processId, getHost(processId), priority);
+  }
+
+  /** Caps each direction of a process's link, with a FIFO queue of {@code queueMillis}. */
+  public void capLink(String processId, double megabitsPerSecond, int queueMillis) {
+    long bitsPerSecond = Math.round(megabitsPerSecond * 1e6);
+    runScript(
+        """
+        tc qdisc add dev to-$1 root tbf rate $2 burst $3 latency $4
+        nsenter --net=/run/netns/$1 tc qdisc add dev eth0 root tbf rate $2 burst $3 latency $4
+        """,
+        processId,
+        bitsPerSecond + "bit",
+        Long.toString(Math.max(MIN_BURST_BYTES, bitsPerSecond / Byte.SIZE / BURSTS_PER_SECOND)),
+        queueMillis + "ms");
   }
 
   /** Mounts a file system in memory, which can be filled without harm to the machine. */

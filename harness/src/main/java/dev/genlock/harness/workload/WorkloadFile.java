@@ -25,6 +25,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  */
 public final class WorkloadFile {
   private static final int MAX_EXTENDS_DEPTH = 8;
+  private static final String DEFAULTS =
+      "cluster: {link_megabits_per_second: 0, link_queue_millis: 2000}";
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -46,7 +48,8 @@ public final class WorkloadFile {
   }
 
   private static WorkloadSpec parse(Path file, List<String> overrides, boolean searchesFiles) {
-    ObjectNode tree = readTree(file, searchesFiles, 0);
+    ObjectNode tree =
+        merge(MAPPER.readValue(DEFAULTS, ObjectNode.class), readTree(file, searchesFiles, 0));
     for (String override : overrides) {
       merge(tree, parseOverride(override));
     }

@@ -170,12 +170,26 @@ public record WorkloadSpec(
     }
   }
 
-  /** The local cluster, and the fraction of the machine's cores that it is pinned to. */
-  public record Cluster(int registryNodeCount, int storeNodeCount, double serverCoreFraction) {
+  /**
+   * The local cluster, and the fraction of the machine's cores that it is pinned to.
+   *
+   * @param linkMegabitsPerSecond caps each direction of each store node's link; 0 for no cap
+   * @param linkQueueMillis the queueing delay at which a capped link drops packets
+   */
+  public record Cluster(
+      int registryNodeCount,
+      int storeNodeCount,
+      double serverCoreFraction,
+      double linkMegabitsPerSecond,
+      int linkQueueMillis) {
     public Cluster {
       checkRange("registry_node_count", registryNodeCount, 1, 7);
       checkRange("store_node_count", storeNodeCount, 1, 64);
       checkRange("server_core_fraction", serverCoreFraction, 0.01, 1);
+      if (linkMegabitsPerSecond != 0) {
+        checkRange("link_megabits_per_second", linkMegabitsPerSecond, 0.1, 10_000);
+      }
+      checkRange("link_queue_millis", linkQueueMillis, 1, 3_000);
     }
   }
 
