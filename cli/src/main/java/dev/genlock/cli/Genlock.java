@@ -5,6 +5,7 @@ import dev.genlock.cli.backup.RestoreCommand;
 import dev.genlock.cli.bench.BenchCommand;
 import dev.genlock.cli.bench.DemoCommand;
 import dev.genlock.cli.cluster.ClusterCommand;
+import dev.genlock.cli.cluster.KeyspaceCommand;
 import dev.genlock.cli.cluster.NodeCommand;
 import dev.genlock.cli.cluster.ServerCommand;
 import dev.genlock.cli.cluster.ShardCommand;
@@ -84,6 +85,7 @@ import tools.jackson.databind.node.ObjectNode;
       DeploymentCommand.class,
       GarbageCollectionCommand.class,
       NodeCommand.class,
+      KeyspaceCommand.class,
       ShardCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

@@ -3,6 +3,7 @@ package dev.genlock.cli;
 import static dev.genlock.cli.TestCluster.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
@@ -46,6 +47,29 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
         formatRow(7, now.minusSeconds(2), 1));
 
     assertThat(readValue("reversed@1")).isEqualTo(3);
+  }
+
+  @Test
+  void requestedReshardKeepsTheRows() throws IOException {
+    cluster.applyView("resharded", "s");
+    cluster.runForJson("push", "resharded_stats@1", formatRow(7, now, 3));
+    int id = fetchRestaurantKeyspace().path("id").asInt();
+
+    assertThat(cluster.runCommand("keyspace", "reshard", id, "--shards=0").stderr())
+        .contains("between 1 and 2048, but is 0");
+    assertThat(cluster.runCommand("keyspace", "reshard", 999, "--shards=7").stderr())
+        .contains("keyspace 999 does not exist");
+    cluster.runWhenAvailable("keyspace", "reshard", id, "--shards=7", "--dry-run");
+    assertThat(fetchRestaurantKeyspace().path("target_shard_count").asInt()).isEqualTo(6);
+
+    cluster.runWhenAvailable("keyspace", "reshard", id, "--shards=7");
+    cluster.runWhenAvailable("keyspace", "reshard", id, "--shards=7");
+    await()
+        .atMost(CheckedLoad.TIMEOUT)
+        .until(() -> !fetchRestaurantKeyspace().hasNonNull("reshard_phase"));
+
+    assertThat(fetchRestaurantKeyspace().path("shard_count").asInt()).isEqualTo(7);
+    assertThat(readValue("resharded@1")).isEqualTo(3);
   }
 
   @Test
@@ -182,5 +206,15 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
     public SealLoadReply sealLoad(AdminRequest.SealLoad request) {
       return target.sealLoad(request);
     }
+  }
+
+  private static JsonNode fetchRestaurantKeyspace() {
+    return cluster
+        .runForJson("keyspace", "list")
+        .path("keyspaces")
+        .valueStream()
+        .filter(keyspace -> keyspace.at("/entities/0").asString().equals("restaurant"))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -29,4 +29,11 @@ public record Keyspace(
   public int getShardId(long keyHash) {
     return shardIds.get(getSlotIndex(keyHash, shardIds.size()));
   }
+
+  /** Returns the number of shards that remain when the reshard, if any, has ended. */
+  public int countTargetShards() {
+    return reshard == null || reshard.phase() == Reshard.Phase.SWITCHED
+        ? shardIds.size()
+        : reshard.idleShardIds().size();
+  }
 }

@@ -33,6 +33,8 @@ public final class AdminRoutes {
 
   private record DrainBody(boolean cancel) {}
 
+  private record ReshardBody(int shardCount) {}
+
   private record FilesBody(List<AdminRequest.DefinitionFile> files) {}
 
   private record ManifestBody(
@@ -137,6 +139,14 @@ public final class AdminRoutes {
     router.addChange(
         "/v1/nodes/{id}/remove",
         callWithoutBody(request -> new AdminRequest.RemoveNode(request.getPathParameter("id"))));
+    router.addGet("/v1/keyspaces", List.of(), call(request -> new AdminRequest.GetKeyspaces()));
+    router.addChange(
+        "/v1/keyspaces/{id}/reshard",
+        call(
+            request ->
+                new AdminRequest.ReshardKeyspace(
+                    request.getPathInteger("id"),
+                    request.parseBody(ReshardBody.class).shardCount())));
     router.addChange(
         "/v1/shards/{id}/recover",
         callWithoutBody(request -> new AdminRequest.RecoverShard(request.getPathInteger("id"))));

@@ -1,6 +1,7 @@
 package dev.genlock.harness.cluster;
 
 import dev.genlock.protocol.admin.NodesReply;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,12 @@ public final class ClusterHealth implements AutoCloseable {
    * lostNodeId}.
    */
   public Optional<String> findProblem(@Nullable String lostNodeId) {
-    for (LocalNode node : cluster.getNodes()) {
+    return findProblem(cluster.getNodes(), lostNodeId);
+  }
+
+  /** As {@link #findProblem(String)}, in a cluster of which only {@code members} should run. */
+  public Optional<String> findProblem(List<LocalNode> members, @Nullable String lostNodeId) {
+    for (LocalNode node : members) {
       if (!node.getId().equals(lostNodeId) && !probe.isReady(node)) {
         return Optional.of(node.getId() + " is not ready");
       }

@@ -196,17 +196,22 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts each node that is not running, and returns when all nodes serve. */
   public void startMissingNodes() {
+    startMissingNodes(nodes);
+  }
+
+  /** Starts each of {@code members} that is not running, and returns when they all serve. */
+  public void startMissingNodes(List<LocalNode> members) {
     runLocked(
         () -> {
           findOptions(directory).ifPresent(this::checkCompatible);
-          List<LocalNode> missingNodes = nodes.stream().filter(node -> !isRunning(node)).toList();
+          List<LocalNode> missingNodes = members.stream().filter(node -> !isRunning(node)).toList();
           missingNodes.forEach(LocalCluster::checkPortsFree);
           createCredentials();
           ClusterFile.writeOptions(directory, options);
           Map<LocalNode, Process> launched = new LinkedHashMap<>();
           try {
             missingNodes.forEach(node -> launched.put(node, launcher.launch(node)));
-            waitUntilReady(nodes, launched);
+            waitUntilReady(members, launched);
           } catch (RuntimeException error) {
             killNodes(List.copyOf(launched.keySet()));
             throw error;

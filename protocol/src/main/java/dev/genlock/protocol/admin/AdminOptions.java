@@ -1,5 +1,7 @@
 package dev.genlock.protocol.admin;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,5 +32,14 @@ public record AdminOptions(
 
   public AdminOptions withExpectedEpoch(@Nullable Long newExpectedEpoch) {
     return new AdminOptions(idempotencyKey, caller, dryRun, newExpectedEpoch);
+  }
+
+  /** Throws CONFLICT if {@code expectedEpoch} is set and differs from {@code epoch}. */
+  public void checkExpectedEpoch(long epoch) {
+    if (expectedEpoch != null && expectedEpoch != epoch) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "expected epoch %d, but the registry is at epoch %d".formatted(expectedEpoch, epoch));
+    }
   }
 }

@@ -209,6 +209,14 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /** Reports the keyspaces and their reshards. */
+  record GetKeyspaces() implements Query<KeyspacesReply> {
+    @Override
+    public Class<KeyspacesReply> getReplyType() {
+      return KeyspacesReply.class;
+    }
+  }
+
   /** Reports the nodes and the health of the shards. */
   record GetNodes() implements Query<NodesReply> {
     @Override
@@ -357,4 +365,7 @@ public sealed interface AdminRequest<R> {
 
   /** Recovers a shard from the disks that remain, although acknowledged writes may be lost. */
   record RecoverShard(int shardId) implements MembershipChange {}
+
+  /** Starts a reshard, unless the keyspace has {@code shardCount} shards or is changing to that. */
+  record ReshardKeyspace(int keyspaceId, int shardCount) implements Change {}
 }

@@ -126,6 +126,7 @@ public final class Principal {
       require(roles.contains(MONITOR) || mayUseManifest(get.manifestId()), READER + "DEPLOYMENT");
     } else if (request instanceof AdminRequest.GetStatus
         || request instanceof AdminRequest.GetHistory
+        || request instanceof AdminRequest.GetKeyspaces
         || request instanceof AdminRequest.GetView
         || request instanceof AdminRequest.Diff) {
       checkMonitor();

@@ -8,6 +8,7 @@ import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,4 +81,13 @@ public interface CatalogHost {
    * @throws GenlockException if the shard is unknown or has a live primary
    */
   void forceRecovery(ImageEditor editor, int shardId);
+
+  /**
+   * Completes once the keyspace has {@code shardCount} shards or is changing to that. Valid on the
+   * leader, outside apply.
+   *
+   * @param dryRun whether to run only the checks
+   * @throws GenlockException if the reshard is refused
+   */
+  CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun);
 }

@@ -137,6 +137,10 @@ final class Leader {
     }
   }
 
+  PlacementPlanner getPlanner() {
+    return planner;
+  }
+
   void onReshardReady(NodeMessage.ReshardReady message) {
     planner.recordReshardReady(message);
   }

@@ -1,5 +1,6 @@
 package dev.genlock.registry.node;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
@@ -10,6 +11,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.consensus.ConsensusLog;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.membership.NodeDirectory;
+import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.ShardAllocator;
 import dev.genlock.registry.roster.ClusterSummary;
 import dev.genlock.registry.roster.RosterRepair;
@@ -18,8 +20,10 @@ import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the catalog to the parts of a {@link RegistryNode}. */
@@ -31,7 +35,8 @@ record NodeCatalogHost(
     RegistryState state,
     ClusterClock clock,
     Proposer proposer,
-    ConnectedNodes connectedNodes)
+    ConnectedNodes connectedNodes,
+    Supplier<@Nullable Leader> findLeader)
     implements CatalogHost {
   @Override
   public EventLoop getLoop() {
@@ -108,5 +113,22 @@ record NodeCatalogHost(
   @Override
   public void forceRecovery(ImageEditor editor, int shardId) {
     new RosterRepair(editor).forceRecovery(shardId);
+  }
+
+  @Override
+  public CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun) {
+    Leader leader = findLeader.get();
+    if (leader == null) {
+      throw new GenlockException(ErrorCode.UNAVAILABLE, "the registry leader changed; retry");
+    }
+    ReshardStep step = leader.getPlanner().planRequestedReshard(getImage(), keyspaceId, shardCount);
+    if (step == null || dryRun) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<byte[]> applied = new CompletableFuture<>();
+    proposer.submit(
+        new Command.ChangeShards(step), applied::complete, applied::completeExceptionally);
+    // A concurrent change can void the step. Planning again then reports the reason.
+    return applied.thenCompose(_ -> startReshard(keyspaceId, shardCount, false));
   }
 }

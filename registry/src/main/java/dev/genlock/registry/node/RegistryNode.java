@@ -115,7 +115,15 @@ public final class RegistryNode implements LogListener {
     catalog =
         createCatalog.apply(
             new NodeCatalogHost(
-                settings, loop, backgroundExecutor, log, state, clock, proposer, connectedNodes));
+                settings,
+                loop,
+                backgroundExecutor,
+                log,
+                state,
+                clock,
+                proposer,
+                connectedNodes,
+                () -> leader));
   }
 
   /** Starts the timers. Thread-safe. */

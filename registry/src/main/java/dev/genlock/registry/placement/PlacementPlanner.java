@@ -1,5 +1,7 @@
 package dev.genlock.registry.placement;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.control.NodeMessage;
@@ -132,6 +134,24 @@ public final class PlacementPlanner {
         && nowNanos - reshardPlannedNanos >= SAMPLING_INTERVAL_NANOS) {
       reshardPlannedNanos = nowNanos;
       step = reshardPlanner.planStart(image, load, nowNanos);
+    }
+    return step;
+  }
+
+  /**
+   * Returns the start of a reshard that an operator requested, or null if none is needed.
+   *
+   * @throws GenlockException if the reshard is refused
+   */
+  public @Nullable ReshardStep planRequestedReshard(
+      ClusterImage image, int keyspaceId, int shardCount) {
+    ReshardStep step = ReshardPlanner.planRequestedStart(image, load, keyspaceId, shardCount);
+    // This also gives a new leader time to measure the sizes that the memory check needs.
+    if (step != null && loop.getNanoTime() - membershipChangedNanos < SETTLING_NANOS) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "the store nodes or the registry leader changed within the last %d s; retry"
+              .formatted(SETTLING_NANOS / 1_000_000_000));
     }
     return step;
   }

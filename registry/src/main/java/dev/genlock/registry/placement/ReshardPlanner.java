@@ -1,5 +1,7 @@
 package dev.genlock.registry.placement;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.LeaseTimes;
@@ -114,6 +116,44 @@ final class ReshardPlanner {
       }
     }
     return null;
+  }
+
+  /** See {@link PlacementPlanner#planRequestedReshard}. */
+  static @Nullable ReshardStep planRequestedStart(
+      ClusterImage image, ClusterLoad load, int keyspaceId, int shardCount) {
+    if (shardCount < 1 || shardCount > ShardAllocator.MAX_SHARD_COUNT) {
+      throw GenlockException.invalidArgument(
+          "shard_count must be between 1 and %d, but is %d"
+              .formatted(ShardAllocator.MAX_SHARD_COUNT, shardCount));
+    }
+    Keyspace keyspace = image.keyspaces().get(keyspaceId);
+    if (keyspace == null) {
+      throw new GenlockException(ErrorCode.NOT_FOUND, "keyspace " + keyspaceId + " does not exist");
+    }
+    if (keyspace.countTargetShards() == shardCount) {
+      return null;
+    }
+    for (Keyspace other : image.keyspaces().values()) {
+      if (other.reshard() != null) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "keyspace %d is changing to %d shards, and only one reshard runs at a time"
+                .formatted(other.id(), other.countTargetShards()));
+      }
+    }
+    List<NodeInfo> nodes =
+        image.nodes().values().stream().filter(VoterLayout::isAssignable).toList();
+    long byteCount =
+        keyspace.shardIds().stream().mapToLong(id -> load.getShard(id).byteCount()).sum();
+    int firstShardId = keyspace.shardIds().getFirst();
+    int voterCount =
+        Objects.requireNonNull(image.rosters().get(firstShardId)).target().voters().size();
+    if (!hasRoom(nodes, load, byteCount, shardCount, voterCount)) {
+      throw GenlockException.limitExceeded(
+          "the %d available store nodes have no room for %d more replicas of keyspace %d (%d bytes) in %d shards; add nodes"
+              .formatted(nodes.size(), voterCount, keyspaceId, byteCount, shardCount));
+    }
+    return new ReshardStep.Start(keyspaceId, firstShardId, shardCount);
   }
 
   /** The new replicas are spread evenly, so any node may receive the larger share. */

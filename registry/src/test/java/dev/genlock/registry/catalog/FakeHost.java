@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -235,5 +236,10 @@ final class FakeHost implements CatalogHost {
     }
     return new NodeStatus(
         image.epoch(), shards, sources, views, request.includeRoutes() ? routeUses : List.of());
+  }
+
+  @Override
+  public CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun) {
+    throw new UnsupportedOperationException();
   }
 }

@@ -6,7 +6,9 @@ import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.admin.KeyspacesReply;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
@@ -113,6 +115,8 @@ public final class Coordinator {
       case AdminRequest.RetireSource retire ->
           surveySource(retire.source()).thenCompose(evidence -> execute(call, evidence));
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
+      case AdminRequest.ReshardKeyspace reshard ->
+          leader.awaitBarrier().thenCompose(_ -> startReshard(reshard, call.options()));
       case AdminRequest.Change _, AdminRequest.OpenWriter _ ->
           execute(call, leader.createEmptyEvidence());
     };
@@ -128,6 +132,8 @@ public final class Coordinator {
           encodeReply(ManifestManager.expandManifest(editor, editor.getManifest(get.manifestId())));
       case AdminRequest.GetHistory get -> encodeReply(leader.stateMachine.getHistory(get));
       case AdminRequest.GetNodes _ -> encodeReply(leader.host.describeNodes());
+      case AdminRequest.GetKeyspaces _ ->
+          encodeReply(KeyspacesReply.fromImage(leader.host.getImage()));
       case AdminRequest.ExportCatalog _ -> {
         String clusterId = leader.host.describeNodes().clusterId();
         List<HistoryReply.Entry> history = leader.stateMachine.getAllHistory();
@@ -212,6 +218,16 @@ public final class Coordinator {
       case AdminRequest.Rollback rollback -> rollback.deployments();
       case AdminRequest.RevokeManifest revoke -> revoke.deployments();
     };
+  }
+
+  /** The placement planner's command carries a reshard, so it does not pass through the catalog. */
+  private CompletableFuture<byte[]> startReshard(
+      AdminRequest.ReshardKeyspace request, AdminOptions options) {
+    options.checkExpectedEpoch(leader.host.getImage().epoch());
+    return leader
+        .host
+        .startReshard(request.keyspaceId(), request.shardCount(), options.dryRun())
+        .thenCompose(_ -> encodeReply(new EpochReply(leader.host.getImage().epoch())));
   }
 
   private CompletableFuture<byte[]> deleteDeployment(AdminEnvelope call, String name) {

@@ -151,13 +151,7 @@ public final class CatalogStateMachine {
   }
 
   private Object executeCommand(Command command, CatalogEditor editor) {
-    Long expectedEpoch = command.options().expectedEpoch();
-    if (expectedEpoch != null && expectedEpoch != editor.getEpoch()) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "expected epoch %d, but the registry is at epoch %d"
-              .formatted(expectedEpoch, editor.getEpoch()));
-    }
+    command.options().checkExpectedEpoch(editor.getEpoch());
     if (!isAllowedDuringRestore(command.operation())) {
       RestoreManager.checkNotRestoring(editor);
     }
@@ -239,7 +233,7 @@ public final class CatalogStateMachine {
         SourceManager.recordDataLoss(editor, recover.shardId());
         editor.recordChange("recover shard", "shard " + recover.shardId(), List.of());
       }
-      case AdminRequest.BackfillView _ ->
+      case AdminRequest.BackfillView _, AdminRequest.ReshardKeyspace _ ->
           throw new IllegalArgumentException("not a command: " + change);
     }
   }

@@ -1,0 +1,64 @@
+package dev.genlock.cli.cluster;
+
+import dev.genlock.cli.command.ChangeCommand;
+import dev.genlock.cli.command.GatewayCommand;
+import dev.genlock.cli.command.TextTable;
+import dev.genlock.protocol.admin.KeyspacesReply;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Groups the commands that show and change the shard counts of keyspaces. */
+@Command(
+    name = "keyspace",
+    description = "List keyspaces, or change the shard count of one.",
+    subcommands = {KeyspaceCommand.ListKeyspaces.class, KeyspaceCommand.Reshard.class})
+public final class KeyspaceCommand {
+  @Command(name = "list", description = "Show each keyspace's shard count and running reshard.")
+  static final class ListKeyspaces extends GatewayCommand {
+    @Override
+    protected void execute() {
+      printReply(
+          getGateway().get("/v1/keyspaces"), KeyspacesReply.class, ListKeyspaces::formatKeyspaces);
+    }
+
+    private static String formatKeyspaces(KeyspacesReply reply) {
+      TextTable table = new TextTable("ID", "ENTITIES", "SHARDS", "RESHARD");
+      for (KeyspacesReply.Entry keyspace : reply.keyspaces()) {
+        table.addRow(
+            keyspace.id(),
+            String.join(",", keyspace.entities()),
+            keyspace.shardCount(),
+            keyspace.reshardPhase() == null
+                ? null
+                : keyspace.reshardPhase() + ", to " + keyspace.targetShardCount() + " shards");
+      }
+      return table.isEmpty() ? "No keyspaces." : table.toString();
+    }
+  }
+
+  @Command(
+      name = "reshard",
+      description =
+          "Start to copy a keyspace to new shards. 'genlock keyspace list' shows the phase.")
+  static final class Reshard extends ChangeCommand {
+    @Parameters(paramLabel = "ID", description = "The keyspace's id.")
+    int keyspaceId;
+
+    @Option(
+        names = "--shards",
+        paramLabel = "N",
+        required = true,
+        description = "The new shard count.")
+    int shardCount;
+
+    @Override
+    protected void execute() {
+      runChange(
+          "/v1/keyspaces/" + keyspaceId + "/reshard",
+          Map.of("shard_count", shardCount),
+          "start to reshard keyspace %d to %d shards".formatted(keyspaceId, shardCount));
+    }
+  }
+}
