@@ -7,11 +7,13 @@ import dev.genlock.harness.cluster.LocalCluster;
 import dev.genlock.harness.cluster.LocalNode;
 import dev.genlock.harness.cluster.NodeHosts;
 import dev.genlock.harness.cluster.NodeRole;
+import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.verify.Namespaces;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.netty.NettyNetwork;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -84,7 +86,7 @@ public final class Benchmark {
             new GenlockTarget(workload, addresses, clientOptions, network, events)) {
       LoadRunner runner = createRunner(target, network, serverCpu, events);
       if (cluster != null && namespaces != null) {
-        capStoreLinks(cluster, namespaces);
+        scheduleLinkCaps(cluster, namespaces, events);
       }
       try (RolloutDriver rollouts = target.createRolloutDriver();
           HistoryCheck history =
@@ -109,13 +111,29 @@ public final class Benchmark {
     }
   }
 
-  private void capStoreLinks(LocalCluster cluster, Namespaces namespaces) {
+  /**
+   * Begins halfway through the warm-up, so that the caches of the loaded rows join at full speed.
+   */
+  private void scheduleLinkCaps(LocalCluster cluster, Namespaces namespaces, EventLog events) {
     WorkloadSpec.Cluster spec = workload.getSpec().cluster();
-    if (spec.linkMegabitsPerSecond() > 0) {
-      for (LocalNode node : cluster.getNodes(NodeRole.STORE)) {
-        namespaces.capLink(node.getId(), spec.linkMegabitsPerSecond(), spec.linkQueueMillis());
-      }
+    if (spec.linkMegabitsPerSecond() == 0) {
+      return;
     }
+    long startNanos =
+        System.nanoTime()
+            + TimeUnit.SECONDS.toNanos(workload.getSpec().measurement().warmupSeconds()) / 2;
+    Supplier<String> capLinks =
+        () -> {
+          for (LocalNode node : cluster.getNodes(NodeRole.STORE)) {
+            namespaces.capLink(node.getId(), spec.linkMegabitsPerSecond(), spec.linkQueueMillis());
+          }
+          return "store links capped at " + spec.linkMegabitsPerSecond() + " Mbit/s";
+        };
+    Thread.startVirtualThread(
+        () -> {
+          RunSchedule.sleepUntil(startNanos);
+          events.runStep("the link cap", capLinks);
+        });
   }
 
   private static List<ProcessHandle> listProcesses(
