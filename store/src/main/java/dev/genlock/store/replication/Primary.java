@@ -62,6 +62,9 @@ public final class Primary {
   private final String selfId;
   private final TreeMap<String, PeerStream> streams = new TreeMap<>();
 
+  /** The live peers that should be readers and are not. */
+  private final TreeSet<String> joinerIds = new TreeSet<>();
+
   /** The joiners that commits wait for, with the last index from before the wait. */
   private final TreeMap<String, Long> awaitedJoiners = new TreeMap<>();
 
@@ -70,6 +73,9 @@ public final class Primary {
 
   /** The witnesses of the last entry. */
   private List<CommitWitness> witnesses = List.of();
+
+  /** A member that blocked the last check. While it is behind, the others need no check. */
+  private @Nullable String blockingMemberId;
 
   private long decidedIndex;
   private long decisionTick;
@@ -166,6 +172,7 @@ public final class Primary {
     }
     roster = newRoster;
     isRosterSettled = false;
+    blockingMemberId = null;
     Map<String, Roster.Reader> peers = listPeers();
     for (PeerStream stream : List.copyOf(streams.values())) {
       Roster.Reader peer = stream.getPeer();
@@ -174,7 +181,9 @@ public final class Primary {
         stream.close();
       }
     }
-    awaitedJoiners.keySet().removeIf(id -> !streams.containsKey(id) || !isJoiner(getStream(id)));
+    joinerIds.clear();
+    peers.values().stream().filter(this::isJoiner).forEach(peer -> joinerIds.add(peer.nodeId()));
+    awaitedJoiners.keySet().removeIf(id -> !streams.containsKey(id) || !joinerIds.contains(id));
     for (Roster.Reader peer : peers.values()) {
       if (!streams.containsKey(peer.nodeId())) {
         PeerStream stream =
@@ -229,7 +238,7 @@ public final class Primary {
     long lastIndex = log.getLastIndex();
     if (decidedIndex < lastIndex
         && log.getStoredIndex() >= lastIndex
-        && listBlockingMembers().isEmpty()
+        && !hasBlockingMember()
         && awaitedJoiners.keySet().stream().noneMatch(this::isBehind)) {
       stalledTicks = 0;
       decidedIndex = lastIndex;
@@ -271,11 +280,11 @@ public final class Primary {
       nextJoinTick = tickCount + JOINER_BACKOFF_TICKS;
       advance();
     }
-    for (PeerStream stream : streams.values()) {
+    for (String nodeId : joinerIds) {
+      PeerStream stream = getStream(nodeId);
       boolean isStale =
-          stream.getRosterVersion() != roster.version()
-              || !awaitedJoiners.containsKey(stream.getPeer().nodeId());
-      if (isStale && isJoiner(stream) && stream.getMatchIndex() >= log.getCommitIndex()) {
+          stream.getRosterVersion() != roster.version() || !awaitedJoiners.containsKey(nodeId);
+      if (isStale && stream.getMatchIndex() >= log.getCommitIndex()) {
         stream.probe();
       }
     }
@@ -371,6 +380,15 @@ public final class Primary {
     return peers;
   }
 
+  private boolean hasBlockingMember() {
+    if (blockingMemberId == null || !isBehind(blockingMemberId)) {
+      List<String> blocking = listBlockingMembers();
+      // Entries are sent in the order of the list, so its last member tends to answer last.
+      blockingMemberId = blocking.isEmpty() ? null : blocking.getLast();
+    }
+    return blockingMemberId != null;
+  }
+
   /** Returns the members of the roster or the proposal that lack the last entry. */
   private List<String> listBlockingMembers() {
     List<String> blocking = new ArrayList<>(0);
@@ -415,8 +433,7 @@ public final class Primary {
     return Objects.requireNonNull(streams.get(nodeId));
   }
 
-  private boolean isJoiner(PeerStream stream) {
-    Roster.Reader peer = stream.getPeer();
+  private boolean isJoiner(Roster.Reader peer) {
     if (roster.readers().contains(peer) || roster.hasDeparting(peer.nodeId(), peer.incarnation())) {
       return false;
     }
@@ -427,7 +444,7 @@ public final class Primary {
   }
 
   private void awaitJoiner(String nodeId) {
-    if (tickCount >= nextJoinTick && isJoiner(getStream(nodeId))) {
+    if (tickCount >= nextJoinTick && joinerIds.contains(nodeId)) {
       awaitedJoiners.putIfAbsent(nodeId, log.getLastIndex());
     }
   }
@@ -437,7 +454,7 @@ public final class Primary {
     return tickCount - rosterTick < JOIN_BATCH_TICKS
         && !readyJoiners.isEmpty()
         && readyJoiners.stream().noneMatch(RosterChange.Joiner::hasDisk)
-        && readyJoiners.size() < streams.values().stream().filter(this::isJoiner).count();
+        && readyJoiners.size() < joinerIds.size();
   }
 
   private void proposeRoster() {
