@@ -2,6 +2,7 @@ package dev.genlock.store.node;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -89,7 +90,8 @@ public final class StoreNode {
             host.loop,
             host.network,
             session,
-            host.meterRegistry.counter("genlock.store.peer.frames"));
+            host.meterRegistry.counter("genlock.store.peer.frames"),
+            this::handlePeerMessage);
     replicas =
         new ReplicaSet(
             new ReplicaContext(
@@ -148,18 +150,19 @@ public final class StoreNode {
 
   /** Returns the handler of a connection to the peer port, which belongs to the protocol loop. */
   public FrameHandler acceptPeer(Connection connection) {
-    return links.createHandler(
-        (sender, message) -> {
-          switch (message) {
-            case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
-            case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
-            default -> {
-              if (hasCompiledFirstImage) {
-                replicas.receive(sender, message);
-              }
-            }
-          }
-        });
+    return links.createHandler(connection);
+  }
+
+  private void handlePeerMessage(Roster.Reader sender, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
+      case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
+      default -> {
+        if (hasCompiledFirstImage) {
+          replicas.receive(sender, message);
+        }
+      }
+    }
   }
 
   /** Returns the newest lease. Thread-safe. */

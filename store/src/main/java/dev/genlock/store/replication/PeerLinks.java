@@ -1,6 +1,5 @@
 package dev.genlock.store.replication;
 
-import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
@@ -16,46 +15,36 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's connections to other store nodes. Each direction has its own connection, and the
- * messages of all shards for one node in one loop pass share a frame. A message that cannot be sent
- * is dropped; its sender repeats it.
+ * Sends messages to other store nodes. The messages of all shards for one node in one loop pass
+ * share a frame. A message that cannot be sent is dropped; its sender repeats it.
  */
 public final class PeerLinks {
-  private static final long RECONNECT_DELAY_NANOS = 50_000_000;
   private static final int FRAME_BYTES = 1 << 20;
   private static final long MAX_DEFERRAL_NANOS = 4_000_000;
 
   private final EventLoop loop;
-  private final Network network;
+  private final PeerConnections connections;
   private final RegistrySession session;
   private final Counter sentFrames;
   private final Map<String, Link> links = new HashMap<>();
   private final List<Link> dirtyLinks = new ArrayList<>();
   private final PeerFrames frames = new PeerFrames();
 
-  public PeerLinks(EventLoop loop, Network network, RegistrySession session, Counter sentFrames) {
-    this.sentFrames = sentFrames;
+  public PeerLinks(
+      EventLoop loop,
+      Network network,
+      RegistrySession session,
+      Counter sentFrames,
+      BiConsumer<Roster.Reader, PeerMessage> receiver) {
     this.loop = loop;
-    this.network = network;
     this.session = session;
+    this.sentFrames = sentFrames;
+    connections = new PeerConnections(loop, network, session, receiver);
   }
 
   /** Returns the handler of an accepted peer connection. */
-  public FrameHandler createHandler(BiConsumer<Roster.Reader, PeerMessage> receiver) {
-    return new FrameHandler() {
-      @Override
-      public void onFrame(byte[] buffer, int offset, int length) {
-        PeerFrames.Frame frame = PeerFrames.decode(buffer, offset, length);
-        if (frame.clusterId().equals(session.getClusterId())) {
-          // A failure of the receiver must stop the node, not only close this connection.
-          loop.execute(
-              () -> frame.messages().forEach(message -> receiver.accept(frame.sender(), message)));
-        }
-      }
-
-      @Override
-      public void onClosed() {}
-    };
+  public FrameHandler createHandler(Connection connection) {
+    return connections.accept(connection);
   }
 
   public void send(String nodeId, PeerMessage message) {
@@ -119,7 +108,7 @@ public final class PeerLinks {
       link.deferralTimer.cancel();
       link.deferralTimer = null;
     }
-    Connection connection = link.connect();
+    Connection connection = connections.findOrOpen(link.nodeId);
     for (int next = 0; connection != null && next < link.queue.size(); ) {
       frames.beginFrame(session.getClusterId(), session.getSelf());
       while (next < link.queue.size() && frames.getFrameLength() < FRAME_BYTES) {
@@ -134,7 +123,6 @@ public final class PeerLinks {
   private final class Link {
     private final String nodeId;
     private final List<PeerMessage> queue = new ArrayList<>();
-    private @Nullable Channel channel;
     private EventLoop.@Nullable Timer deferralTimer;
     private boolean dirty;
     private boolean urgent;
@@ -142,46 +130,6 @@ public final class PeerLinks {
 
     Link(String nodeId) {
       this.nodeId = nodeId;
-    }
-
-    @Nullable Connection connect() {
-      NodeInfo node = session.getImage().nodes().get(nodeId);
-      if (node == null) {
-        return null;
-      }
-      if (channel != null && channel.incarnation == node.incarnation()) {
-        if (!channel.closed) {
-          return channel.connection;
-        }
-        if (loop.getNanoTime() - channel.openedNanos < RECONNECT_DELAY_NANOS) {
-          return null;
-        }
-      } else if (channel != null) {
-        channel.connection.close();
-      }
-      channel = new Channel(node);
-      return channel.connection;
-    }
-  }
-
-  /** One outbound connection, to one incarnation of a node. */
-  private final class Channel implements FrameHandler {
-    private final long incarnation;
-    private final long openedNanos = loop.getNanoTime();
-    private final Connection connection;
-    private boolean closed;
-
-    Channel(NodeInfo node) {
-      incarnation = node.incarnation();
-      connection = network.connect(node.peerAddress(), loop, this);
-    }
-
-    @Override
-    public void onFrame(byte[] buffer, int offset, int length) {}
-
-    @Override
-    public void onClosed() {
-      closed = true;
     }
   }
 }

@@ -35,10 +35,11 @@ final class ReplicaFixture implements AutoCloseable {
   static final String CACHE_ID = "d";
   static final String SECOND_CACHE_ID = "e";
 
-  private static final long INCARNATION = 1;
+  static final long INCARNATION = 1;
   private static final Address REGISTRY_ADDRESS = new Address("registry", 1);
 
   final ShardReplica replica;
+  final PeerLinks links;
   final List<NodeMessage.ProposeRoster> proposals = new ArrayList<>();
 
   private final TableMemory memory = new TableMemory();
@@ -71,7 +72,7 @@ final class ReplicaFixture implements AutoCloseable {
     runTimers();
     timers.clear();
     MeterRegistry meters = new SimpleMeterRegistry();
-    PeerLinks links = new PeerLinks(loop, network, session, meters.counter("frames"));
+    links = new PeerLinks(loop, network, session, meters.counter("frames"), (_, _) -> {});
     ReplicaContext context =
         new ReplicaContext(
             loop,
@@ -135,7 +136,7 @@ final class ReplicaFixture implements AutoCloseable {
     memory.close();
   }
 
-  private void runTasks() {
+  void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.removeFirst().run();
     }
@@ -157,7 +158,7 @@ final class ReplicaFixture implements AutoCloseable {
             });
   }
 
-  private Connection connect(Address address, FrameHandler handler) {
+  Connection connect(Address address, FrameHandler handler) {
     return createProxy(
         Connection.class,
         (_, args) -> {
@@ -209,7 +210,7 @@ final class ReplicaFixture implements AutoCloseable {
   }
 
   /** {@code handler} receives the name and the arguments of each call. */
-  private static <T> T createProxy(Class<T> type, BiFunction<String, Object[], Object> handler) {
+  static <T> T createProxy(Class<T> type, BiFunction<String, Object[], Object> handler) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
