@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Decides how many readers each shard should have, and adds and removes caches to match.
@@ -54,9 +54,6 @@ final class CachePlanner {
   /** The time for departing readers to be cleared and for the freed memory to be reported. */
   private static final long EVICTION_INTERVAL_NANOS = 10_000_000_000L;
 
-  private record KeyspaceLoad(
-      List<Roster> rosters, long viewByteCount, double readRate, double writeRate) {}
-
   /** Since when a shard has had too few readers (positive sign) or too many (negative). */
   private record Imbalance(int sign, long sinceNanos) {}
 
@@ -65,6 +62,14 @@ final class CachePlanner {
 
   /** The keys per second that the targets assign to each node. Recomputed in every pass. */
   private final Map<String, Double> readRatesByNode = new HashMap<>();
+
+  /** When each keyspace last qualified for caches on all nodes. */
+  private final Map<Integer, Long> qualifiedNanosByKeyspace = new HashMap<>();
+
+  /** Returns the keyspaces that have qualified for caches on all nodes within the removal delay. */
+  Set<Integer> getQualifiedKeyspaceIds() {
+    return qualifiedNanosByKeyspace.keySet();
+  }
 
   void planCaches(PlacementDraft draft, ClusterLoad load, Set<String> leavingIds, long nowNanos) {
     List<NodeInfo> nodes =
@@ -76,24 +81,41 @@ final class CachePlanner {
     List<KeyspaceLoad> keyspaces = measureKeyspaces(draft.getImage(), load);
     KeyspaceLoad largest =
         keyspaces.reversed().stream()
-            .filter(keyspace -> keyspace.readRate >= MIN_READ_RATE)
+            .filter(keyspace -> keyspace.readRate() >= MIN_READ_RATE)
             .findFirst()
             .orElse(null);
     double meanNodeReadRate =
         keyspaces.stream().mapToDouble(KeyspaceLoad::readRate).sum() / Math.max(1, nodes.size());
     long readKeyspaceCount =
-        keyspaces.stream().filter(keyspace -> keyspace.readRate >= MIN_READ_RATE).count();
+        keyspaces.stream().filter(keyspace -> keyspace.readRate() >= MIN_READ_RATE).count();
     boolean savesMessages = nodes.size() < MAX_READER_COUNT * readKeyspaceCount;
     List<NodeInfo> cacheNodes = chooseCacheNodes(draft, nodes);
     boolean smallerIsIncomplete = false;
+    qualifiedNanosByKeyspace.values().removeIf(nanos -> nowNanos - nanos >= REMOVE_DELAY_NANOS);
+    Map<Integer, List<Roster>> rostersByKeyspace =
+        draft.getImage().rosters().values().stream()
+            .collect(Collectors.groupingBy(Roster::keyspaceId));
     for (KeyspaceLoad keyspace : keyspaces) {
+      int keyspaceId = keyspace.keyspace().id();
+      List<Roster> rosters = rostersByKeyspace.getOrDefault(keyspaceId, List.of());
       boolean everywhere =
           !keyspace.equals(largest)
               && savesMessages
               && isWorthCaching(keyspace, cacheNodes.size())
-              && fitsEverywhere(keyspace, cacheNodes, draft, load);
+              && fitsEverywhere(rosters, cacheNodes, draft, load);
+      if (everywhere) {
+        qualifiedNanosByKeyspace.put(keyspaceId, nowNanos);
+      } else if (keyspace.equals(largest)) {
+        qualifiedNanosByKeyspace.remove(keyspaceId);
+      }
+      if (everywhere
+          && !keyspace.isCached()
+          && (keyspace.keyspace().reshard() != null
+              || ReshardPlanner.shrinksBeforeCaching(draft.getImage(), load, keyspace))) {
+        continue;
+      }
       boolean incomplete = false;
-      for (Roster roster : keyspace.rosters) {
+      for (Roster roster : rosters) {
         int readerCount =
             everywhere
                 ? countReadersWith(draft.getTarget(roster), cacheNodes)
@@ -152,23 +174,10 @@ final class CachePlanner {
 
   /** Returns the keyspaces in ascending order of size. */
   private static List<KeyspaceLoad> measureKeyspaces(ClusterImage image, ClusterLoad load) {
-    Map<Integer, List<Roster>> rostersByKeyspace = new TreeMap<>();
-    for (Roster roster : image.rosters().values()) {
-      rostersByKeyspace.computeIfAbsent(roster.keyspaceId(), _ -> new ArrayList<>()).add(roster);
-    }
-    List<KeyspaceLoad> keyspaces = new ArrayList<>();
-    for (List<Roster> rosters : rostersByKeyspace.values()) {
-      List<ClusterLoad.Shard> shards =
-          rosters.stream().map(r -> load.getShard(r.shardId())).toList();
-      keyspaces.add(
-          new KeyspaceLoad(
-              rosters,
-              shards.stream().mapToLong(ClusterLoad.Shard::viewByteCount).sum(),
-              shards.stream().mapToDouble(ClusterLoad.Shard::readRate).sum(),
-              shards.stream().mapToDouble(ClusterLoad.Shard::writeRate).sum()));
-    }
-    keyspaces.sort(Comparator.comparingLong(KeyspaceLoad::viewByteCount));
-    return keyspaces;
+    return image.keyspaces().values().stream()
+        .map(keyspace -> KeyspaceLoad.measure(image, load, keyspace))
+        .sorted(Comparator.comparingLong(KeyspaceLoad::viewByteCount))
+        .toList();
   }
 
   /**
@@ -176,18 +185,18 @@ final class CachePlanner {
    * applies every write n - r more times.
    */
   private static boolean isWorthCaching(KeyspaceLoad keyspace, int nodeCount) {
-    return keyspace.readRate >= MIN_READ_RATE
-        && (keyspace.writeRate <= CHEAP_WRITE_RATE
-            || keyspace.readRate * MESSAGE_COST_IN_ROWS >= keyspace.writeRate * nodeCount);
+    return keyspace.readRate() >= MIN_READ_RATE
+        && (keyspace.writeRate() <= CHEAP_WRITE_RATE
+            || keyspace.readRate() * MESSAGE_COST_IN_ROWS >= keyspace.writeRate() * nodeCount);
   }
 
-  /** Returns true if most nodes have, or have room for, all shards of {@code keyspace}. */
+  /** Returns true if most nodes have, or have room for, all of {@code rosters}. */
   private static boolean fitsEverywhere(
-      KeyspaceLoad keyspace, List<NodeInfo> nodes, PlacementDraft draft, ClusterLoad load) {
+      List<Roster> rosters, List<NodeInfo> nodes, PlacementDraft draft, ClusterLoad load) {
     int fittingCount = 0;
     for (NodeInfo node : nodes) {
       long missingBytes =
-          keyspace.rosters.stream()
+          rosters.stream()
               .filter(roster -> !draft.getTarget(roster).contains(node.id()))
               .mapToLong(roster -> load.getShard(roster.shardId()).viewByteCount())
               .sum();

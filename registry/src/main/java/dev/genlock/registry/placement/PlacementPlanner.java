@@ -133,7 +133,8 @@ public final class PlacementPlanner {
         && nowNanos - membershipChangedNanos >= SETTLING_NANOS
         && nowNanos - reshardPlannedNanos >= SAMPLING_INTERVAL_NANOS) {
       reshardPlannedNanos = nowNanos;
-      step = reshardPlanner.planStart(image, load, nowNanos);
+      step =
+          reshardPlanner.planStart(image, load, cachePlanner.getQualifiedKeyspaceIds(), nowNanos);
     }
     return step;
   }

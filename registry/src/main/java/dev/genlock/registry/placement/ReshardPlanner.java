@@ -11,7 +11,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,25 +19,32 @@ import org.jspecify.annotations.Nullable;
  * Decides when a keyspace needs another number of shards, and leads one reshard at a time through
  * its phases.
  *
- * <p>The ideal count follows the measured size and rates, up to the count that a new keyspace would
- * get. A reshard stalls the keyspace's writes for about one fence time, so it starts only when the
- * count is far from the ideal, and a shrink only when that has held for a day.
+ * <p>A reshard stalls the keyspace's writes for about one fence time, so it starts only when the
+ * count is far from the ideal, and a shrink only when that has held for a day. The exception is a
+ * keyspace that is about to be cached on all nodes: it shrinks first.
  */
 final class ReshardPlanner {
-  private static final long BYTES_PER_SHARD = 32 << 20;
-  private static final double WRITTEN_ROWS_PER_SECOND_PER_SHARD = 2_000;
   private static final int GROWTH_FACTOR = 2;
   private static final int SHRINK_FACTOR = 4;
-  private static final double READ_KEYS_PER_SECOND_PER_SHARD = 3_000;
   private static final long SHRINK_DELAY_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final long SHRINK_BEFORE_CACHING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Outlasts a bulk load, whose write rate would otherwise replace all caches. */
+  private static final long CACHED_GROWTH_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private static final long REPORT_LIFETIME_NANOS = 1_000_000_000L;
   private static final long SEAL_TIMEOUT_NANOS = 2_000_000_000L;
   private static final double MAX_MEMORY_FRACTION = 0.8;
 
   private record Report(long phaseEpoch, long receivedNanos) {}
 
+  /**
+   * Since when a keyspace's shard count has been far from the ideal, and how long that may last.
+   */
+  private record Mismatch(long delayNanos, long sinceNanos) {}
+
   private final Map<Integer, Report> reports = new HashMap<>();
-  private final Map<Integer, Long> oversizedSinceNanos = new HashMap<>();
+  private final Map<Integer, Mismatch> mismatches = new HashMap<>();
   private final Map<Long, Long> firstSeenNanosByPhaseEpoch = new HashMap<>();
 
   void recordReady(NodeMessage.ReshardReady message, long nowNanos) {
@@ -76,46 +83,60 @@ final class ReshardPlanner {
     return null;
   }
 
-  /** Returns the start of a reshard, if none is running and one is needed and fits in memory. */
-  @Nullable ReshardStep planStart(ClusterImage image, ClusterLoad load, long nowNanos) {
+  /**
+   * Returns the start of a reshard, if none is running and one is needed and fits in memory.
+   *
+   * @param qualifiedKeyspaceIds the keyspaces that qualify for caches on all nodes
+   */
+  @Nullable ReshardStep planStart(
+      ClusterImage image, ClusterLoad load, Set<Integer> qualifiedKeyspaceIds, long nowNanos) {
     if (image.keyspaces().values().stream().anyMatch(keyspace -> keyspace.reshard() != null)) {
       return null;
     }
     reports.clear();
     firstSeenNanosByPhaseEpoch.clear();
-    List<NodeInfo> nodes =
-        image.nodes().values().stream().filter(VoterLayout::isAssignable).toList();
+    List<NodeInfo> nodes = listAssignableNodes(image);
+    ReshardStep start = null;
     for (Keyspace keyspace : image.keyspaces().values()) {
-      List<ClusterLoad.Shard> shards = keyspace.shardIds().stream().map(load::getShard).toList();
-      long byteCount = shards.stream().mapToLong(ClusterLoad.Shard::byteCount).sum();
-      double writeRate = shards.stream().mapToDouble(ClusterLoad.Shard::writeRate).sum();
-      double readRate = shards.stream().mapToDouble(ClusterLoad.Shard::readRate).sum();
-      double countForRates =
-          Math.max(
-              writeRate / WRITTEN_ROWS_PER_SECOND_PER_SHARD,
-              readRate / READ_KEYS_PER_SECOND_PER_SHARD);
-      int idealCount =
-          Math.clamp(
-              Math.max(byteCount / BYTES_PER_SHARD, (long) countForRates),
-              ShardAllocator.MIN_SHARD_COUNT,
-              ShardAllocator.getInitialShardCount(nodes.size()));
-      if (idealCount * SHRINK_FACTOR > shards.size()) {
-        oversizedSinceNanos.remove(keyspace.id());
+      KeyspaceLoad measured = KeyspaceLoad.measure(image, load, keyspace);
+      boolean withCaches = measured.isCached() || qualifiedKeyspaceIds.contains(keyspace.id());
+      int idealCount = measured.getIdealShardCount(nodes.size(), withCaches);
+      long delayNanos;
+      if (idealCount > GROWTH_FACTOR * measured.getShardCount()) {
+        delayNanos = withCaches ? CACHED_GROWTH_DELAY_NANOS : 0;
+      } else if (idealCount * SHRINK_FACTOR <= measured.getShardCount()) {
+        delayNanos =
+            withCaches && !measured.isCached()
+                ? SHRINK_BEFORE_CACHING_DELAY_NANOS
+                : SHRINK_DELAY_NANOS;
       } else {
-        oversizedSinceNanos.putIfAbsent(keyspace.id(), nowNanos);
+        mismatches.remove(keyspace.id());
+        continue;
       }
-      boolean needed =
-          idealCount > GROWTH_FACTOR * shards.size()
-              || nowNanos - oversizedSinceNanos.getOrDefault(keyspace.id(), nowNanos)
-                  >= SHRINK_DELAY_NANOS;
-      int firstShardId = keyspace.shardIds().getFirst();
-      int voterCount =
-          Objects.requireNonNull(image.rosters().get(firstShardId)).target().voters().size();
-      if (needed && hasRoom(nodes, load, byteCount, idealCount, voterCount)) {
-        return new ReshardStep.Start(keyspace.id(), firstShardId, idealCount);
+      Mismatch mismatch =
+          mismatches.merge(
+              keyspace.id(),
+              new Mismatch(delayNanos, nowNanos),
+              (earlier, current) -> earlier.delayNanos == current.delayNanos ? earlier : current);
+      if (start == null
+          && nowNanos - mismatch.sinceNanos >= delayNanos
+          && hasRoom(nodes, load, measured, idealCount)) {
+        start = new ReshardStep.Start(keyspace.id(), keyspace.shardIds().getFirst(), idealCount);
       }
     }
-    return null;
+    return start;
+  }
+
+  /** Returns whether a keyspace that is about to be cached on all nodes first gets fewer shards. */
+  static boolean shrinksBeforeCaching(ClusterImage image, ClusterLoad load, KeyspaceLoad measured) {
+    List<NodeInfo> nodes = listAssignableNodes(image);
+    int idealCount = measured.getIdealShardCount(nodes.size(), true);
+    return idealCount * SHRINK_FACTOR <= measured.getShardCount()
+        && hasRoom(nodes, load, measured, idealCount);
+  }
+
+  private static List<NodeInfo> listAssignableNodes(ClusterImage image) {
+    return image.nodes().values().stream().filter(VoterLayout::isAssignable).toList();
   }
 
   /** See {@link PlacementPlanner#planRequestedReshard}. */
@@ -141,29 +162,30 @@ final class ReshardPlanner {
                 .formatted(other.id(), other.countTargetShards()));
       }
     }
-    List<NodeInfo> nodes =
-        image.nodes().values().stream().filter(VoterLayout::isAssignable).toList();
-    long byteCount =
-        keyspace.shardIds().stream().mapToLong(id -> load.getShard(id).byteCount()).sum();
-    int firstShardId = keyspace.shardIds().getFirst();
-    int voterCount =
-        Objects.requireNonNull(image.rosters().get(firstShardId)).target().voters().size();
-    if (!hasRoom(nodes, load, byteCount, shardCount, voterCount)) {
+    List<NodeInfo> nodes = listAssignableNodes(image);
+    KeyspaceLoad measured = KeyspaceLoad.measure(image, load, keyspace);
+    if (!hasRoom(nodes, load, measured, shardCount)) {
       throw GenlockException.limitExceeded(
           "the %d available store nodes have no room for %d more replicas of keyspace %d (%d bytes) in %d shards; add nodes"
-              .formatted(nodes.size(), voterCount, keyspaceId, byteCount, shardCount));
+              .formatted(
+                  nodes.size(),
+                  measured.voterCount(),
+                  keyspaceId,
+                  measured.byteCount(),
+                  shardCount));
     }
-    return new ReshardStep.Start(keyspaceId, firstShardId, shardCount);
+    return new ReshardStep.Start(keyspaceId, keyspace.shardIds().getFirst(), shardCount);
   }
 
   /** The new replicas are spread evenly, so any node may receive the larger share. */
   private static boolean hasRoom(
-      List<NodeInfo> nodes, ClusterLoad load, long byteCount, int shardCount, int voterCount) {
+      List<NodeInfo> nodes, ClusterLoad load, KeyspaceLoad measured, int shardCount) {
+    int voterCount = measured.voterCount();
     if (nodes.size() < voterCount) {
       return false;
     }
     long bytesPerNode =
-        byteCount / shardCount * Math.ceilDiv(shardCount * voterCount, nodes.size());
+        measured.byteCount() / shardCount * Math.ceilDiv(shardCount * voterCount, nodes.size());
     return nodes.stream()
         .allMatch(
             node ->

@@ -53,7 +53,11 @@ class CachePlacementTest {
     loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 0, 0));
     startCluster(54);
 
-    registry.loop.runUntil(120_000, () -> Collections.min(getReaderCounts(RESTAURANTS)) >= 48);
+    registry.loop.runUntil(
+        120_000,
+        () ->
+            Stream.of(RESTAURANTS, ZONES)
+                .allMatch(id -> Collections.min(getReaderCounts(id)) >= 48));
     registry.loop.runForMillis(5000);
 
     Set<String> completeIds = new HashSet<>(registry.stores.keySet());
@@ -70,6 +74,23 @@ class CachePlacementTest {
                         id -> registry.getImage().nodes().get(id).zone(), Collectors.counting()))
                 .values())
         .containsExactly(16L, 16L, 16L);
+  }
+
+  @Test
+  void keyspaceShrinksBeforeItIsCachedAndGrowsOnlyForLastingWrites() {
+    loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 0, 0));
+    loads.put(RESTAURANTS, new FakeStoreNode.ShardLoad(200 * MIB, 0, 0));
+    startCluster(12);
+
+    registry.loop.runUntil(60_000, () -> Collections.max(getReaderCounts(ZONES)) > 3);
+    assertThat(getShardCount(ZONES)).isEqualTo(6);
+    registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(12)));
+    assertThat(getShardCount(CUSTOMERS)).isEqualTo(24);
+
+    loads.put(ZONES, new FakeStoreNode.ShardLoad(2 * MIB, 100_000, 41_000));
+    registry.loop.runForMillis(590_000);
+    assertThat(getShardCount(ZONES)).isEqualTo(6);
+    registry.loop.runUntil(30_000, () -> getShardCount(ZONES) == 20);
   }
 
   @Test
@@ -129,7 +150,7 @@ class CachePlacementTest {
           roster ->
               new FakeStoreNode.ShardLoad(
                   roster.keyspaceId() == CUSTOMERS ? MIB : 0,
-                  roster.shardId() == 1 ? 300_000 : 2_000,
+                  roster.shardId() == 1 ? 300_000 : 48_000 / getShardCount(roster.keyspaceId()),
                   0);
     }
 
@@ -161,12 +182,12 @@ class CachePlacementTest {
 
   private void startCluster(int nodeCount) {
     registry = new TestRegistry(nodeCount);
-    int shardCount = 2 * nodeCount;
     for (FakeStoreNode store : registry.stores.values()) {
       store.followsTargets = true;
       store.getShardLoad =
           roster -> {
             FakeStoreNode.ShardLoad load = loads.get(roster.keyspaceId());
+            int shardCount = getShardCount(roster.keyspaceId());
             return new FakeStoreNode.ShardLoad(
                 load.viewByteCount() / shardCount,
                 load.readRate() / shardCount,
@@ -174,6 +195,10 @@ class CachePlacementTest {
           };
     }
     IntStream.rangeClosed(CUSTOMERS, ZONES).forEach(registry::createKeyspace);
+  }
+
+  private int getShardCount(int keyspaceId) {
+    return registry.getImage().keyspaces().get(keyspaceId).shardIds().size();
   }
 
   private void setMemoryUse(long byteCount) {

@@ -5,6 +5,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
@@ -43,6 +44,7 @@ public final class FakeStoreNode implements Connection {
   private final NodeMessage.Register registration;
   private final FrameHandler handler;
   private final Map<Integer, Long> readKeyCounts = new HashMap<>();
+  private final Map<Integer, Long> writtenRowCounts = new HashMap<>();
   private ClusterImage image = ClusterImage.EMPTY;
   private long incarnation;
   private long nextRequestId;
@@ -149,6 +151,10 @@ public final class FakeStoreNode implements Connection {
   }
 
   private void proposeTarget(Roster roster) {
+    Reshard reshard = image.keyspaces().get(roster.keyspaceId()).reshard();
+    if (reshard != null) {
+      sendMessage(new NodeMessage.ReshardReady(roster.shardId(), reshard.phaseEpoch()));
+    }
     Roster.Target target = roster.target();
     List<String> readers =
         Stream.concat(target.voters().stream(), target.caches().stream()).sorted().toList();
@@ -184,6 +190,7 @@ public final class FakeStoreNode implements Connection {
         ShardLoad load = getShardLoad.apply(roster);
         long readCount =
             load.readRate * (nowNanos - reportedNanos) / 1_000_000_000 / roster.readers().size();
+        long writtenCount = load.writeRate * (nowNanos - reportedNanos) / 1_000_000_000;
         shards.add(
             new NodeStatus.Shard(
                 roster.shardId(),
@@ -192,7 +199,7 @@ public final class FakeStoreNode implements Connection {
                 2 * load.viewByteCount,
                 load.viewByteCount,
                 readKeyCounts.merge(roster.shardId(), readCount, Long::sum),
-                load.writeRate * nowNanos / 1_000_000_000));
+                writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum)));
       }
     }
     reportedNanos = nowNanos;

@@ -25,8 +25,6 @@ import dev.genlock.store.serving.ClientService;
 import dev.genlock.store.table.TableMemory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -208,11 +206,7 @@ public final class StoreNode {
     @Override
     public void onLease(ClusterImage previous, List<ImageDelta> deltas) {
       if (!deltas.isEmpty()) {
-        Set<Integer> changedShardIds = new TreeSet<>();
-        for (ImageDelta delta : deltas) {
-          delta.rosters().updated().forEach(roster -> changedShardIds.add(roster.shardId()));
-        }
-        replicas.updateImage(session.getImage(), changedShardIds);
+        replicas.updateImage(session.getImage(), deltas);
         materializer.updateImage(session.getImage(), deltas);
         checkFirstCompilation();
       }

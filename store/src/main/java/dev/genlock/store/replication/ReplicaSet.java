@@ -1,6 +1,7 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.CheckpointHeader;
@@ -65,11 +66,17 @@ public final class ReplicaSet {
     return List.copyOf(suspects);
   }
 
-  /** Follows a new image in which the rosters of {@code changedShardIds}, or any node, changed. */
-  public void updateImage(ClusterImage image, Set<Integer> changedShardIds) {
+  /** Follows a new image. Only a change of its roster or of any node concerns a replica. */
+  public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
     hasImage = true;
-    Set<Integer> shardIds = new TreeSet<>(changedShardIds);
-    shardIds.addAll(replicas.keySet());
+    Set<Integer> shardIds = new TreeSet<>();
+    for (ImageDelta delta : deltas) {
+      delta.rosters().updated().forEach(roster -> shardIds.add(roster.shardId()));
+      shardIds.addAll(delta.rosters().removed());
+      if (!delta.nodes().isEmpty()) {
+        shardIds.addAll(replicas.keySet());
+      }
+    }
     for (int shardId : shardIds) {
       updateReplica(shardId, image.rosters().get(shardId));
     }
