@@ -20,6 +20,9 @@ final class TableScan {
   private int shardIndex;
   private ClientRequest.@Nullable ScanCursor cursor;
 
+  /** True if the request in flight names a shard that a reshard has replaced. */
+  private boolean requestOutdated;
+
   TableScan(Topology topology, RequestRetrier retrier, int keyspaceId, int tableId) {
     this.topology = topology;
     this.retrier = retrier;
@@ -34,10 +37,12 @@ final class TableScan {
   /** Fetches the next row block, which may be empty. */
   CompletableFuture<byte[]> fetchNextPage() {
     return retrier.send(
-        ErrorCode.UNAVAILABLE,
-        this::findTarget,
-        () -> new ClientRequest.Scan(shards.get(shardIndex).id, tableId, cursor),
-        this::acceptPage);
+        ErrorCode.UNAVAILABLE, this::findTarget, this::createRequest, this::acceptPage);
+  }
+
+  private ClientRequest.Scan createRequest() {
+    requestOutdated = false;
+    return new ClientRequest.Scan(shards.get(shardIndex).id, tableId, cursor);
   }
 
   private @Nullable NodeLink findTarget() {
@@ -45,6 +50,7 @@ final class TableScan {
     if (shardMap.isKnown() && !shards.equals(shardMap.listShards())) {
       // The first page, or the keyspace has new shards and the scan starts again.
       shards = shardMap.listShards();
+      requestOutdated = true;
       shardIndex = 0;
       cursor = null;
     }
@@ -52,6 +58,9 @@ final class TableScan {
   }
 
   private byte[] acceptPage(ClientReply.Body reply) {
+    if (requestOutdated) {
+      return new byte[0];
+    }
     if (cursor != null
         && reply instanceof ClientReply.Failure failure
         && failure.code() == ErrorCode.CONFLICT) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.EpochReply;
@@ -15,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -176,5 +178,41 @@ class ConnectionTest extends ClientFixture {
             new ClientRequest.Scan(1, 9, null),
             new ClientRequest.Scan(2, 9, null),
             new ClientRequest.Scan(2, 9, null));
+  }
+
+  @Test
+  void scanWhoseRetryCrossesAReshardReadsEveryNewShard() {
+    cluster.script =
+        body ->
+            body instanceof ClientRequest.Scan
+                ? new ClientReply.Failure(ErrorCode.NOT_PRIMARY, "not yet", 0)
+                : null;
+    List<Integer> scannedShardIds = new ArrayList<>();
+    CompletableFuture<Void> scan =
+        connect()
+            .scanAsync(
+                FakeCluster.INT64_KEYSPACE,
+                9,
+                block -> {
+                  for (byte shardId : block) {
+                    scannedShardIds.add((int) shardId);
+                  }
+                });
+    loop.runForMillis(1);
+
+    cluster.setReaders(4, "a");
+    cluster.setReaders(5, "a");
+    cluster.keyspaces.put(
+        FakeCluster.INT64_KEYSPACE,
+        new Keyspace(FakeCluster.INT64_KEYSPACE, List.of(), List.of(4, 5)));
+    cluster.publish();
+    cluster.script =
+        body ->
+            body instanceof ClientRequest.Scan request
+                ? new ClientReply.ScanPage(new byte[] {(byte) request.shardId()}, null)
+                : null;
+    awaitResult(scan);
+
+    assertThat(scannedShardIds).contains(4, 5);
   }
 }
