@@ -216,12 +216,14 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
 
   /** Ratis announces neither the loss of a leader nor its own shutdown, so both are polled. */
   private void poll(LogListener listener) {
-    if (closed) {
-      return;
-    }
     RatisGroup running = group;
-    if (running != null && !running.isAlive()) {
-      onFatalError.accept(new IOException("the Ratis server has stopped; its log names the cause"));
+    if (closed || (running != null && !running.isAlive())) {
+      // After a disk failure Ratis takes 3 s to stop, in which store nodes must find the successor.
+      listener.onLeaderChanged(null);
+      if (!closed) {
+        onFatalError.accept(
+            new IOException("the Ratis server has stopped; its log names the cause"));
+      }
       return;
     }
     loop.schedule(POLL_INTERVAL_NANOS, () -> poll(listener));

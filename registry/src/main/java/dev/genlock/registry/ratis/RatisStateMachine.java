@@ -157,9 +157,16 @@ final class RatisStateMachine extends BaseStateMachine {
     TermIndex applied = getLastAppliedTermIndex();
     byte[] state = runOnLoop(listener::takeSnapshot);
     Path file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-    DirectorySync.writeFile(file, Checksums.addChecksum(state));
-    // Ratis deletes only those old snapshots that have a digest file.
-    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+    MD5Hash digest;
+    try {
+      DirectorySync.writeFile(file, Checksums.addChecksum(state));
+      // Ratis deletes only those old snapshots that have a digest file.
+      digest = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+    } catch (IOException e) {
+      // Ratis would serialize the state again, on the loop, after every further entry.
+      onFatalError.accept(e);
+      throw e;
+    }
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), applied));
     logSync.syncIfChanged();
     return applied.getIndex();

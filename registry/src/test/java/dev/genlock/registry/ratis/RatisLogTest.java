@@ -55,6 +55,33 @@ class RatisLogTest {
   }
 
   @Test
+  void reportsTheLossOfLeadershipWhenItStops() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
+      TestGroup.Node leader = group.getNode(group.waitForLeader());
+
+      leader.log.close();
+
+      waitUntil(() -> !leader.isLeading());
+    }
+  }
+
+  @Test
+  void failsWhenItCannotWriteASnapshot() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, 16);
+        Stream<Path> paths = Files.walk(group.getDirectory(0))) {
+      Path snapshotDirectory = paths.filter(path -> path.endsWith("sm")).findFirst().orElseThrow();
+      Files.delete(snapshotDirectory);
+      Files.createFile(snapshotDirectory);
+
+      for (int index = 0; index < 20; index++) {
+        group.commit("entry-" + index);
+      }
+
+      waitUntil(group.getNode(0).fatalError::isDone);
+    }
+  }
+
+  @Test
   void neverAppliesAnEntryOfALeaderWithoutAMajority() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
       group.commit("first");
