@@ -40,7 +40,8 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     this.context = context;
     topology = new Topology(seeds, address -> new NodeLink(address, context, network, this));
     home = new HomeSubscription(context, topology, this);
-    routes = new RouteTable(context, home, this::resumeReads, this::getReadCount);
+    routes =
+        new RouteTable(context, home, this::resumeReads, this::getReadCount, this::isCongested);
     reads = new ReadDispatcher(context, topology, routes);
     writes = new WriteDispatcher(context, topology, home::replaceIfOutdated);
     retrier = new RequestRetrier(context, home);

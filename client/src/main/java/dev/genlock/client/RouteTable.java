@@ -4,15 +4,19 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
+import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class RouteTable {
   private static final Logger LOG = LoggerFactory.getLogger(RouteTable.class);
   private static final long REQUEST_TIMEOUT_NANOS = 2_000_000_000L;
+  private static final long HOME_CHECK_INTERVAL_NANOS = 250_000_000L;
 
   /** Each refusal costs the registry a barrier, so reads of a refused route must not spin. */
   private static final long PAUSE_NANOS = 20_000_000L;
@@ -72,6 +77,7 @@ final class RouteTable {
   private final HomeSubscription home;
   private final Runnable onRoutesChanged;
   private final LongSupplier getReadCount;
+  private final BooleanSupplier isCongested;
   private final Map<RouteKey, Entry> entries = new LinkedHashMap<>();
   private final Set<Entry> unresolvedEntries = new LinkedHashSet<>();
 
@@ -85,12 +91,15 @@ final class RouteTable {
   private boolean busy;
 
   private long lastReadCount;
+  private EventLoop.@Nullable Timer homeCheckTimer;
 
   RouteTable(
       ClientContext context,
       HomeSubscription home,
       Runnable onRoutesChanged,
-      LongSupplier getReadCount) {
+      LongSupplier getReadCount,
+      BooleanSupplier isCongested) {
+    this.isCongested = isCongested;
     this.getReadCount = getReadCount;
     this.context = context;
     this.home = home;
@@ -186,13 +195,30 @@ final class RouteTable {
       entry.minimumEpoch = 0;
     }
     List<RouteKey> keys = batch.stream().map(entry -> entry.key).toList();
+    scheduleHomeCheck();
     link.sendRequest(
         new ClientRequest.ResolveRoutes(keys, minimumEpoch),
         REQUEST_TIMEOUT_NANOS,
         reply -> handleReply(batch, paced, reply));
   }
 
+  /** A home without contact to the registry holds the request, but answers pings for 3 s more. */
+  private void scheduleHomeCheck() {
+    homeCheckTimer =
+        context.loop.schedule(
+            HOME_CHECK_INTERVAL_NANOS,
+            () -> {
+              if (!context.isClosed()) {
+                scheduleHomeCheck();
+                if (!isCongested.getAsBoolean()) {
+                  home.replaceIfOutdated();
+                }
+              }
+            });
+  }
+
   private void handleReply(List<Entry> batch, boolean paced, ClientReply.Body reply) {
+    Objects.requireNonNull(homeCheckTimer).cancel();
     busy = false;
     if (!(reply instanceof ClientReply.Routes routes)) {
       List<Entry> retried = batch.stream().filter(entry -> entry.referenceCount > 0).toList();

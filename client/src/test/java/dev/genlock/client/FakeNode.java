@@ -210,6 +210,10 @@ final class FakeNode {
       }
       ClientRequest request = MessageCodec.decodeFrame(frame, 0, frame.length, ClientRequest.class);
       cluster.requests.add(request.body());
+      if (request.body() instanceof ClientRequest.ResolveRoutes
+          && isolatedAtEpoch <= cluster.epoch) {
+        return;
+      }
       ClientReply.Body scripted = cluster.script.apply(request.body());
       ClientReply.Body body = scripted != null ? scripted : answer(request.body());
       deliver(

@@ -54,6 +54,19 @@ class RouteTableTest extends ClientFixture {
   }
 
   @Test
+  void routeThatAnIsolatedHomeCannotResolveIsResolvedAtAnotherNode() {
+    connect();
+    findHome().isolatedAtEpoch = cluster.epoch;
+    cluster.admit("promoted", manifest, "prep@1", "zone@1");
+    cluster.publish();
+
+    CompletableFuture<FeatureReader> opened = client.openReaderAsync("promoted", manifest);
+    loop.runForMillis(500);
+
+    assertThat(opened).isCompleted();
+  }
+
+  @Test
   void readersThatCloseTogetherShareOneRelease() {
     connect();
     List<FeatureReader> readers = openAllReaders().stream().map(this::awaitResult).toList();
