@@ -98,6 +98,17 @@ final class NodeLauncher {
     }
     command.add("--port=" + node.getAddress().port());
     command.add("--memory=" + resources.memoryBytes());
+    int initialStoreCount = listAddresses(NodeRole.STORE).size();
+    if (node.role() == NodeRole.STORE && initialStoreCount < options.storeNodeCount()) {
+      // The first nodes hold all rows until the others are added.
+      NodeResources initialShare =
+          NodeResources.computeShare(
+              NodeRole.STORE,
+              options.withStoreNodeCount(initialStoreCount),
+              NodeResources.getUsableMemoryBytes(),
+              processorCount);
+      command.add("--table-memory=" + initialShare.getTableMemoryBytes());
+    }
     command.addAll(createRoleArguments(node));
     if (!detached) {
       command.add("--parent-pid=" + ProcessHandle.current().pid());
