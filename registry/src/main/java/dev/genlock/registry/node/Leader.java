@@ -93,7 +93,8 @@ final class Leader {
       LOG.info("Resharding: {}", reshardStep);
       submit(new Command.ChangeShards(reshardStep));
     }
-    if (!isPending(Command.SetTargets.class)) {
+    // Shards whose reshard is about to start must not be moved first.
+    if (!isPending(Command.SetTargets.class) && !isPending(Command.ChangeShards.class)) {
       List<TargetChange> changes =
           planner.planChanges(
               image, node -> detector.getFailedDurationNanos(node) >= replacementDelayNanos);
