@@ -43,7 +43,7 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     routes =
         new RouteTable(context, home, this::resumeReads, this::getReadCount, this::isCongested);
     reads = new ReadDispatcher(context, topology, routes);
-    writes = new WriteDispatcher(context, topology, home::replaceIfOutdated);
+    writes = new WriteDispatcher(context, topology, home);
     retrier = new RequestRetrier(context, home);
   }
 

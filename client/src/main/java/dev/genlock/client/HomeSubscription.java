@@ -57,6 +57,7 @@ final class HomeSubscription {
   private long homeEpoch;
 
   private int failureCount;
+  private boolean requestingUpdate;
   private volatile boolean connected;
   private String lastFailure = "no store node has replied yet";
 
@@ -171,6 +172,16 @@ final class HomeSubscription {
             awaitHomeEpoch(pong.epoch(), other);
           }
         });
+  }
+
+  /** Makes the home send the changes of topology that it would defer until the next ping. */
+  void requestUpdate() {
+    NodeLink home = findLink();
+    if (home != null && !requestingUpdate) {
+      requestingUpdate = true;
+      home.sendRequest(
+          new ClientRequest.Ping(), PING_TIMEOUT_NANOS, reply -> requestingUpdate = false);
+    }
   }
 
   private void awaitHomeEpoch(long epoch, NodeLink successor) {

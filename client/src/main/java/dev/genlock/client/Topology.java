@@ -7,6 +7,7 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ShardLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -89,6 +90,7 @@ final class Topology {
   private final Map<Integer, ShardMap> shardMaps = new LinkedHashMap<>();
   private final Map<Address, NodeLink> readLinks = new LinkedHashMap<>();
   private final Map<Address, NodeLink> bulkLinks = new LinkedHashMap<>();
+  private final Map<String, NodeLink> liveLinksByNodeId = new HashMap<>();
 
   Topology(List<Address> seeds, Function<Address, NodeLink> createLink) {
     this.seeds = new LinkedHashSet<>(seeds);
@@ -135,18 +137,25 @@ final class Topology {
       getShardMap(keyspace.id())
           .replaceSlots(keyspace.shardIds().stream().map(this::getShard).toArray(Shard[]::new));
     }
-    update.shards().removed().forEach(shardId -> resolveShard(getShard(shardId)));
-    update.shards().updated().forEach(location -> resolveShard(getShard(location.shardId())));
     if (whole || !update.nodes().isEmpty()) {
+      liveLinksByNodeId.clear();
       // A failed node and its replacement can share an address, and the live one describes it.
       nodes.values().stream().filter(node -> !node.live()).forEach(this::applyNodeInfo);
       nodes.values().stream().filter(NodeInfo::live).forEach(this::applyNodeInfo);
+      locations.keySet().forEach(this::getShard);
       shards.values().forEach(this::resolveShard);
+    } else {
+      update.shards().removed().forEach(shardId -> resolveShard(getShard(shardId)));
+      update.shards().updated().forEach(location -> resolveShard(getShard(location.shardId())));
     }
   }
 
   private void applyNodeInfo(NodeInfo node) {
-    getReadLink(node.clientAddress()).applyNodeInfo(node);
+    NodeLink link = getReadLink(node.clientAddress());
+    link.applyNodeInfo(node);
+    if (node.live()) {
+      liveLinksByNodeId.put(node.id(), link);
+    }
   }
 
   private void removeNode(String nodeId) {
@@ -172,13 +181,13 @@ final class Topology {
     ShardLocation location = locations.get(shard.id);
     List<NodeLink> readers = new ArrayList<>();
     for (String nodeId : location == null ? List.<String>of() : location.readers()) {
-      NodeInfo node = nodes.get(nodeId);
-      if (node != null && node.live()) {
-        readers.add(getReadLink(node.clientAddress()));
+      NodeLink link = liveLinksByNodeId.get(nodeId);
+      // The selector counts each link once per key.
+      if (link != null && !readers.contains(link)) {
+        readers.add(link);
       }
     }
-    // The selector counts each link once per key.
-    shard.readers = new LinkedHashSet<>(readers).toArray(NO_LINKS);
+    shard.readers = readers.toArray(NO_LINKS);
     shard.primary = location == null ? null : nodes.get(location.primary());
   }
 

@@ -85,7 +85,7 @@ final class WriteDispatcher {
 
   private final ClientContext context;
   private final Topology topology;
-  private final Runnable onStall;
+  private final HomeSubscription home;
   private final Map<LaneKey, WriteLane> lanes = new LinkedHashMap<>();
 
   /** In order of deadline. */
@@ -101,9 +101,8 @@ final class WriteDispatcher {
   long messageCount;
   long retryCount;
 
-  /** {@code onStall} runs at each sweep while a call has been unacknowledged for long. */
-  WriteDispatcher(ClientContext context, Topology topology, Runnable onStall) {
-    this.onStall = onStall;
+  WriteDispatcher(ClientContext context, Topology topology, HomeSubscription home) {
+    this.home = home;
     this.context = context;
     this.topology = topology;
     nextFlushNanos = context.loop.getNanoTime();
@@ -254,6 +253,10 @@ final class WriteDispatcher {
     call.future.completeExceptionally(error);
   }
 
+  void handleOutdatedPrimary() {
+    home.requestUpdate();
+  }
+
   void handleTopologyChange() {
     new ArrayList<>(lanes.values()).forEach(WriteLane::handleTopologyChange);
   }
@@ -308,7 +311,7 @@ final class WriteDispatcher {
     long timeoutNanos = context.options.writeTimeout().toNanos();
     if (!calls.isEmpty()
         && calls.iterator().next().deadlineNanos - nowNanos < timeoutNanos - STALL_NANOS) {
-      onStall.run();
+      home.replaceIfOutdated();
     }
     lanes.values().removeIf(WriteLane::discardFinishedFragments);
     if (!lanes.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -164,6 +165,9 @@ final class WriteLane {
       return;
     }
     ClientReply.Failure failure = (ClientReply.Failure) reply;
+    if (failure.code() == ErrorCode.NOT_PRIMARY) {
+      dispatcher.handleOutdatedPrimary();
+    }
     if (failure.code().isRetryable()) {
       dispatcher.retryCount++;
       fragments.forEach(fragment -> fragment.call.lastFailure = failure.message());

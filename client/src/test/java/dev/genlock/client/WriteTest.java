@@ -163,6 +163,19 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
+  void pingsTheHomeWhenAWriteIsRefusedByAFormerPrimary() {
+    SourceWriter writer = openWriter();
+    cluster.setReaders(1, "b");
+    cluster.setReaders(2, "b");
+    int pingCount = cluster.listRequests(ClientRequest.Ping.class).size();
+    CompletableFuture<Void> write = writer.writeAsync(createRows(1));
+    loop.runForMillis(10);
+
+    assertThat(write).isNotDone();
+    assertThat(cluster.listRequests(ClientRequest.Ping.class)).hasSizeGreaterThan(pingCount);
+  }
+
+  @Test
   void learnsOfANewPrimaryThatItsIsolatedHomeCannotReport() {
     SourceWriter writer = openWriter();
     FakeNode home = findHome();

@@ -42,6 +42,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
           "dev.genlock.store.serving.RouteIndex*::*",
           "dev.genlock.store.serving.RouteStates::*",
           "dev.genlock.store.serving.Subscriptions*::*",
+          "dev.genlock.store.serving.TopologyUpdates::*",
           "dev.genlock.store.*::tick",
           "com.google.common.collect.*::*",
           "dev.cel.checker.*::*",

@@ -94,7 +94,7 @@ final class ClientConnection implements FrameHandler {
     long updateEpoch = subscription.updateEpoch;
     Lease lease = service.getView().getLease();
     long nowNanos = connection.getLoop().getNanoTime();
-    if (updateEpoch == 0 || !lease.mayRead(nowNanos)) {
+    if (updateEpoch == 0 || subscription.hasOutdatedTopology || !lease.mayRead(nowNanos)) {
       return false;
     }
     sendQueuedFrames();

@@ -178,6 +178,7 @@ public final class ClientService {
       checkEpoch(write.epoch());
     }
     AccessRules.checkRequest(client.principal, body, image);
+    subscriptions.sendOutdatedTopology(client);
     switch (body) {
       case ClientRequest.Write write -> {
         metrics.writeRequests.increment();

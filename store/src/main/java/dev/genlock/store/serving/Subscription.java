@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.LinkedHashMap;
@@ -20,5 +21,16 @@ final class Subscription {
    */
   volatile long updateEpoch;
 
+  /** Whether a change of topology awaits the client's next request. Read loops read it. */
+  volatile boolean hasOutdatedTopology;
+
+  /** The image of {@link #updateEpoch}. */
+  ClusterImage sentImage = ClusterImage.EMPTY;
+
   boolean closed;
+
+  void recordUpdate(ClusterImage image) {
+    sentImage = image;
+    updateEpoch = image.epoch();
+  }
 }

@@ -6,20 +6,16 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.ImageDelta;
-import dev.genlock.core.image.Keyspace;
-import dev.genlock.core.image.NodeInfo;
-import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.Route;
-import dev.genlock.core.image.TableDelta;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
-import dev.genlock.protocol.serving.ShardLocation;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.serving.TopologyUpdates.Urgency;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,17 +25,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** Passes the topology and the routes on to clients, so that they never contact the registry. */
+/**
+ * Passes the topology and the routes on to clients, so that they never contact the registry.
+ *
+ * <p>Most changes of topology wait for the client's next request, at the latest its ping. Any
+ * number of them then cost one update per ping, and the clients' reactions are spread over that
+ * interval. Only {@link Urgency#URGENT} ones are pushed, at a limited rate. See
+ * journal/cluster-changes.md.
+ */
 final class Subscriptions {
   private static final int MAX_ROUTES_PER_CONNECTION = 20_000;
   private static final long MAX_ROUTE_COUNT = Runtime.getRuntime().maxMemory() / 4096;
 
   /** A task sends updates until it has described this many routes. */
   private static final int ROUTES_PER_TASK = 32;
+
+  private static final long MIN_PUSH_INTERVAL_NANOS = 100_000_000;
 
   private final EventLoop loop;
   private final RegistrySession session;
@@ -51,7 +53,13 @@ final class Subscriptions {
 
   private final SequencedSet<ClientConnection> outdatedClients = new LinkedHashSet<>();
   private final Map<RouteKey, RouteState> stateCache = new HashMap<>();
-  private ClientReply.@Nullable Update wholeTopology;
+
+  // The changes of topology up to the current image, which clients share.
+  private final Map<Long, ClientReply.Update> updatesByFromEpoch = new HashMap<>();
+  private final Map<Long, byte[]> framesByFromEpoch = new HashMap<>();
+
+  private boolean hasUrgentChange;
+  private boolean hasPushedRecently;
   private long routeCount;
 
   Subscriptions(EventLoop loop, RegistrySession session) {
@@ -60,15 +68,18 @@ final class Subscriptions {
   }
 
   ClientReply.Update subscribe(ClientConnection client) {
-    if (wholeTopology == null) {
-      wholeTopology =
-          createUpdate(
-              ClusterImage.EMPTY, List.of(session.getImage().computeDeltaFrom(ClusterImage.EMPTY)));
-    }
     add(client);
-    client.subscription.updateEpoch = wholeTopology.epoch();
+    client.subscription.recordUpdate(session.getImage());
     client.subscription.routes.replaceAll((key, _) -> getState(key));
-    return withRoutes(wholeTopology, 0, List.copyOf(client.subscription.routes.values()));
+    return withRoutes(
+        getUpdateFrom(ClusterImage.EMPTY), List.copyOf(client.subscription.routes.values()));
+  }
+
+  /** Sends the deferred changes of topology, which must precede the reply to any request. */
+  void sendOutdatedTopology(ClientConnection client) {
+    if (client.subscription.hasOutdatedTopology) {
+      sendUpdate(client);
+    }
   }
 
   List<RouteState> openRoutes(ClientConnection client, List<RouteKey> keys) {
@@ -178,12 +189,13 @@ final class Subscriptions {
   }
 
   /**
-   * Sends a change of topology at once. Changes of the routes of {@code deploymentNames} follow in
-   * short tasks, so that a mass rollout does not delay commits.
+   * Follows a new image. Changes of the routes of {@code deploymentNames} are sent in short tasks,
+   * so that a mass rollout does not delay commits.
    */
   void publish(ClusterImage previous, List<ImageDelta> deltas, Set<String> deploymentNames) {
     stateCache.clear();
-    wholeTopology = null;
+    updatesByFromEpoch.clear();
+    framesByFromEpoch.clear();
     boolean hasScheduledTask = !outdatedClients.isEmpty();
     for (String name : deploymentNames) {
       for (var route : subscribers.getOrDefault(name, Map.of()).entrySet()) {
@@ -193,55 +205,72 @@ final class Subscriptions {
         }
       }
     }
-    ClientReply.Update topology = createUpdate(previous, deltas);
-    if (!(topology.nodes().isEmpty()
-        && topology.keyspaces().isEmpty()
-        && topology.shards().isEmpty())) {
-      Map<Long, byte[]> framesByFromEpoch = new HashMap<>();
-      clients.forEach(client -> sendTopology(client, topology, framesByFromEpoch));
+    Urgency urgency = TopologyUpdates.classifyChange(previous, deltas, session.getImage());
+    if (urgency != Urgency.NONE) {
+      clients.forEach(client -> client.subscription.hasOutdatedTopology = true);
+    }
+    if (urgency == Urgency.URGENT) {
+      hasUrgentChange = true;
+      pushUrgentChange();
     }
     if (!hasScheduledTask && !outdatedClients.isEmpty()) {
       loop.schedule(0, this::updateOutdatedClients);
     }
   }
 
+  private void pushUrgentChange() {
+    if (!hasUrgentChange || hasPushedRecently) {
+      return;
+    }
+    hasUrgentChange = false;
+    hasPushedRecently = true;
+    clients.forEach(this::sendOutdatedTopology);
+    loop.schedule(
+        MIN_PUSH_INTERVAL_NANOS,
+        () -> {
+          hasPushedRecently = false;
+          pushUrgentChange();
+        });
+  }
+
   private void updateOutdatedClients() {
-    ClientReply.Update topology = createUpdate(session.getImage(), List.of());
     for (int count = 0; count < ROUTES_PER_TASK && !outdatedClients.isEmpty(); ) {
       ClientConnection client = outdatedClients.removeFirst();
       count += client.subscription.outdatedKeys.size();
-      sendOutdatedRoutes(client, topology);
+      sendUpdate(client);
     }
     if (!outdatedClients.isEmpty()) {
       loop.schedule(0, this::updateOutdatedClients);
     }
   }
 
-  /** Clients share the encoded frame, which after a failure names the readers of every shard. */
-  private void sendTopology(
-      ClientConnection client, ClientReply.Update topology, Map<Long, byte[]> framesByFromEpoch) {
+  /** Sends everything that has changed since the client's last update, if anything has. */
+  private void sendUpdate(ClientConnection client) {
     Subscription subscription = client.subscription;
-    if (!sendOutdatedRoutes(client, topology) && subscription.updateEpoch != 0) {
+    subscription.hasOutdatedTopology = false;
+    List<RouteState> routes = refreshRoutes(subscription);
+    if (subscription.updateEpoch == 0) {
+      return;
+    }
+    ClientReply.Update update = getUpdateFrom(subscription.sentImage);
+    if (!routes.isEmpty()) {
+      client.send(new ClientReply(0, withRoutes(update, routes)));
+    } else if (update.nodes().isEmpty()
+        && update.keyspaces().isEmpty()
+        && update.shards().isEmpty()) {
+      return;
+    } else {
       client.sendFrame(
           framesByFromEpoch.computeIfAbsent(
-              subscription.updateEpoch,
-              fromEpoch ->
-                  MessageCodec.encodeFrame(
-                      new ClientReply(0, withRoutes(topology, fromEpoch, List.of())))));
-      subscription.updateEpoch = topology.epoch();
+              update.fromEpoch(), _ -> MessageCodec.encodeFrame(new ClientReply(0, update))));
     }
+    subscription.recordUpdate(session.getImage());
   }
 
-  /** Returns whether it sent an update, which includes {@code topology}. */
-  private boolean sendOutdatedRoutes(ClientConnection client, ClientReply.Update topology) {
-    Subscription subscription = client.subscription;
-    List<RouteState> routes = refreshRoutes(subscription);
-    if (subscription.updateEpoch == 0 || routes.isEmpty()) {
-      return false;
-    }
-    client.send(new ClientReply(0, withRoutes(topology, subscription.updateEpoch, routes)));
-    subscription.updateEpoch = topology.epoch();
-    return true;
+  private ClientReply.Update getUpdateFrom(ClusterImage sentImage) {
+    return updatesByFromEpoch.computeIfAbsent(
+        sentImage.epoch(),
+        _ -> TopologyUpdates.createUpdate(session.getClusterId(), sentImage, session.getImage()));
   }
 
   private void add(ClientConnection client) {
@@ -269,62 +298,11 @@ final class Subscriptions {
     return changed;
   }
 
-  private ClientReply.Update createUpdate(ClusterImage previous, List<ImageDelta> deltas) {
-    ClusterImage image = session.getImage();
-    return new ClientReply.Update(
-        session.getClusterId(),
-        previous.epoch(),
-        image.epoch(),
-        collectChanges(
-            deltas, ImageDelta::nodes, NodeInfo::id, previous.nodes(), image.nodes(), node -> node),
-        collectChanges(
-            deltas,
-            ImageDelta::keyspaces,
-            Keyspace::id,
-            previous.keyspaces(),
-            image.keyspaces(),
-            keyspace -> keyspace),
-        collectChanges(
-            deltas,
-            ImageDelta::rosters,
-            Roster::shardId,
-            previous.rosters(),
-            image.rosters(),
-            ShardLocation::of),
-        List.of());
-  }
-
-  /** Returns the net change of one collection, as clients see it through {@code project}. */
-  private static <K extends Comparable<? super K>, V, P> TableDelta<K, P> collectChanges(
-      List<ImageDelta> deltas,
-      Function<ImageDelta, TableDelta<K, V>> getTable,
-      Function<V, K> getKey,
-      Map<K, V> before,
-      Map<K, V> after,
-      Function<V, P> project) {
-    Set<K> keys = new TreeSet<>();
-    for (ImageDelta delta : deltas) {
-      getTable.apply(delta).addKeysTo(keys, getKey);
-    }
-    List<P> updated = new ArrayList<>();
-    List<K> removed = new ArrayList<>();
-    for (K key : keys) {
-      V oldValue = before.get(key);
-      V newValue = after.get(key);
-      if (newValue == null) {
-        removed.add(key);
-      } else if (oldValue == null || !project.apply(oldValue).equals(project.apply(newValue))) {
-        updated.add(project.apply(newValue));
-      }
-    }
-    return new TableDelta<>(updated, removed);
-  }
-
   private static ClientReply.Update withRoutes(
-      ClientReply.Update topology, long fromEpoch, List<RouteState> routes) {
+      ClientReply.Update topology, List<RouteState> routes) {
     return new ClientReply.Update(
         topology.clusterId(),
-        fromEpoch,
+        topology.fromEpoch(),
         topology.epoch(),
         topology.nodes(),
         topology.keyspaces(),
