@@ -70,10 +70,13 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     // A busy loop that accepts few connections per pass finds only ones that have timed out.
+    // With epoll, the guess whether more data is ready would end the pass after one connection.
     serverChannel
         .config()
         .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG));
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(BACKLOG));
     serverChannel.pipeline().addLast(listener);
     ChannelFuture result =
         loops.get(0).getExecutor().register(serverChannel).awaitUninterruptibly();

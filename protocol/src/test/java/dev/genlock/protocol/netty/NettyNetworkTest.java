@@ -166,6 +166,37 @@ class NettyNetworkTest {
   }
 
   @Test
+  void acceptsTheWholeBacklogInOnePass() throws Exception {
+    int connectionCount = 100;
+    PortBudget budget = new PortBudget(connectionCount, Long.MAX_VALUE);
+    network.bindPort(address, false, budget, List.of(serverLoop), unused -> new Recorder());
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    CompletableFuture<Void> connected = new CompletableFuture<>();
+    CompletableFuture<Boolean> isFullAfterOnePass = new CompletableFuture<>();
+    serverLoop.execute(
+        () -> {
+          blocked.complete(null);
+          connected.join();
+          serverLoop.schedule(0, () -> isFullAfterOnePass.complete(!budget.tryAddConnection()));
+        });
+    blocked.join();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < connectionCount) {
+        sockets.add(new Socket(address.host(), address.port()));
+      }
+      connected.complete(null);
+
+      assertThat(isFullAfterOnePass.join()).isTrue();
+    } finally {
+      connected.complete(null);
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void refusesToListenOnABoundPort() {
     startEchoServer();
     assertThatThrownBy(this::startEchoServer).hasMessageContaining("cannot listen on " + address);
