@@ -18,7 +18,6 @@ import org.HdrHistogram.Histogram;
 public final class TableBenchmark {
   private enum Prefetch {
     NONE,
-    TOUCH,
     BATCH
   }
 
@@ -34,7 +33,6 @@ public final class TableBenchmark {
   private final byte[] row = new byte[ROW_LENGTH];
   private final int rowCount;
   private long nextId;
-  private long touchSum;
 
   private TableBenchmark(int rowCount) {
     this.rowCount = rowCount / BATCH_SIZE * BATCH_SIZE;
@@ -54,7 +52,6 @@ public final class TableBenchmark {
         (memory.getUsedBytes() - table.getByteCount()) / (double) rowCount);
     for (int round = 0; round < 3; round++) {
       measureBatches("read", 50_000, Prefetch.NONE, this::readRow);
-      measureBatches("read", 50_000, Prefetch.TOUCH, this::readRow);
       measureBatches("read", 50_000, Prefetch.BATCH, this::readRow);
       measureBatches("overwrite", 50_000, Prefetch.BATCH, this::writeRow);
     }
@@ -72,8 +69,7 @@ public final class TableBenchmark {
       durations.recordValue(System.nanoTime() - startNanos);
     }
     System.out.printf(
-        "drop: %d reclaim calls, %s (touch sum %d)%n",
-        durations.getTotalCount(), formatDurations(durations), touchSum);
+        "drop: %d reclaim calls, %s%n", durations.getTotalCount(), formatDurations(durations));
   }
 
   private void measureBatches(
@@ -102,15 +98,6 @@ public final class TableBenchmark {
         prefetcher.addKey(table, KeyHash.computeInt64(id));
       }
       prefetcher.flush();
-    } else if (prefetch == Prefetch.TOUCH) {
-      long sum = 0;
-      for (long id : ids) {
-        sum += table.touchSlot(KeyHash.computeInt64(id));
-      }
-      for (long id : ids) {
-        sum += table.touchRow(KeyHash.computeInt64(id));
-      }
-      touchSum += sum;
     }
     for (long id : ids) {
       LittleEndian.putLong(key, 0, id);

@@ -145,18 +145,6 @@ public final class RowTable {
     return index.findRecord(computePosition(hash), key, keyOffset, keyLength) != 0;
   }
 
-  /** Loads the key's slot into the CPU cache. The caller must use the meaningless result. */
-  public long touchSlot(long hash) {
-    return index.touchSlots(computePosition(hash));
-  }
-
-  /** Loads the start of the key's row into the CPU cache, like {@link #touchSlot}. */
-  public long touchRow(long hash) {
-    int position = computePosition(hash);
-    long record = SlotIndex.findCandidate(index.findSegment(position), position);
-    return record == 0 ? 0 : Records.readHeader(record);
-  }
-
   /**
    * Adds the next rows to {@code output}: at least one, if any is left, and then until their keys
    * and rows reach {@code maxBytes}. A scan visits every key that was present at its start exactly

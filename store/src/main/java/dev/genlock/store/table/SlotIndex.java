@@ -95,16 +95,6 @@ final class SlotIndex {
     }
   }
 
-  /** Loads the cache lines in which a probe for {@code position} usually ends. Any thread. */
-  long touchSlots(int position) {
-    long segment = findSegment(position);
-    if (segment == 0) {
-      return 0;
-    }
-    int index = getHomeIndex(segment, position);
-    return readSlot(segment, index) + readSlot(segment, index + 3);
-  }
-
   /** Publishes {@code record} under its key, and returns the record that it replaces, or 0. */
   long putRecord(int position, byte[] key, int keyOffset, int keyLength, long record) {
     long segment = findSegment(position);
@@ -297,7 +287,7 @@ final class SlotIndex {
   }
 
   /** Returns the segment that covers {@code position}, or 0 if the index is empty. Any thread. */
-  long findSegment(int position) {
+  private long findSegment(int position) {
     return findSegment(root, position);
   }
 

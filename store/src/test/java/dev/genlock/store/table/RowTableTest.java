@@ -37,7 +37,6 @@ class RowTableTest {
   @Test
   void emptyTableHoldsNoMemoryAndNoRows() {
     assertThat(getRow(encodeKey(1))).isNull();
-    assertThat(table.touchSlot(1) + table.touchRow(1)).isZero();
     assertThat(table.scan(0, 100, 1, new RowBlockWriter())).isEqualTo(RowTable.SCAN_END);
     assertThat(memory.getUsedBytes()).isZero();
   }
