@@ -5,6 +5,7 @@ import dev.genlock.cli.command.NamespaceLauncher;
 import dev.genlock.cli.command.Output;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.cluster.Directories;
+import dev.genlock.harness.verify.ClusterChange;
 import dev.genlock.harness.verify.Fault;
 import dev.genlock.harness.verify.Namespaces;
 import dev.genlock.harness.verify.Verification;
@@ -49,7 +50,15 @@ public final class VerifyCommand implements Callable<Integer> {
       paramLabel = "FAULT",
       split = ",",
       description = "Default: all of ${COMPLETION-CANDIDATES}.")
-  List<Fault> faults = List.of(Fault.values());
+  @Nullable List<Fault> faults;
+
+  @Option(
+      names = "--changes",
+      paramLabel = "CHANGE",
+      split = ",",
+      description =
+          "The changes of the cluster to make. Default: none with --faults, and otherwise all of ${COMPLETION-CANDIDATES}.")
+  @Nullable List<ClusterChange> changes;
 
   @Option(
       names = "--max-fault-duration",
@@ -121,10 +130,18 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private int runVerification(WorkloadSpec spec, Path directory, @Nullable String obstacle)
       throws IOException {
+    List<ClusterChange> defaultChanges =
+        faults == null ? List.of(ClusterChange.values()) : List.of();
     Verification.Report report =
         Verification.run(
             new Verification.Settings(
-                spec, faults, Duration.ofSeconds(maxFaultSeconds), secure, directory, obstacle),
+                spec,
+                Objects.requireNonNullElse(faults, List.of(Fault.values())),
+                Objects.requireNonNullElse(changes, defaultChanges),
+                Duration.ofSeconds(maxFaultSeconds),
+                secure,
+                directory,
+                obstacle),
             output::printMessage);
     output.printResult(report, () -> formatReport(report));
     return report.failures().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.REFUSED;
@@ -136,6 +153,11 @@ public final class VerifyCommand implements Callable<Integer> {
       text.append(String.join("; ", round.faults()));
       text.append(
           "%n    %.1f s: %s%n".formatted(round.durationMillis() / 1e3, round.availability()));
+      if (round.unconfirmedRefusalCount() > 0) {
+        text.append(
+            "    %d of the failed reads were of routes that are refused%n"
+                .formatted(round.unconfirmedRefusalCount()));
+      }
       round.loggedErrors().forEach(line -> text.append("    " + line + "\n"));
     }
     report

@@ -28,6 +28,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A model server that holds several models at once. It keeps its first model for the whole run,
@@ -38,6 +40,7 @@ final class Reader implements Actor {
   /** The keys above the scenario's range that only the final calls write. */
   static final int FINAL_KEY_COUNT = 8;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
   private static final int MAX_MODEL_COUNT = 8;
   private static final int MAX_IN_FLIGHT_COUNT = 256;
   private static final int FINAL_BATCH_SIZE = 100;
@@ -192,6 +195,9 @@ final class Reader implements Actor {
                       batch == null ? 0 : batch.getEpoch(),
                       batch == null ? List.of() : describeRows(bindings, keys, batch));
               ErrorCode error = Caller.getCode(failure);
+              if (failure != null && error != null && error.isRetryable()) {
+                LOG.debug("a read of {} failed: {}", model.key, failure.getMessage());
+              }
               caller
                   .recorder()
                   .accept(new Operation(caller.name(), invokeNanos, completeNanos, read, error));

@@ -32,7 +32,13 @@ public enum Fault {
   OLD_REGISTRY_DISK(Target.REGISTRY, Group.REGISTRY_RESTART),
   CORRUPT_REGISTRY_FILE(Target.REGISTRY, Group.REGISTRY_RESTART),
   FULL_REGISTRY_DISK(Target.REGISTRY, Group.REGISTRY_RESTART),
-  CLOCK_STEP(Target.ANY, Group.WALL_CLOCK);
+  CLOCK_STEP(Target.ANY, Group.WALL_CLOCK),
+  /** Kills the store and registry nodes of one zone. */
+  KILL_ZONE(Target.STORE, Group.ALONE),
+  /** Cuts the store and registry nodes of one zone off from the other nodes. */
+  ISOLATE_ZONE(Target.STORE, Group.NONE),
+  /** Stops each store and registry node in turn with SIGTERM, and waits for its recovery. */
+  ROLLING_RESTART(Target.STORE, Group.ALONE);
 
   /** The process that a fault is applied to. */
   enum Target {
@@ -74,6 +80,7 @@ public enum Fault {
   boolean needsNamespaces() {
     return switch (this) {
       case ISOLATE_STORE,
+          ISOLATE_ZONE,
           ISOLATE_REGISTRY_LEADER,
           PARTITION,
           ONE_WAY_PARTITION,

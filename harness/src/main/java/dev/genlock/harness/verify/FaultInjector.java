@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.bench.Commands;
 import dev.genlock.harness.cluster.Directories;
 import dev.genlock.harness.cluster.LocalCluster;
+import dev.genlock.harness.cluster.LocalNode;
 import dev.genlock.harness.cluster.NodeRole;
 import dev.genlock.harness.cluster.Polling;
 import dev.genlock.harness.history.Operation;
@@ -25,6 +26,7 @@ import java.util.random.RandomGenerator;
 /** Applies faults to the processes of a {@link TestBed}, from outside them. */
 final class FaultInjector {
   private static final Duration PROMOTION_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final long MAX_PROMOTION_DELAY_NANOS = 10_000_000;
   private static final long[] CLOCK_STEP_SECONDS = {-86_400, -3600, -60, -2, 2, 60, 3600, 86_400};
 
@@ -118,6 +120,14 @@ final class FaultInjector {
             "%s by %+d s".formatted(target, offsetSeconds),
             () -> testBed.getClocks().setOffset(target, 0));
       }
+      case KILL_ZONE -> {
+        List<String> nodeIds = listZone(target);
+        nodeIds.forEach(nodeId -> getProcess(nodeId).destroyForcibly());
+        nodeIds.forEach(cluster::killNode);
+        yield new Injection(nodeIds.toString(), () -> nodeIds.forEach(cluster::launchNode));
+      }
+      case ISOLATE_ZONE -> partition(listZone(target), listOthers(listZone(target)), true);
+      case ROLLING_RESTART -> restartInTurn();
     };
   }
 
@@ -133,7 +143,33 @@ final class FaultInjector {
   private Injection killAllNodes(String description) {
     cluster.killAllNodes();
     return new Injection(
-        description, () -> cluster.getNodes().forEach(node -> cluster.launchNode(node.getId())));
+        description, () -> testBed.listMembers().forEach(node -> cluster.launchNode(node.getId())));
+  }
+
+  private Injection restartInTurn() {
+    List<String> nodeIds = new ArrayList<>(testBed.listNodeIds(NodeRole.STORE));
+    nodeIds.addAll(testBed.listNodeIds(NodeRole.REGISTRY));
+    Collections.shuffle(nodeIds, random);
+    for (String nodeId : nodeIds) {
+      ProcessHandle process = getProcess(nodeId);
+      process.destroy();
+      if (!Polling.waitUntil(STOP_TIMEOUT, () -> !process.isAlive())) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE,
+            "%s did not exit within %d s of SIGTERM".formatted(nodeId, STOP_TIMEOUT.toSeconds()));
+      }
+      cluster.launchNode(nodeId);
+      testBed.waitUntilHealthy(null);
+    }
+    return new Injection(nodeIds.toString(), () -> {});
+  }
+
+  private List<String> listZone(String nodeId) {
+    String zone = cluster.getNode(nodeId).getZone();
+    return testBed.listMembers().stream()
+        .filter(node -> node.role() != NodeRole.GATEWAY && node.getZone().equals(zone))
+        .map(LocalNode::getId)
+        .toList();
   }
 
   private Injection killInPromotion(String leaderId) {

@@ -21,13 +21,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs rounds of faults: first each fault alone, then random overlapping ones until the duration
- * has passed. After each round the cluster must regain all its replicas with no operator.
+ * Runs rounds of faults: first each fault and each cluster change alone, then random overlapping
+ * faults, most in the middle of a change, until the duration has passed. After each round the
+ * cluster must regain all its replicas with no operator.
  */
 final class FaultSchedule {
   private static final int MAX_OVERLAP_COUNT = 3;
+  private static final double CHANGE_PROBABILITY = 0.75;
   private static final long MIN_FAULT_MILLIS = 300;
 
   /** Makes a fault that is injected alone outlast an epoch lease. */
@@ -41,6 +44,7 @@ final class FaultSchedule {
 
   private final TestBed testBed;
   private final FaultInjector injector;
+  private final ClusterChanger changer;
   private final RandomGenerator random;
   private final LongSupplier clock;
   private final Duration maxFaultDuration;
@@ -48,7 +52,8 @@ final class FaultSchedule {
   private final List<Round> rounds = new ArrayList<>();
 
   /**
-   * One round, from its first fault until the cluster had recovered.
+   * One round, until the cluster had recovered. It includes the gap before its first fault, because
+   * that fault can fail the calls in flight.
    *
    * @param loggedErrors why targets said that they stopped serving
    */
@@ -57,12 +62,14 @@ final class FaultSchedule {
   FaultSchedule(
       TestBed testBed,
       FaultInjector injector,
+      ClusterChanger changer,
       RandomGenerator random,
       LongSupplier clock,
       Duration maxFaultDuration,
       Consumer<String> progress) {
     this.testBed = testBed;
     this.injector = injector;
+    this.changer = changer;
     this.random = random;
     this.clock = clock;
     this.maxFaultDuration = maxFaultDuration;
@@ -73,11 +80,12 @@ final class FaultSchedule {
     return rounds;
   }
 
-  void run(List<Fault> faults, Duration duration) {
+  void run(List<Fault> faults, List<ClusterChange> changes, Duration duration) {
     long endNanos = clock.getAsLong() + duration.toNanos();
     List<Fault> shuffled = new ArrayList<>(faults);
     Collections.shuffle(shuffled, random);
-    shuffled.forEach(fault -> runRound(List.of(fault), true));
+    shuffled.forEach(fault -> runRound(List.of(fault), null, true));
+    changes.forEach(change -> runRound(List.of(), change, true));
     while (!faults.isEmpty() && clock.getAsLong() < endNanos) {
       List<Fault> overlapping = new ArrayList<>();
       for (int i = 0; i < MAX_OVERLAP_COUNT; i++) {
@@ -86,20 +94,32 @@ final class FaultSchedule {
           overlapping.add(fault);
         }
       }
-      runRound(overlapping, false);
+      ClusterChange change =
+          changes.isEmpty() || random.nextDouble() >= CHANGE_PROBABILITY
+              ? null
+              : injector.pickElement(changes);
+      runRound(
+          overlapping,
+          change != null && overlapping.stream().allMatch(change::mayOverlap) ? change : null,
+          false);
     }
   }
 
-  private void runRound(List<Fault> faults, boolean firstPass) {
+  private void runRound(List<Fault> faults, @Nullable ClusterChange change, boolean firstPass) {
     long minFaultMillis = firstPass ? MIN_SINGLE_FAULT_MILLIS : MIN_FAULT_MILLIS;
     String leaderId = waitForLeader();
-    long startNanos = clock.getAsLong();
+    long startNanos = rounds.isEmpty() ? clock.getAsLong() : rounds.getLast().endNanos();
     Map<String, Long> logSizesByTarget = new LinkedHashMap<>();
     List<String> descriptions = new ArrayList<>();
     List<Runnable> undos = new ArrayList<>();
     try {
+      ClusterChanger.Progress started = new ClusterChanger.Progress("", List.of(), () -> {});
+      if (change != null) {
+        started = changer.startChange(change);
+        reportStep(descriptions, change + ": " + started.description());
+      }
       for (Fault fault : faults) {
-        String target = pickTarget(fault, leaderId);
+        String target = pickTarget(fault, leaderId, started.nodeIds());
         if (logSizesByTarget.putIfAbsent(target, testBed.getLogFile(target).toFile().length())
             != null) {
           continue;
@@ -107,9 +127,7 @@ final class FaultSchedule {
         waitBetweenSteps(undos.isEmpty());
         FaultInjector.Injection injection = injector.inject(fault, target);
         undos.add(injection.undo());
-        descriptions.add(fault + ": " + injection.description());
-        progress.accept(
-            Instant.EPOCH.plusMillis(clock.getAsLong() / 1_000_000) + " " + descriptions.getLast());
+        reportStep(descriptions, fault + ": " + injection.description());
         if (firstPass && (fault == Fault.FULL_STORE_DISK || fault == Fault.FULL_REGISTRY_DISK)) {
           waitForLoggedError(target, Objects.requireNonNull(logSizesByTarget.get(target)));
         }
@@ -124,13 +142,22 @@ final class FaultSchedule {
         undos.get(i).run();
       }
       testBed.waitUntilHealthy(null);
-      Polling.waitFor(ROUND_GAP);
+      if (change != null) {
+        started.finish().run();
+        testBed.waitUntilHealthy(null);
+      }
     } finally {
       List<String> loggedErrors = new ArrayList<>();
       logSizesByTarget.forEach(
           (target, size) -> findLoggedError(target, size).ifPresent(loggedErrors::add));
       rounds.add(new Round(descriptions, startNanos, clock.getAsLong(), loggedErrors));
     }
+    Polling.waitFor(ROUND_GAP);
+  }
+
+  private void reportStep(List<String> descriptions, String description) {
+    descriptions.add(description);
+    progress.accept(Instant.EPOCH.plusMillis(clock.getAsLong() / 1_000_000) + " " + description);
   }
 
   private void waitForLoggedError(String nodeId, long startOffset) {
@@ -159,10 +186,13 @@ final class FaultSchedule {
     return leaderIds.getFirst();
   }
 
-  private String pickTarget(Fault fault, String leaderId) {
+  private String pickTarget(Fault fault, String leaderId, List<String> changingIds) {
     return injector.pickElement(
         switch (fault.getTarget()) {
-          case STORE -> testBed.listNodeIds(NodeRole.STORE);
+          case STORE ->
+              !changingIds.isEmpty() && random.nextBoolean()
+                  ? changingIds
+                  : testBed.listNodeIds(NodeRole.STORE);
           case REGISTRY -> testBed.listNodeIds(NodeRole.REGISTRY);
           case REGISTRY_LEADER -> List.of(leaderId);
           case GATEWAY -> testBed.listNodeIds(NodeRole.GATEWAY);

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,6 +39,9 @@ final class TestBed implements NodeHosts, AutoCloseable {
 
   private static final int MIN_REGISTRY_NODE_COUNT = 3;
 
+  /** One for each zone. */
+  private static final int SPARE_NODE_COUNT = 3;
+
   private final Path directory;
   private final Optional<Namespaces> namespaces;
   private final Optional<WallClocks> clocks;
@@ -44,24 +49,32 @@ final class TestBed implements NodeHosts, AutoCloseable {
   private final ClusterHealth health;
   private @Nullable Process client;
 
+  /** The store nodes that are neither running nor known to the registry. */
+  private final Set<String> spareIds = new TreeSet<>();
+
   TestBed(
       Path directory,
       WorkloadSpec.Cluster size,
       boolean secure,
+      boolean hasSpares,
       Optional<Namespaces> namespaces,
       Optional<WallClocks> clocks) {
     this.directory = directory;
     this.namespaces = namespaces;
     this.clocks = clocks;
+    int storeCount = Math.max(size.storeNodeCount(), MIN_STORE_NODE_COUNT);
     ClusterOptions options =
         ClusterOptions.DEFAULT
             .withFreeBasePort()
             .withSecure(secure)
             .withRegistryNodeCount(Math.max(size.registryNodeCount(), MIN_REGISTRY_NODE_COUNT))
-            .withStoreNodeCount(Math.max(size.storeNodeCount(), MIN_STORE_NODE_COUNT))
+            .withStoreNodeCount(storeCount + (hasSpares ? SPARE_NODE_COUNT : 0))
             .withJvmOptions(Verification.createJvmOptions("-Xmx512m"));
     cluster = LocalCluster.create(directory, options, this);
     cluster.createCredentials();
+    cluster.getNodes(NodeRole.STORE).stream()
+        .skip(storeCount)
+        .forEach(node -> spareIds.add(node.getId()));
     health = new ClusterHealth(cluster);
     namespaces.ifPresent(
         mounts -> cluster.getNodes().forEach(node -> mounts.mountDisk(node.getDataDirectory())));
@@ -92,12 +105,34 @@ final class TestBed implements NodeHosts, AutoCloseable {
     return clocks.orElseThrow();
   }
 
+  /** Returns the nodes that should be running. */
+  List<LocalNode> listMembers() {
+    return cluster.getNodes().stream().filter(node -> !spareIds.contains(node.getId())).toList();
+  }
+
+  List<String> listSpareIds() {
+    return List.copyOf(spareIds);
+  }
+
+  void startSpare(String nodeId) {
+    spareIds.remove(nodeId);
+    cluster.launchNode(nodeId);
+  }
+
+  void stopAsSpare(String nodeId) {
+    spareIds.add(nodeId);
+    cluster.killNode(nodeId);
+  }
+
   List<String> listNodeIds(NodeRole role) {
-    return cluster.getNodes(role).stream().map(LocalNode::getId).toList();
+    return listMembers().stream()
+        .filter(node -> node.role() == role)
+        .map(LocalNode::getId)
+        .toList();
   }
 
   List<String> listProcessIds() {
-    return Stream.concat(cluster.getNodes().stream().map(LocalNode::getId), Stream.of(CLIENT_ID))
+    return Stream.concat(listMembers().stream().map(LocalNode::getId), Stream.of(CLIENT_ID))
         .toList();
   }
 
@@ -156,7 +191,7 @@ final class TestBed implements NodeHosts, AutoCloseable {
                       ErrorCode.UNAVAILABLE, processId + " exited; see " + getLogFile(processId));
                 }
               }
-              return health.findProblem(lostNodeId).isEmpty();
+              return health.findProblem(listMembers(), lostNodeId).isEmpty();
             });
     if (!healthy) {
       throw new GenlockException(
@@ -164,7 +199,7 @@ final class TestBed implements NodeHosts, AutoCloseable {
           "the cluster did not recover within %d s: %s"
               .formatted(
                   RECOVERY_TIMEOUT.toSeconds(),
-                  health.findProblem(lostNodeId).orElse("it did just afterwards")));
+                  health.findProblem(listMembers(), lostNodeId).orElse("it did just afterwards")));
     }
   }
 

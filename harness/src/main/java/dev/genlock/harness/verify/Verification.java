@@ -43,16 +43,22 @@ public final class Verification {
   public record Settings(
       WorkloadSpec workload,
       List<Fault> faults,
+      List<ClusterChange> changes,
       Duration maxFaultDuration,
       boolean secure,
       Path directory,
       @Nullable String namespaceObstacle) {}
 
-  /** A round of faults, and what the Java clients that no fault applies to saw of it. */
+  /**
+   * A round of faults, and what the Java clients that no fault applies to saw of it.
+   *
+   * @param unconfirmedRefusalCount those of the failed reads that would otherwise have been refused
+   */
   public record RoundResult(
       List<String> faults,
       long durationMillis,
       Availability availability,
+      long unconfirmedRefusalCount,
       List<String> loggedErrors) {}
 
   /**
@@ -110,10 +116,14 @@ public final class Verification {
     List<String> failures = new ArrayList<>();
     List<FaultSchedule.Round> rounds;
 
+    boolean hasSpares =
+        settings.changes().contains(ClusterChange.ADD_STORES)
+            || settings.changes().contains(ClusterChange.REMOVE_STORES);
     try (TestBed testBed =
-        new TestBed(directory, workload.cluster(), settings.secure(), namespaces, clocks)) {
+        new TestBed(
+            directory, workload.cluster(), settings.secure(), hasSpares, namespaces, clocks)) {
       LocalCluster cluster = testBed.getCluster();
-      cluster.startMissingNodes();
+      cluster.startMissingNodes(testBed.listMembers());
       testBed.startClient(createClientArguments(load, historyFiles.getLast()));
       CallerGroup.Settings group =
           new CallerGroup.Settings(
@@ -123,13 +133,16 @@ public final class Verification {
               cluster.getClientOptions(),
               CLOCK_UNCERTAINTY,
               historyFiles.getFirst());
-      try (CallerGroup callers = new CallerGroup(group, load)) {
+      try (CallerGroup callers = new CallerGroup(group, load);
+          ClusterChanger changer =
+              new ClusterChanger(testBed, new SplittableRandom(~workload.seed()))) {
         SplittableRandom random = new SplittableRandom(workload.seed());
         FaultInjector injector = new FaultInjector(testBed, random.split());
         FaultSchedule schedule =
             new FaultSchedule(
                 testBed,
                 injector,
+                changer,
                 random,
                 callers::getNowNanos,
                 settings.maxFaultDuration(),
@@ -141,7 +154,10 @@ public final class Verification {
             failures,
             () -> {
               Polling.waitFor(Duration.ofSeconds(workload.measurement().warmupSeconds()));
-              schedule.run(faults, Duration.ofSeconds(workload.measurement().durationSeconds()));
+              schedule.run(
+                  faults,
+                  settings.changes(),
+                  Duration.ofSeconds(workload.measurement().durationSeconds()));
               Polling.waitFor(CLIENT_RECOVERY);
             });
         CompletableFuture<Process> clientExit = testBed.finishClient();
@@ -193,6 +209,7 @@ public final class Verification {
   private static List<RoundResult> measureRounds(
       List<FaultSchedule.Round> rounds, History history) {
     List<RoundResult> results = new ArrayList<>();
+    RouteAnswers answers = new RouteAnswers(history.operations());
     for (FaultSchedule.Round round : rounds) {
       List<Operation> operations =
           history.operations().stream()
@@ -207,6 +224,7 @@ public final class Verification {
               round.faults(),
               (round.endNanos() - round.startNanos()) / 1_000_000,
               Availability.measure(operations),
+              operations.stream().filter(answers::isUnconfirmedRefusal).count(),
               round.loggedErrors()));
     }
     return results;
