@@ -176,3 +176,42 @@ I expected two cores to flatten the curve, and they did so only up to 24 stores.
 Not tried: keeping each client to one zone, which would cut its connections to a third.
 
 Three runs were lost to load processes that were not ready at their start time. With 2 cores they need about 20 s.
+
+## Packets per read
+
+Six stores and three client machines with 2 cores, the workload of the curve, 15,000 vectors/s. The number of clients alternated, with 20 s of warm-up each.
+
+| Clients | Packets per read | Busy cores of a client machine | p99 of the second window, ms | Of the first |
+|---:|---|---|---|---|
+| 24 | 2.04 to 2.19 | 0.78 to 0.94 | 8.5, 7.1, 6.8 | 9.3, 7.5, 5.7 |
+| 384 | 2.87 to 2.90 | 0.89 to 1.01 | 9.0, 8.4, 8.2 | 21.0, 15.4, 15.8 |
+
+A connection that is used less often than every 40 ms acknowledges each reply with a packet of its own. A client of 96 stores is in that state, so its reads
+cost a third more packets than on 6. That is part of the curve's decline. The cost of more tunnel peers per machine cannot be seen on 9 machines.
+
+### Earlier hedges
+
+The hedge delay is twice the 95th percentile, which on this network is beyond 10 ms. I expected a shorter one to cut p99. The factor changed every 5 s in one set of processes:
+
+| Vectors/s | p99 with 2, ms | With 0.8 |
+|---:|---|---|
+| 30,000 | 11.4, 12.8, 12.9, 12.1 | 11.5, 14.4, 15.1 |
+| 48,000 | 18.3, 22.6, 21.4, 20.7 | 21.0, 23.0, 21.6 |
+| 96,000 | 26.4, 25.3, 25.0, 23.2 | 26.6, 26.6, 23.9 |
+
+Nor was there a gain at 6,000 or 19,200 vectors/s, where warm processes had p99 of 6.6 to 11.0 and 7.0 to 9.0 ms. The slow reads are therefore mostly slow on the client's machine,
+which here carried the load of two stores. The delay is unchanged.
+
+### UDP
+
+Datagrams would make every read two packets at any size. A throwaway C server on one CPU answered 600 sockets over loopback, with requests of 100 bytes and replies of 650.
+UDP used `recvmmsg` and `sendmmsg`. Server CPU per read in µs, three alternating runs:
+
+| Reads/s | TCP | UDP |
+|---:|---|---|
+| 5,000 | 34.8, 38.6, 40.3 | 37.0, 38.7, 37.5 |
+| 30,000 | 21.8, 21.2, 22.7 | 19.9, 18.7, 20.4 |
+| 100,000 | 10.0, 10.0, 10.0 | 10.1, 10.7, 9.8 |
+
+The transport hardly matters on this machine; waking a thread on another virtual CPU is the probable cost. TCP with Reno instead of BBR was the same. A tenth of the CPU and a third of the
+packets do not repay a second transport with its own encryption, ports and flow control, so it was not built.
