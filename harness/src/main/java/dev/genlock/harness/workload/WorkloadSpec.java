@@ -188,8 +188,8 @@ public record WorkloadSpec(
       checkRange("server_core_fraction", serverCoreFraction, 0.01, 1);
       if (linkMegabitsPerSecond != 0) {
         checkRange("link_megabits_per_second", linkMegabitsPerSecond, 0.1, 10_000);
+        checkRange("link_queue_millis", linkQueueMillis, 1, 3_000);
       }
-      checkRange("link_queue_millis", linkQueueMillis, 1, 3_000);
     }
   }
 
