@@ -1,6 +1,10 @@
 package dev.genlock.transform;
 
+import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowLayout;
@@ -36,6 +40,23 @@ public final class ViewTransform {
       }
     }
     return new ViewTransform(sourceLayout, RowLayout.of(view), programs);
+  }
+
+  /** Compiles a sample view, because the first compilation loads classes for a second or more. */
+  public static void loadCompiler() {
+    SourceDefinition source =
+        new SourceDefinition(
+            "sample",
+            List.of(),
+            "event_time",
+            null,
+            List.of(ColumnDefinition.of("amount", ValueType.INT64)),
+            InitialLoad.NONE,
+            null,
+            null,
+            null);
+    FeatureDefinition feature = FeatureDefinition.of("scaled", ValueType.INT64, "amount * 2");
+    compile(new ViewDefinition("sample", source, List.of(feature), null, null, null));
   }
 
   /** Creates an evaluator for one thread. It shares the compiled programs, so this is cheap. */

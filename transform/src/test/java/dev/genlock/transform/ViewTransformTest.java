@@ -1,5 +1,6 @@
 package dev.genlock.transform;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -272,5 +273,10 @@ class ViewTransformTest {
     }
     Object value = layout.getValue(row, 0, feature);
     return value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : String.valueOf(value);
+  }
+
+  @Test
+  void sampleViewThatLoadsTheCompilerIsValid() {
+    assertThatCode(ViewTransform::loadCompiler).doesNotThrowAnyException();
   }
 }

@@ -86,6 +86,8 @@ final class StoreIncarnation implements AutoCloseable {
                 () -> runWarmup(settings, warmup, storage),
                 Thread.ofPlatform().name("genlock-warmup-start").daemon()::start);
     loop.execute(() -> created.start(warmedUp::join));
+    // After a restart of all nodes, this overlaps the registry's start.
+    var _ = warmedUp.thenRunAsync(ViewTransform::loadCompiler, compilerThread);
   }
 
   /** The warm-up's node is never started, so it reads only the ids of {@code storage}. */
