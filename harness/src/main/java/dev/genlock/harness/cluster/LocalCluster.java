@@ -337,7 +337,8 @@ public final class LocalCluster implements AutoCloseable {
           "the cluster in %s is running %s TLS; stop it before changing that"
               .formatted(directory, existing.secure() ? "with" : "without"));
     }
-    if (!nodes.containsAll(createNodes(directory, existing.withSecure(options.secure())))) {
+    if (!createNodes(directory, options)
+        .containsAll(createNodes(directory, existing.withSecure(options.secure())))) {
       throw GenlockException.invalidArgument(
           "the cluster in %s has %d registry and %d store nodes, which cannot be reduced"
               .formatted(directory, existing.registryNodeCount(), existing.storeNodeCount()));
