@@ -54,7 +54,10 @@ final class ClusterLoad {
       if (previous != null && before != null && nowNanos > previous.takenNanos) {
         double seconds = (nowNanos - previous.takenNanos) / 1e9;
         readRate = Math.max(0, counters.readKeyCount() - before.readKeyCount()) / seconds;
-        writeRate = Math.max(0, counters.writtenRowCount() - before.writtenRowCount()) / seconds;
+        // A joiner also counts the rows of the log that it replays.
+        if (before.leading()) {
+          writeRate = Math.max(0, counters.writtenRowCount() - before.writtenRowCount()) / seconds;
+        }
       }
       sample.counters.put(counters.shardId(), counters);
       sample.replicas.put(
