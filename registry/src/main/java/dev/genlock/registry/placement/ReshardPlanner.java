@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * its phases.
  *
  * <p>A reshard stalls the keyspace's writes for about one fence time, so it starts only when the
- * count is far from the ideal, and a shrink only when that has held for a day. The exception is a
- * keyspace that is about to be cached on all nodes: it shrinks first.
+ * count is far from the ideal or does not divide among the nodes, and a shrink only when that has
+ * held for a day. The exception is a keyspace that is about to be cached on all nodes: it shrinks
+ * first.
  */
 final class ReshardPlanner {
   private static final int GROWTH_FACTOR = 2;
@@ -102,8 +103,18 @@ final class ReshardPlanner {
       boolean withCaches = measured.isCached() || qualifiedKeyspaceIds.contains(keyspace.id());
       int idealCount = measured.getIdealShardCount(nodes.size(), withCaches);
       long delayNanos;
-      if (idealCount > GROWTH_FACTOR * measured.getShardCount()) {
-        delayNanos = withCaches ? CACHED_GROWTH_DELAY_NANOS : 0;
+      int setCount = Math.max(1, nodes.size() / measured.voterCount());
+      if (withCaches && idealCount > GROWTH_FACTOR * measured.getShardCount()) {
+        delayNanos = CACHED_GROWTH_DELAY_NANOS;
+      } else if (idealCount > GROWTH_FACTOR * measured.getShardCount()
+          || (!withCaches
+              && nodes.size() == image.nodes().size()
+              && isUnevenlySpread(measured.getShardCount(), idealCount, setCount))) {
+        delayNanos = 0;
+        idealCount =
+            Math.min(
+                roundUpToSets(idealCount, setCount),
+                ShardAllocator.getInitialShardCount(nodes.size()));
       } else if (idealCount * SHRINK_FACTOR <= measured.getShardCount()) {
         delayNanos =
             withCaches && !measured.isCached()
@@ -125,6 +136,20 @@ final class ReshardPlanner {
       }
     }
     return start;
+  }
+
+  /**
+   * Returns whether a keyspace is large enough for all {@code setCount} disjoint replica sets,
+   * while the busiest holds a third more of it than the mean, which no move can correct.
+   */
+  private static boolean isUnevenlySpread(int shardCount, int idealCount, int setCount) {
+    return idealCount > Math.max(shardCount, setCount)
+        && 3 * Math.ceilDiv(shardCount, setCount) * setCount >= 4 * shardCount;
+  }
+
+  /** Gives each replica set the same number of shards, unless there are fewer shards than sets. */
+  private static int roundUpToSets(int shardCount, int setCount) {
+    return shardCount < setCount ? shardCount : Math.ceilDiv(shardCount, setCount) * setCount;
   }
 
   /** Returns whether a keyspace that is about to be cached on all nodes first gets fewer shards. */

@@ -11,6 +11,7 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VoterPlacementTest {
   private TestRegistry registry;
@@ -119,6 +122,29 @@ class VoterPlacementTest {
     assertThat(countByNode(Roster::durable).values()).hasSize(6).containsOnly(12L);
     assertThat(countByNode(r -> List.of(r.primary())).values()).hasSize(6).containsOnly(4L);
     assertThat(getReplicaSets()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 12, 250, 8", "12, 99, 1300, 66", "3, 99, 1300, 66"})
+  void growsAShardCountThatDoesNotDivideAmongTheNodes(
+      int initialNodeCount, int nodeCount, long mebibytes, int expectedShardCount) {
+    startCluster(initialNodeCount, 1);
+    for (int index = initialNodeCount; index < nodeCount; index++) {
+      registry.startStore("n" + index, "zone" + index % 3).followsTargets = true;
+    }
+    for (FakeStoreNode store : registry.stores.values()) {
+      store.getShardLoad =
+          _ ->
+              new FakeStoreNode.ShardLoad(
+                  (mebibytes << 20) / 2 / registry.getImage().keyspaces().get(1).shardIds().size(),
+                  0,
+                  0);
+    }
+
+    registry.loop.runForMillis(30_000);
+
+    assertThat(registry.getRosters()).hasSize(expectedShardCount);
+    assertThat(countByNode(Roster::durable).values()).hasSize(nodeCount).containsOnly(2L);
   }
 
   @Test
