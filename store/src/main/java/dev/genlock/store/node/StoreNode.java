@@ -156,11 +156,17 @@ public final class StoreNode {
       case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
       case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
       default -> {
-        if (hasCompiledFirstImage) {
+        if (hasCompiledFirstImage || isReader(message.shardId())) {
           replicas.receive(sender, message);
         }
       }
     }
+  }
+
+  /** A new shard's replicas are readers from its creation, so its commits wait for them. */
+  private boolean isReader(int shardId) {
+    Roster roster = session.getImage().rosters().get(shardId);
+    return roster != null && roster.readers().contains(session.getSelf());
   }
 
   /** Returns the newest lease. Thread-safe. */
