@@ -12,27 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a keyspace needs another number of shards, and leads one reshard at a time through
- * its phases.
- *
- * <p>A reshard stalls the keyspace's writes for about one fence time, so it starts only when the
- * count is far from the ideal or does not divide among the nodes, and a shrink only when that has
- * held for a day. The exception is a keyspace that is about to be cached on all nodes: it shrinks
- * first.
+ * Starts the reshards that {@link ShardCountPolicy} proposes, and leads one at a time through its
+ * phases.
  */
 final class ReshardPlanner {
-  private static final int GROWTH_FACTOR = 2;
-  private static final int SHRINK_FACTOR = 4;
-  private static final long SHRINK_DELAY_NANOS = TimeUnit.DAYS.toNanos(1);
-  private static final long SHRINK_BEFORE_CACHING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-  /** Outlasts a bulk load, whose write rate would otherwise replace all caches. */
-  private static final long CACHED_GROWTH_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
-
   private static final long REPORT_LIFETIME_NANOS = 1_000_000_000L;
   private static final long SEAL_TIMEOUT_NANOS = 2_000_000_000L;
   private static final double MAX_MEMORY_FRACTION = 0.8;
@@ -101,63 +87,34 @@ final class ReshardPlanner {
     for (Keyspace keyspace : image.keyspaces().values()) {
       KeyspaceLoad measured = KeyspaceLoad.measure(image, load, keyspace);
       boolean withCaches = measured.isCached() || qualifiedKeyspaceIds.contains(keyspace.id());
-      int idealCount = measured.getIdealShardCount(nodes.size(), withCaches);
-      long delayNanos;
-      int setCount = Math.max(1, nodes.size() / measured.voterCount());
-      if (withCaches && idealCount > GROWTH_FACTOR * measured.getShardCount()) {
-        delayNanos = CACHED_GROWTH_DELAY_NANOS;
-      } else if (idealCount > GROWTH_FACTOR * measured.getShardCount()
-          || (!withCaches
-              && nodes.size() == image.nodes().size()
-              && isUnevenlySpread(measured.getShardCount(), idealCount, setCount))) {
-        delayNanos = 0;
-        idealCount =
-            Math.min(
-                roundUpToSets(idealCount, setCount),
-                ShardAllocator.getInitialShardCount(nodes.size()));
-      } else if (idealCount * SHRINK_FACTOR <= measured.getShardCount()) {
-        delayNanos =
-            withCaches && !measured.isCached()
-                ? SHRINK_BEFORE_CACHING_DELAY_NANOS
-                : SHRINK_DELAY_NANOS;
-      } else {
+      ShardCountPolicy.Proposal proposal =
+          ShardCountPolicy.proposeCount(image, measured, withCaches);
+      if (proposal == null) {
         mismatches.remove(keyspace.id());
         continue;
       }
       Mismatch mismatch =
           mismatches.merge(
               keyspace.id(),
-              new Mismatch(delayNanos, nowNanos),
+              new Mismatch(proposal.delayNanos(), nowNanos),
               (earlier, current) -> earlier.delayNanos == current.delayNanos ? earlier : current);
       if (start == null
-          && nowNanos - mismatch.sinceNanos >= delayNanos
-          && hasRoom(nodes, load, measured, idealCount)) {
-        start = new ReshardStep.Start(keyspace.id(), keyspace.shardIds().getFirst(), idealCount);
+          && nowNanos - mismatch.sinceNanos >= mismatch.delayNanos
+          && hasRoom(nodes, load, measured, proposal.shardCount())) {
+        start =
+            new ReshardStep.Start(
+                keyspace.id(), keyspace.shardIds().getFirst(), proposal.shardCount());
       }
     }
     return start;
   }
 
-  /**
-   * Returns whether a keyspace is large enough for all {@code setCount} disjoint replica sets,
-   * while the busiest holds a third more of it than the mean, which no move can correct.
-   */
-  private static boolean isUnevenlySpread(int shardCount, int idealCount, int setCount) {
-    return idealCount > Math.max(shardCount, setCount)
-        && 3 * Math.ceilDiv(shardCount, setCount) * setCount >= 4 * shardCount;
-  }
-
-  /** Gives each replica set the same number of shards, unless there are fewer shards than sets. */
-  private static int roundUpToSets(int shardCount, int setCount) {
-    return shardCount < setCount ? shardCount : Math.ceilDiv(shardCount, setCount) * setCount;
-  }
-
   /** Returns whether a keyspace that is about to be cached on all nodes first gets fewer shards. */
   static boolean shrinksBeforeCaching(ClusterImage image, ClusterLoad load, KeyspaceLoad measured) {
-    List<NodeInfo> nodes = listAssignableNodes(image);
-    int idealCount = measured.getIdealShardCount(nodes.size(), true);
-    return idealCount * SHRINK_FACTOR <= measured.getShardCount()
-        && hasRoom(nodes, load, measured, idealCount);
+    ShardCountPolicy.Proposal proposal = ShardCountPolicy.proposeCount(image, measured, true);
+    return proposal != null
+        && proposal.shardCount() < measured.getShardCount()
+        && hasRoom(listAssignableNodes(image), load, measured, proposal.shardCount());
   }
 
   private static List<NodeInfo> listAssignableNodes(ClusterImage image) {
