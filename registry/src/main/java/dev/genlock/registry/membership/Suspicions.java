@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Exclusion resolves a local fault, but worsens an overload. Reports that neither a few nodes
  * nor one zone explain therefore count only after a much longer time. A cut link stays reported
- * that long, whereas a congested one makes progress, which withdraws its report.
+ * that long, whereas a congested one makes progress, which withdraws its report. A shorter time
+ * suffices if exactly one node has lost most of its links.
  */
 final class Suspicions {
   private static final Logger LOG = LoggerFactory.getLogger(Suspicions.class);
@@ -45,6 +46,7 @@ final class Suspicions {
   private static final long INDISPENSABLE_GRACE_NANOS = 5_000_000_000L;
 
   private static final int MAX_LOCAL_FAULT_NODE_COUNT = 2;
+  private static final long CUT_OFF_REPORT_AGE_NANOS = 5_000_000_000L;
   private static final long WIDESPREAD_REPORT_AGE_NANOS = 10_000_000_000L;
 
   private static final long MIN_BACKOFF_NANOS = 2_000_000_000L;
@@ -115,12 +117,7 @@ final class Suspicions {
     if (isGathered(reports, minAgeNanos, nowNanos)) {
       retainResolvable(reports, image);
       if (!isLocalFault(reports, image, congested)) {
-        // Each exclusion that did not end the congestion makes the next one less promising.
-        long ageNanos = WIDESPREAD_REPORT_AGE_NANOS * (congested ? 2 + exclusions.size() : 1);
-        reports.removeIf(report -> nowNanos - report.firstNanos < ageNanos);
-        if (!isGathered(reports, ageNanos, nowNanos)) {
-          reports.clear();
-        }
+        retainLasting(reports, image, congested, nowNanos);
       }
       int limit = Math.max(1, image.nodes().size() / 3);
       while (excludedIds.size() < limit) {
@@ -134,6 +131,25 @@ final class Suspicions {
       }
     }
     return excludedIds.stream().filter(responsiveIds::contains).toList();
+  }
+
+  /** Keeps those of widespread reports that have lasted too long for congestion to explain. */
+  private void retainLasting(
+      List<Report> reports, ClusterImage image, boolean congested, long nowNanos) {
+    reports.removeIf(report -> nowNanos - report.firstNanos < CUT_OFF_REPORT_AGE_NANOS);
+    StalledLinks links = new StalledLinks();
+    reports.forEach(report -> links.addLink(report.primary, report.suspect));
+    List<String> cutOffIds = links.findCutOffNodes(image);
+    if (cutOffIds.size() == 1 && isGathered(reports, CUT_OFF_REPORT_AGE_NANOS, nowNanos)) {
+      reports.removeIf(report -> !report.involves(cutOffIds.getFirst()));
+      return;
+    }
+    // Each exclusion that did not end the congestion makes the next one less promising.
+    long ageNanos = WIDESPREAD_REPORT_AGE_NANOS * (congested ? 2 + exclusions.size() : 1);
+    reports.removeIf(report -> nowNanos - report.firstNanos < ageNanos);
+    if (!isGathered(reports, ageNanos, nowNanos)) {
+      reports.clear();
+    }
   }
 
   private static boolean isGathered(List<Report> reports, long minAgeNanos, long nowNanos) {

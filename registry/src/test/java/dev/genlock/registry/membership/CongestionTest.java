@@ -65,6 +65,18 @@ class CongestionTest {
   }
 
   @Test
+  void nodeThatIsCutOffFromItsPeersIsRemovedDuringCongestion() {
+    stallRandomLinks(30_000);
+    // The reports are withdrawn, so that no congested link stalls twice in a row.
+    registry.loop.runForMillis(500);
+    evictedIds.clear();
+
+    stallRandomLinks(6000, List.of("n4"));
+
+    assertThat(evictedIds).containsExactly("n4");
+  }
+
+  @Test
   void timeoutsReturnToNormalAfterCongestion() {
     stallRandomLinks(30_000);
     registry.loop.runForMillis(11_000);
@@ -122,15 +134,22 @@ class CongestionTest {
                     .toList());
   }
 
-  /** Every 3 s, another third of the links stalls. */
   private void stallRandomLinks(int millis) {
+    stallRandomLinks(millis, List.of());
+  }
+
+  /** Every 3 s, another third of the links stalls. Those of {@code cutOffIds} always do. */
+  private void stallRandomLinks(int millis, List<String> cutOffIds) {
     for (int elapsed = 0; elapsed < millis; elapsed += 3000) {
       registry.stores.forEach(
           (id, store) ->
               store.suspects =
                   nodeIds.stream()
-                      .filter(peer -> !peer.equals(id) && !store.suspects.contains(peer))
-                      .filter(_ -> random.nextBoolean())
+                      .filter(peer -> !peer.equals(id))
+                      .filter(
+                          peer ->
+                              cutOffIds.contains(peer) != cutOffIds.contains(id)
+                                  || (!store.suspects.contains(peer) && random.nextBoolean()))
                       .toList());
       recordEvictions(3000);
     }
