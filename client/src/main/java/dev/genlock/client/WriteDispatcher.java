@@ -12,6 +12,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +31,11 @@ final class WriteDispatcher {
 
   private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
   private static final long STALL_NANOS = 500_000_000L;
+
+  /**
+   * Asynchronous pushes are refused while a shard's backlog exceeds the write timeout over this.
+   */
+  private static final int BACKLOG_TIMEOUT_DIVISOR = 8;
 
   /** A busy client flushes all lanes together at this interval, so that calls share messages. */
   private static final long FLUSH_INTERVAL_NANOS = 2_000_000L;
@@ -92,6 +98,7 @@ final class WriteDispatcher {
   private final Set<Call> calls = new LinkedHashSet<>();
 
   private final List<WriteLane> unflushedLanes = new ArrayList<>();
+  private final Set<Integer> overloadedShardIds = new HashSet<>();
   private final Object bufferLock = new Object();
   private long bufferedBytes;
   private boolean sweepScheduled;
@@ -132,6 +139,9 @@ final class WriteDispatcher {
         context.submit(
             ErrorCode.OUTCOME_UNKNOWN,
             future -> {
+              if (kind == ClientRequest.WriteKind.PUSH && !waitForSpace) {
+                checkBacklogs(keyspaceId, block);
+              }
               long deadlineNanos =
                   context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
               Call call =
@@ -174,9 +184,29 @@ final class WriteDispatcher {
     return rowCount;
   }
 
+  /** Refuses rows that would only wait until their deadline and delay all later ones. */
+  private void checkBacklogs(int keyspaceId, byte[] block) {
+    if (overloadedShardIds.isEmpty()) {
+      return;
+    }
+    Topology.ShardMap shardMap = topology.getShardMap(keyspaceId);
+    for (RowBlockReader reader = new RowBlockReader(block); reader.next(); ) {
+      int shardId =
+          shardMap.getShard(KeyHash.compute(block, reader.getKeyOffset(), reader.getKeyLength()))
+              .id;
+      if (overloadedShardIds.contains(shardId)) {
+        throw new GenlockException(
+            ErrorCode.OVERLOADED,
+            "the write was not sent, because shard "
+                + shardId
+                + " saves fewer rows than are written to it");
+      }
+    }
+  }
+
   private void reserveSpace(int byteCount, boolean waitForSpace) {
     synchronized (bufferLock) {
-      // Every buffered call ends by its deadline, so the wait is bounded.
+      // Every buffered call is saved or times out, so the wait is bounded.
       while (bufferedBytes > 0 && bufferedBytes + byteCount > MAX_BUFFERED_BYTES) {
         if (!waitForSpace) {
           throw new GenlockException(
@@ -280,6 +310,14 @@ final class WriteDispatcher {
     flushed.forEach(WriteLane::flush);
   }
 
+  private boolean hasLoadStalledSince(long timeNanos) {
+    return lanes.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().kind() == ClientRequest.WriteKind.LOAD
+                    && entry.getValue().getProgressNanos() - timeNanos <= 0);
+  }
+
   private void scheduleSweep() {
     if (!sweepScheduled && !context.isClosed()) {
       sweepScheduled = true;
@@ -287,14 +325,20 @@ final class WriteDispatcher {
     }
   }
 
-  /** Fails the calls that are past their deadline, and drops unused lanes. */
+  /**
+   * Fails the calls that are past their deadline, drops unused lanes and finds overloaded shards.
+   */
   private void sweep() {
     sweepScheduled = false;
     long nowNanos = context.loop.getNanoTime();
     GenlockException refusal = context.getClusterRefusal();
+    long timeoutNanos = context.options.writeTimeout().toNanos();
+    // On a slow link, the blocks of a load wait behind each other for longer than the timeout.
+    boolean loadsMayWait = refusal == null && !hasLoadStalledSince(nowNanos - timeoutNanos);
     for (Call call :
         calls.stream()
             .takeWhile(c -> refusal != null || nowNanos - c.deadlineNanos >= 0)
+            .filter(c -> !(loadsMayWait && c.kind == ClientRequest.WriteKind.LOAD))
             .toList()) {
       String timeout = Durations.format(context.options.writeTimeout());
       String cause =
@@ -308,12 +352,19 @@ final class WriteDispatcher {
                   ErrorCode.OUTCOME_UNKNOWN, cause + "; repeating the write is safe")
               : new GenlockException(ErrorCode.UNAVAILABLE, cause));
     }
-    long timeoutNanos = context.options.writeTimeout().toNanos();
     if (!calls.isEmpty()
         && calls.iterator().next().deadlineNanos - nowNanos < timeoutNanos - STALL_NANOS) {
       home.replaceIfOutdated();
     }
     lanes.values().removeIf(WriteLane::discardFinishedFragments);
+    overloadedShardIds.clear();
+    lanes.forEach(
+        (key, lane) -> {
+          if (key.kind() == ClientRequest.WriteKind.PUSH
+              && lane.estimateDrainNanos() > timeoutNanos / BACKLOG_TIMEOUT_DIVISOR) {
+            overloadedShardIds.add(key.shardId());
+          }
+        });
     if (!lanes.isEmpty()) {
       scheduleSweep();
     }

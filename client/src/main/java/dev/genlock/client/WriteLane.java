@@ -23,9 +23,6 @@ final class WriteLane {
   /** Enough that rows which are written during a commit reach the primary before its next entry. */
   private static final int MAX_MESSAGES_IN_FLIGHT = 16;
 
-  /** A shard commits one batch at a time, so a second full message suffices to keep it busy. */
-  private static final int MAX_BYTES_IN_FLIGHT = MAX_MESSAGE_BYTES * 5 / 4;
-
   /** Longer than the stall while a failed reader's lease runs out. */
   private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
 
@@ -39,9 +36,11 @@ final class WriteLane {
   private final WriteDispatcher dispatcher;
   private final ArrayDeque<WriteDispatcher.Fragment> queue = new ArrayDeque<>();
   private final Map<Long, List<WriteDispatcher.Fragment>> messagesInFlight = new LinkedHashMap<>();
+  private final WriteWindow window = new WriteWindow();
+  private final BacklogMeter backlog = new BacklogMeter();
   private @Nullable NodeLink primaryLink;
   private long nextMessageNumber;
-  private int bytesInFlight;
+  private long progressNanos;
   private boolean flushScheduled;
   private boolean backingOff;
   private int failureCount;
@@ -57,6 +56,7 @@ final class WriteLane {
     this.context = context;
     this.topology = topology;
     this.dispatcher = dispatcher;
+    progressNanos = context.loop.getNanoTime();
   }
 
   /** Queues a fragment, which the caller may go on filling until it returns to the loop. */
@@ -73,7 +73,7 @@ final class WriteLane {
   }
 
   private boolean hasWindow() {
-    return messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+    return messagesInFlight.size() < MAX_MESSAGES_IN_FLIGHT && window.isOpen();
   }
 
   /** Resends at once if the primary has changed, because a paused one would never refuse. */
@@ -82,7 +82,7 @@ final class WriteLane {
       dispatcher.retryCount += messagesInFlight.size();
       messagesInFlight.values().forEach(this::requeue);
       messagesInFlight.clear();
-      bytesInFlight = 0;
+      window.clear();
       failureCount = 0;
       backingOff = false;
     }
@@ -93,6 +93,17 @@ final class WriteLane {
   boolean discardFinishedFragments() {
     queue.removeIf(fragment -> fragment.call.future.isDone());
     return queue.isEmpty() && messagesInFlight.isEmpty();
+  }
+
+  /** Returns the time that the shard needs for the queued rows, or 0 without a lasting backlog. */
+  long estimateDrainNanos() {
+    return backlog.estimateDrainNanos(
+        queue.stream().mapToLong(fragment -> fragment.rows.size()).sum());
+  }
+
+  /** Returns when a message was last saved, or else when the lane was created. */
+  long getProgressNanos() {
+    return progressNanos;
   }
 
   void flush() {
@@ -109,7 +120,7 @@ final class WriteLane {
         if (next != first
             && (first.isolated
                 || next.isolated
-                || byteCount + next.rows.size() > MAX_MESSAGE_BYTES)) {
+                || byteCount + next.rows.size() > window.getMaxMessageBytes())) {
           break;
         }
         fragments.add(queue.remove());
@@ -141,26 +152,32 @@ final class WriteLane {
     }
     long messageNumber = nextMessageNumber++;
     messagesInFlight.put(messageNumber, fragments);
-    bytesInFlight += byteCount;
     dispatcher.messageCount++;
+    WriteWindow.Ticket ticket = window.recordMessage(byteCount, context.loop.getNanoTime());
     link.sendRequest(
         new ClientRequest.Write(
             shard.id, context.getNewestEpoch(), key.kind(), key.writer(), rows.array()),
         ATTEMPT_TIMEOUT_NANOS,
-        reply -> handleReply(messageNumber, reply));
+        reply -> handleReply(messageNumber, ticket, reply));
   }
 
-  private void handleReply(long messageNumber, ClientReply.Body reply) {
+  private void handleReply(long messageNumber, WriteWindow.Ticket ticket, ClientReply.Body reply) {
     List<WriteDispatcher.Fragment> fragments = messagesInFlight.remove(messageNumber);
     if (fragments == null) {
       return;
     }
-    for (WriteDispatcher.Fragment fragment : fragments) {
-      bytesInFlight -= fragment.rows.size();
-    }
+    long nowNanos = context.loop.getNanoTime();
+    boolean wasWindowFull = !window.isOpen();
+    window.recordReply(ticket, reply instanceof ClientReply.Done, nowNanos);
     scheduleFlush();
     if (reply instanceof ClientReply.Done) {
       failureCount = 0;
+      progressNanos = nowNanos;
+      if (queue.isEmpty()) {
+        backlog.recordEmptyQueue();
+      } else {
+        backlog.recordSavedBytes(ticket.byteCount(), wasWindowFull, nowNanos);
+      }
       fragments.forEach(dispatcher::markSaved);
       return;
     }
