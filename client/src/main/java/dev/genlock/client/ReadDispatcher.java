@@ -164,7 +164,7 @@ final class ReadDispatcher {
 
   private void sendLookups(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos) {
     // In an overload, hot keys stay pending, and their reads would saturate the primaries.
-    boolean skipsPending = !admission.isShedding() && pendingKeys.maySkipPendingKeys(call);
+    boolean skipsPending = !admission.isShedding(nowNanos) && pendingKeys.maySkipPendingKeys(call);
     if (call.rowOffsets.length <= MAX_ROWS_PER_FRAME) {
       sendAttempt(new ReadAttempt(call, link, lookups, skipsPending, nowNanos));
       return;
@@ -343,17 +343,18 @@ final class ReadDispatcher {
         retry(attempt, reason);
       }
       case OVERLOADED -> {
-        if (hedgePolicy.hasToken()) {
+        // The longest round trip moves later reads to other nodes.
+        link.recordRoundTrip(timeoutNanos);
+        // If two readers are saturated, the others probably are too.
+        if (call.triedLinks == null && !isCongested() && hedgePolicy.hasToken()) {
           hedgePolicy.spendToken();
           retry(attempt, reason);
         } else {
+          admission.recordRefusal(loop.getNanoTime());
           fail(call, new GenlockException(code, link.describeFailure(text)));
         }
       }
       default -> {
-        if (code == ErrorCode.UNAVAILABLE) {
-          admission.recordStalledCommit();
-        }
         if (code.isRetryable()) {
           retry(attempt, reason);
         } else {
@@ -522,8 +523,10 @@ final class ReadDispatcher {
       link.hedgesPrepaid = true;
     }
     // A very late attempt may be repeated even at a reader that the call has tried.
-    boolean forced =
-        ageNanos >> call.forcedHedgeCount >= Math.max(MIN_FORCED_HEDGE_NANOS, 4 * delayNanos);
+    // In an overload, however, every node is that late.
+    long minForcedNanos =
+        admission.isShedding(nowNanos) ? timeoutNanos / 4 : MIN_FORCED_HEDGE_NANOS;
+    boolean forced = ageNanos >> call.forcedHedgeCount >= Math.max(minForcedNanos, 4 * delayNanos);
     boolean free = link.hedgesPrepaid || (forced && link.isSuspect());
     if (!free && !mayPay) {
       return;

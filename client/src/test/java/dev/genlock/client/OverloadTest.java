@@ -28,6 +28,13 @@ class OverloadTest extends ClientFixture {
     readers.add(openReader());
   }
 
+  private void openClients(int clientCount) {
+    while (readers.size() < clientCount) {
+      connect();
+      readers.add(openReader());
+    }
+  }
+
   private Outcomes offerReads(int readsPerMilli, int millis) {
     Outcomes outcomes = new Outcomes(new ArrayList<>(), new ArrayList<>());
     for (int elapsed = 0; elapsed < millis; elapsed++) {
@@ -69,10 +76,7 @@ class OverloadTest extends ClientFixture {
 
   @Test
   void manyClientsWithFewReadsEachShedTheExcess() {
-    while (readers.size() < 100) {
-      connect();
-      readers.add(openReader());
-    }
+    openClients(100);
 
     offerReads(4, 10_000);
     getNode("a").readCount = 0;
@@ -88,10 +92,7 @@ class OverloadTest extends ClientFixture {
 
   @Test
   void clientThatWasIdleSinceAnOverloadShedsNothing() {
-    while (readers.size() < 100) {
-      connect();
-      readers.add(openReader());
-    }
+    openClients(100);
     offerReads(4, 10_000);
     loop.runForMillis(30_000);
 
@@ -103,6 +104,23 @@ class OverloadTest extends ClientFixture {
 
       assertThat(outcomes.latencies.size()).isEqualTo(500);
     }
+  }
+
+  @Test
+  void refusalsReduceTheRateUntilTheyEnd() {
+    offerReads(1, 1000);
+    getNode("a").readRefusal = ErrorCode.OVERLOADED;
+    offerReads(1, 5000);
+    getNode("a").readCount = 0;
+    offerReads(1, 1000);
+    assertThat(getNode("a").readCount).isBetween(1, 200);
+
+    getNode("a").readRefusal = null;
+    offerReads(1, 4100);
+    Outcomes recovered = offerReads(1, 500);
+    loop.runForMillis(100);
+
+    assertThat(recovered.latencies).hasSize(500);
   }
 
   @Test
