@@ -10,6 +10,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -41,6 +43,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Budgets count whole units, so that small frames touch no shared counter. */
   private static final long BUDGET_UNIT_BYTES = 16 << 10;
+
+  /** The usual gap between the acknowledgements of a connection with little traffic. */
+  private static final long ACK_GRACE_MILLIS = 100;
 
   private static final byte[] NO_BYTES = new byte[0];
 
@@ -212,6 +217,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public boolean isWritable() {
     return closeReason == null && getUnsentBytes() < WRITABLE_LIMIT_BYTES;
+  }
+
+  @Override
+  public long getNetworkDelayNanos() {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return Long.MAX_VALUE;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    if (info.lost() > 0) {
+      return Long.MAX_VALUE;
+    }
+    long overdueMillis = info.unacked() > 0 ? info.lastAckRecv() - ACK_GRACE_MILLIS : 0;
+    return Math.max(info.rtt() * 1000, overdueMillis * 1_000_000);
   }
 
   @Override

@@ -35,6 +35,15 @@ public interface Connection {
   /** Returns false while the send buffer is above its limit, or after the connection closed. */
   boolean isWritable();
 
+  /**
+   * Returns the round trip that the kernel currently sees, which excludes both processes, or {@link
+   * Long#MAX_VALUE} during packet loss or if it is unknown. Must be called on the connection's
+   * loop.
+   */
+  default long getNetworkDelayNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Closes the connection, which later calls {@link FrameHandler#onClosed}. Thread-safe. */
   void close();
 

@@ -3,12 +3,14 @@ package dev.genlock.protocol.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -194,6 +196,30 @@ class NettyNetworkTest {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void networkDelayExcludesABlockedLoop() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    startEchoServer();
+    Connection connection = connectAndSend(address, List.of(new byte[] {1}));
+    client.frames.take();
+
+    for (int i = 0; i < 5; i++) {
+      CompletableFuture.runAsync(
+              () -> {
+                clientLoop.execute(() -> connection.send(new byte[] {1}));
+                LockSupport.parkNanos(300_000_000);
+              },
+              serverLoop::execute)
+          .join();
+      client.frames.take();
+    }
+
+    assertThat(
+            CompletableFuture.supplyAsync(connection::getNetworkDelayNanos, clientLoop::execute)
+                .join())
+        .isBetween(1L, 50_000_000L);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.congestion.EntryBudget;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.Primary;
 import dev.genlock.store.replication.ReplicaSet;
@@ -46,6 +47,7 @@ public final class Materializer {
   private final RegistrySession session;
   private final ReplicaSet replicas;
   private final BatchLimits limits;
+  private final EntryBudget entryBudget;
   private final BooleanSupplier hasFreeMemory;
   private final GenerationIndex generations;
   private final EntryBuilder builder;
@@ -62,11 +64,13 @@ public final class Materializer {
       ReplicaSet replicas,
       TransformCompiler compiler,
       BatchLimits limits,
+      EntryBudget entryBudget,
       BooleanSupplier hasFreeMemory) {
     this.loop = loop;
     this.session = session;
     this.replicas = replicas;
     this.limits = limits;
+    this.entryBudget = entryBudget;
     this.hasFreeMemory = hasFreeMemory;
     generations =
         new GenerationIndex(
@@ -148,7 +152,7 @@ public final class Materializer {
     WriteValidator.validate(write, keyspace, generations, getClusterTimeMicros());
     writer.add(
         new ShardWriter.Write(
-            write.rows(), write.kind() == ClientRequest.WriteKind.PUSH, callback));
+            write.rows(), write.kind() == ClientRequest.WriteKind.PUSH, getNanoTime(), callback));
   }
 
   /** Returns the completed backfills that the image still shows as running, if a report is due. */
@@ -204,6 +208,10 @@ public final class Materializer {
     }
     return writer.getWaitingBytes() > MAX_WAITING_BYTES_PER_SHARD
         || waitingBytes > MAX_WAITING_BYTES;
+  }
+
+  long getNanoTime() {
+    return loop.getNanoTime();
   }
 
   long getClusterTimeMicros() {
@@ -262,7 +270,9 @@ public final class Materializer {
       }
       scheduled.remove(writer);
       if (writer.hasWork() && writer.tryBeginEntry(loop.getNanoTime(), limits)) {
-        inputBytes += writer.appendEntry(builder, limits);
+        int entryBytes = writer.appendEntry(builder, entryBudget.getLimits(), getNanoTime());
+        entryBudget.recordEntry(entryBytes);
+        inputBytes += entryBytes;
         entryCount++;
       }
       schedule(writer);

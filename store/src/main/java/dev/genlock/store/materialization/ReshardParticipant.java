@@ -73,6 +73,7 @@ public final class ReshardParticipant {
           new ShardWriter.Write(
               message.rows(),
               false,
+              materializer.getNanoTime(),
               failure -> {
                 if (failure == null) {
                   links.send(

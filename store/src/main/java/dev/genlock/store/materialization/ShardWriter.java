@@ -3,6 +3,7 @@ package dev.genlock.store.materialization;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.replication.Primary;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
@@ -12,10 +13,12 @@ import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.table.RowTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,9 @@ final class ShardWriter implements Primary.Listener {
 
   private static final int UNPACED_PEER_COUNT = 6;
   private static final int MAX_BACKFILL_PAGES_PER_ENTRY = 8;
+
+  /** After this time a client has repeated the write, so saving it would only delay the copy. */
+  private static final long MAX_WAIT_SECONDS = 5;
 
   private final Materializer materializer;
   private final GenerationIndex generations;
@@ -60,7 +66,10 @@ final class ShardWriter implements Primary.Listener {
   /** {@code callback} receives null once the rows are saved, or the failure. */
   @SuppressWarnings("ArrayRecordComponent")
   record Write(
-      byte[] rows, boolean provesProgress, Consumer<@Nullable GenlockException> callback) {}
+      byte[] rows,
+      boolean provesProgress,
+      long arrivalNanos,
+      Consumer<@Nullable GenlockException> callback) {}
 
   ShardWriter(
       Materializer materializer,
@@ -176,7 +185,8 @@ final class ShardWriter implements Primary.Listener {
   }
 
   /** Appends at most one entry, and returns the bytes of source rows that it processed. */
-  int appendEntry(EntryBuilder builder, BatchLimits limits) {
+  int appendEntry(EntryBuilder builder, BatchLimits limits, long nowNanos) {
+    dropExpiredWrites(nowNanos);
     builder.begin();
     int inputBytes = 0;
     if (!tablesMatchImage) {
@@ -184,7 +194,7 @@ final class ShardWriter implements Primary.Listener {
     }
     if (tablesMatchImage && canCompute) {
       while (!waiting.isEmpty() && inputBytes < limits.writeBytes()) {
-        Write write = waiting.removeFirst();
+        Write write = takeWrite(limits.writeBytes());
         builder.addWrite(state, write.rows, write.provesProgress);
         appended.add(write);
         inputBytes += write.rows.length;
@@ -201,6 +211,46 @@ final class ShardWriter implements Primary.Listener {
       primary.append(content);
     }
     return inputBytes;
+  }
+
+  private void dropExpiredWrites(long nowNanos) {
+    while (!waiting.isEmpty()
+        && nowNanos - waiting.getFirst().arrivalNanos
+            > TimeUnit.SECONDS.toNanos(MAX_WAIT_SECONDS)) {
+      Write write = waiting.removeFirst();
+      waitingBytes -= write.rows.length;
+      write.callback.accept(
+          new GenlockException(
+              ErrorCode.TIMEOUT,
+              "the write waited for over %d s in shard %d"
+                  .formatted(MAX_WAIT_SECONDS, getShardId())));
+    }
+  }
+
+  /** Removes the first write or, if it far exceeds {@code maxBytes}, that much of its rows. */
+  private Write takeWrite(int maxBytes) {
+    Write write = waiting.removeFirst();
+    byte[] rows = write.rows;
+    if (rows.length <= 2 * maxBytes) {
+      return write;
+    }
+    int splitOffset = 0;
+    for (RowBlockReader reader = new RowBlockReader(rows);
+        splitOffset < maxBytes && reader.next(); ) {
+      splitOffset = reader.getRowOffset() + reader.getRowLength();
+    }
+    if (splitOffset == rows.length) {
+      return write;
+    }
+    // Entries commit in order, so the outcome of the last part is that of the write.
+    waiting.addFirst(
+        new Write(
+            Arrays.copyOfRange(rows, splitOffset, rows.length),
+            write.provesProgress,
+            write.arrivalNanos,
+            write.callback));
+    return new Write(
+        Arrays.copyOf(rows, splitOffset), write.provesProgress, write.arrivalNanos, _ -> {});
   }
 
   /** Adds the commands that start and drop tables, and returns whether there are any. */

@@ -10,6 +10,8 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.congestion.DelayProbe;
+import dev.genlock.store.congestion.LinkThrottle;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
@@ -23,6 +25,7 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ReplicationMetrics;
 import dev.genlock.store.serving.ClientService;
 import dev.genlock.store.table.TableMemory;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,6 +44,8 @@ public final class StoreNode {
   private final StoreNodeSettings settings;
   private final Host host;
   private final RegistrySession session;
+  private final LinkThrottle throttle;
+  private final Counter peerFrames;
   private final PeerLinks links;
   private final ReplicaSet replicas;
   private final Materializer materializer;
@@ -83,13 +88,11 @@ public final class StoreNode {
             settings.registryAddresses(),
             registration,
             new SessionListener());
+    peerFrames = host.meterRegistry.counter("genlock.store.peer.frames");
     links =
         new PeerLinks(
-            host.loop,
-            host.network,
-            session,
-            host.meterRegistry.counter("genlock.store.peer.frames"),
-            this::handlePeerMessage);
+            host.loop, host.network, session, this::recordPeerFrame, this::handlePeerMessage);
+    throttle = new LinkThrottle(host.loop, settings.batchLimits(), session::getLease, links);
     replicas =
         new ReplicaSet(
             new ReplicaContext(
@@ -107,6 +110,7 @@ public final class StoreNode {
             replicas,
             host.compiler,
             settings.batchLimits(),
+            throttle.entryBudget,
             () -> host.memory.getUsedBytes() < settings.memoryLimitBytes());
     resharding =
         new ReshardParticipant(
@@ -119,6 +123,7 @@ public final class StoreNode {
             materializer,
             host.memory,
             settings.batchLimits(),
+            throttle.replyBudget,
             host.meterRegistry);
   }
 
@@ -134,6 +139,7 @@ public final class StoreNode {
     replicas.recover();
     beforeRegistration.run();
     session.start();
+    throttle.start();
     tick();
   }
 
@@ -156,7 +162,9 @@ public final class StoreNode {
       case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
       case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
       default -> {
-        if (hasCompiledFirstImage || isReader(message.shardId())) {
+        if (message.shardId() == DelayProbe.SHARD_ID) {
+          throttle.probe.handleMessage(sender.nodeId(), message);
+        } else if (hasCompiledFirstImage || isReader(message.shardId())) {
           replicas.receive(sender, message);
         }
       }
@@ -189,6 +197,11 @@ public final class StoreNode {
       hasCompiledFirstImage = true;
       LOG.info("compiled the transforms of epoch {}; joining shards", session.getImage().epoch());
     }
+  }
+
+  private void recordPeerFrame(String nodeId, int byteCount) {
+    peerFrames.increment();
+    throttle.recordPeerFrame(nodeId, byteCount);
   }
 
   private void tick() {
@@ -232,7 +245,7 @@ public final class StoreNode {
           session.getSelf().incarnation(),
           session.getImage().epoch(),
           host.memory.getUsedBytes(),
-          replicas.getSuspects(),
+          throttle.selectDueSuspects(replicas.getSuspects()),
           materializer.collectCompletedBackfills());
     }
 

@@ -6,12 +6,12 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.lease.RegistrySession;
-import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,26 +25,33 @@ public final class PeerLinks {
   private final EventLoop loop;
   private final PeerConnections connections;
   private final RegistrySession session;
-  private final Counter sentFrames;
+  private final ObjIntConsumer<String> onFrameSent;
   private final Map<String, Link> links = new HashMap<>();
   private final List<Link> dirtyLinks = new ArrayList<>();
   private final PeerFrames frames = new PeerFrames();
 
+  /** {@code onFrameSent} receives the destination's node id and the length of each frame. */
   public PeerLinks(
       EventLoop loop,
       Network network,
       RegistrySession session,
-      Counter sentFrames,
+      ObjIntConsumer<String> onFrameSent,
       BiConsumer<Roster.Reader, PeerMessage> receiver) {
     this.loop = loop;
     this.session = session;
-    this.sentFrames = sentFrames;
+    this.onFrameSent = onFrameSent;
     connections = new PeerConnections(loop, network, session, receiver);
   }
 
   /** Returns the handler of an accepted peer connection. */
   public FrameHandler createHandler(Connection connection) {
     return connections.accept(connection);
+  }
+
+  /** See {@link Connection#getNetworkDelayNanos}. */
+  public long getNetworkDelayNanos(String nodeId) {
+    Connection connection = connections.findOrOpen(nodeId);
+    return connection == null ? Long.MAX_VALUE : connection.getNetworkDelayNanos();
   }
 
   public void send(String nodeId, PeerMessage message) {
@@ -114,8 +121,8 @@ public final class PeerLinks {
       while (next < link.queue.size() && frames.getFrameLength() < FRAME_BYTES) {
         frames.add(link.queue.get(next++));
       }
+      onFrameSent.accept(link.nodeId, frames.getFrameLength());
       frames.sendFrame(connection);
-      sentFrames.increment();
     }
     link.queue.clear();
   }

@@ -51,7 +51,15 @@ final class ClientConnection implements FrameHandler {
   @Override
   public void onFrame(byte[] buffer, int offset, int length) {
     if (buffer[offset] == FrameType.READ_REQUEST && length >= ReadFrames.REQUEST_HEADER_BYTES) {
-      reads.add(this, buffer, offset, length);
+      if (service.replyBudget.isExhausted()) {
+        reads.executor.sendError(
+            service.getView(),
+            ReadExecutor.getRequestId(buffer, offset),
+            ErrorCode.OVERLOADED,
+            directSink);
+      } else {
+        reads.add(this, buffer, offset, length);
+      }
       return;
     }
     ClientRequest request = ClientFrames.decodeRequest(buffer, offset, length);

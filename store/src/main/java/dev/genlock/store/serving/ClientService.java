@@ -14,6 +14,7 @@ import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
+import dev.genlock.store.congestion.ReplyBudget;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.materialization.Materializer;
 import dev.genlock.store.replication.ReplicaSet;
@@ -37,6 +38,7 @@ public final class ClientService {
   final Subscriptions subscriptions;
   final DeferredReads deferredReads;
   final Materializer materializer;
+  final ReplyBudget replyBudget;
   final AtomicLong queuedBytes = new AtomicLong();
 
   private final RegistrySession session;
@@ -55,6 +57,7 @@ public final class ClientService {
       Materializer materializer,
       TableMemory memory,
       BatchLimits limits,
+      ReplyBudget replyBudget,
       MeterRegistry meterRegistry) {
     this.loop = loop;
     this.session = session;
@@ -62,12 +65,17 @@ public final class ClientService {
     this.materializer = materializer;
     this.memory = memory;
     this.limits = limits;
+    this.replyBudget = replyBudget;
     metrics = new ServingMetrics(meterRegistry);
     view = new ServingView(session.getLease());
     subscriptions = new Subscriptions(loop, session);
     deferredReads =
         new DeferredReads(
-            session, replicas, this::getView, new ReadExecutor(loop, memory, metrics), metrics);
+            session,
+            replicas,
+            this::getView,
+            new ReadExecutor(loop, memory, replyBudget, metrics),
+            metrics);
   }
 
   /** Returns the handler of an accepted connection. Called on the connection's loop. */
@@ -77,7 +85,9 @@ public final class ClientService {
             connection.getLoop(),
             readLoop ->
                 new ReadQueue(
-                    readLoop, new ReadExecutor(readLoop, memory, metrics), this::getView));
+                    readLoop,
+                    new ReadExecutor(readLoop, memory, replyBudget, metrics),
+                    this::getView));
     return new ClientConnection(connection, reads, this);
   }
 

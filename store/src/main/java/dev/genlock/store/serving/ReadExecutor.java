@@ -7,6 +7,7 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameType;
+import dev.genlock.store.congestion.ReplyBudget;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.TableMemory;
@@ -33,6 +34,7 @@ final class ReadExecutor {
 
   private final EventLoop loop;
   private final TableMemory.Reader memoryReader;
+  private final ReplyBudget replyBudget;
   private final ServingMetrics metrics;
 
   final ReadPlanner planner = new ReadPlanner();
@@ -45,8 +47,10 @@ final class ReadExecutor {
     void send(byte[] frame, int offset, int length);
   }
 
-  ReadExecutor(EventLoop loop, TableMemory memory, ServingMetrics metrics) {
+  ReadExecutor(
+      EventLoop loop, TableMemory memory, ReplyBudget replyBudget, ServingMetrics metrics) {
     this.loop = loop;
+    this.replyBudget = replyBudget;
     this.metrics = metrics;
     memoryReader = memory.registerReader();
   }
@@ -111,6 +115,7 @@ final class ReadExecutor {
         }
       }
     }
+    replyBudget.recordReplies(replyEnds[count - 1], nowNanos);
     metrics.recordReads(answeredCount, lookupCount);
     if (output.length > MAX_RETAINED_OUTPUT_BYTES) {
       output = new byte[INITIAL_OUTPUT_BYTES];
@@ -182,7 +187,8 @@ final class ReadExecutor {
       case ROUTE_UNKNOWN -> "the route is not admitted, or one of its generations is not READY";
       case NOT_READER -> "the node is not a reader of a requested shard";
       case LEASE_EXPIRED -> "the node has no lease from the registry";
-      case OVERLOADED -> "the node's memory for waiting reads or for replies is in use";
+      // Short, because it is sent over a saturated link.
+      case OVERLOADED -> "link or read memory full";
       case PERMISSION_DENIED ->
           "a read needs the reader role of its deployment, or without a manifest the admin role";
       case INVALID_ARGUMENT -> "the read request is malformed";

@@ -12,4 +12,13 @@ package dev.genlock.store.state;
 public record BatchLimits(int writeBytes, int backfillBytes, int chunkBytes, int catchUpBytes) {
   public static final BatchLimits DEFAULT =
       new BatchLimits(128 << 10, 64 << 10, 256 << 10, 512 << 10);
+
+  /** Returns these limits with log entries of {@code fraction} times the size. */
+  public BatchLimits scaleEntries(double fraction) {
+    return new BatchLimits(
+        (int) Math.ceil(fraction * writeBytes),
+        (int) Math.ceil(fraction * backfillBytes),
+        chunkBytes,
+        catchUpBytes);
+  }
 }

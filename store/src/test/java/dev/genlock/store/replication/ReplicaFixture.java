@@ -72,7 +72,7 @@ final class ReplicaFixture implements AutoCloseable {
     runTimers();
     timers.clear();
     MeterRegistry meters = new SimpleMeterRegistry();
-    links = new PeerLinks(loop, network, session, meters.counter("frames"), (_, _) -> {});
+    links = new PeerLinks(loop, network, session, (_, _) -> {}, (_, _) -> {});
     ReplicaContext context =
         new ReplicaContext(
             loop,

@@ -6,6 +6,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.congestion.ReplyBudget;
 import dev.genlock.store.table.TableMemory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
@@ -35,7 +36,8 @@ class ReadExecutorTest {
       ServingView view = data.createView(nowNanos);
       byte[] request = data.createRequest();
       ReadExecutor executor =
-          new ReadExecutor(loop, memory, new ServingMetrics(new SimpleMeterRegistry()));
+          new ReadExecutor(
+              loop, memory, new ReplyBudget(loop), new ServingMetrics(new SimpleMeterRegistry()));
       ReadExecutor.ReplySink sink =
           (frame, offset, _) -> replyStatus = frame[offset + ReadFrames.REPLY_STATUS_OFFSET];
       executor.planner.planRequest(view, Principal.TRUSTED, sink, request, true);

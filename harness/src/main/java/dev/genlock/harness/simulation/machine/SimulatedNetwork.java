@@ -31,6 +31,7 @@ public final class SimulatedNetwork {
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Slowdown> slowdowns = new ArrayList<>();
+  private final Map<SimulatedHost, CappedLink> cappedLinks = new HashMap<>();
   private Conditions conditions = Conditions.HEALTHY;
   private Function<byte[], String> describeFrame = frame -> frame.length + " bytes";
 
@@ -48,6 +49,8 @@ public final class SimulatedNetwork {
   private record Cut(SimulatedHost from, SimulatedHost to, long endNanos, boolean retransmits) {}
 
   private record Slowdown(SimulatedHost from, SimulatedHost to, long latencyNanos) {}
+
+  private record CappedLink(long bytesPerSecond, long busyUntilNanos) {}
 
   private static final class Binding {
     final List<EventLoop> loops;
@@ -124,6 +127,11 @@ public final class SimulatedNetwork {
     scheduler.schedule(durationNanos, () -> slowdowns.remove(slowdown));
   }
 
+  /** Makes all frames that {@code host} sends pass through one unbounded FIFO queue. */
+  public void capLink(SimulatedHost host, long bytesPerSecond) {
+    cappedLinks.put(host, new CappedLink(bytesPerSecond, scheduler.getNowNanos()));
+  }
+
   /** Returns whether frames from {@code from} reach {@code to} now. */
   public boolean isReachable(SimulatedHost from, SimulatedHost to) {
     return findCut(from, to) == null;
@@ -187,7 +195,8 @@ public final class SimulatedNetwork {
     if (lost) {
       return;
     }
-    long latencyNanos = getBlockedNanos(cut) + drawLatencyNanos();
+    long latencyNanos =
+        getBlockedNanos(cut) + reserveLinkNanos(from.getHost(), frame.length) + drawLatencyNanos();
     for (Slowdown slowdown : slowdowns) {
       if (slowdown.from == from.getHost() && slowdown.to == to.getHost()) {
         latencyNanos += slowdown.latencyNanos;
@@ -201,6 +210,18 @@ public final class SimulatedNetwork {
       delayNanos += random.nextLong(conditions.maxDelayNanos);
     }
     deliverFrame(from, to, frame, delayNanos);
+  }
+
+  private long reserveLinkNanos(SimulatedHost host, int byteCount) {
+    CappedLink link = cappedLinks.get(host);
+    if (link == null) {
+      return 0;
+    }
+    long endNanos =
+        Math.max(link.busyUntilNanos, scheduler.getNowNanos())
+            + byteCount * 1_000_000_000L / link.bytesPerSecond;
+    cappedLinks.put(host, new CappedLink(link.bytesPerSecond, endNanos));
+    return endNanos - scheduler.getNowNanos();
   }
 
   private void deliverFrame(
