@@ -172,6 +172,9 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
   public void onUpdateApplied(ClientReply.Update update) {
     routes.applyUpdate(update);
     writes.handleTopologyChange();
+    if (update.fromEpoch() != 0 && !update.keyspaces().isEmpty()) {
+      reads.handleNewShards();
+    }
   }
 
   @Override

@@ -454,6 +454,19 @@ final class ReadDispatcher {
     }
   }
 
+  /** Repeats the calls that have backed off, outside the budget, because their keys have moved. */
+  void handleNewShards() {
+    long nowNanos = loop.getNanoTime();
+    for (ReadCall call : waitingCalls) {
+      if (call.plan != null) {
+        call.resumeAtNanos = nowNanos;
+        call.usedFreeRetry = false;
+        call.readCountAtLeaseRefusal = -1;
+      }
+    }
+    resumeWaitingCalls();
+  }
+
   private void resumeAfterBackoff(ReadCall call, long nowNanos) {
     KeyLookup[] missing = ReadCall.findMissing(call.lookups, null);
     if (missing.length == 0) {

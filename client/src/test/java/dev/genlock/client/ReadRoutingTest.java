@@ -3,6 +3,7 @@ package dev.genlock.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.Keyspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -233,6 +234,27 @@ class ReadRoutingTest extends ClientFixture {
 
     assertThat(client.getCounters().readFailureCount()).isZero();
     assertThat(client.getCounters().readMessageCount()).isLessThan(5 * 2000);
+  }
+
+  @Test
+  void repeatsTheWaitingReadsWhenTheirKeyspaceGetsNewShards() {
+    FeatureReader reader = openReader();
+    List.of("a", "b", "c").forEach(id -> getNode(id).readRefusal = ErrorCode.NOT_READER);
+    List<CompletableFuture<FeatureVector>> reads =
+        startReads(reader.select(List.of("prep:*")), 2000);
+    loop.runForMillis(50);
+    readVector(reader.select(List.of("zone:*")));
+    loop.runForMillis(250);
+
+    cluster.setReaders(4, "d");
+    cluster.keyspaces.put(
+        FakeCluster.INT64_KEYSPACE,
+        new Keyspace(FakeCluster.INT64_KEYSPACE, List.of(), List.of(4)));
+    cluster.publish();
+    loop.runForMillis(10);
+
+    assertThat(reads.stream().filter(CompletableFuture::isDone).count()).isEqualTo(2000);
+    assertThat(client.getCounters().readFailureCount()).isZero();
   }
 
   @Test

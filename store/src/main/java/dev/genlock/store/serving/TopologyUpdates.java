@@ -2,6 +2,7 @@ package dev.genlock.store.serving;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.protocol.serving.ClientReply;
@@ -28,8 +29,12 @@ final class TopologyUpdates {
 
   static Urgency classifyChange(
       ClusterImage previous, List<ImageDelta> deltas, ClusterImage image) {
-    if (deltas.stream().anyMatch(delta -> !delta.keyspaces().isEmpty())) {
-      return Urgency.URGENT;
+    // A push for the seal of a reshard would delay that for its switch, which follows at once.
+    for (Keyspace keyspace : image.keyspaces().values()) {
+      Keyspace before = previous.keyspaces().get(keyspace.id());
+      if (before == null || !before.shardIds().equals(keyspace.shardIds())) {
+        return Urgency.URGENT;
+      }
     }
     boolean hasChanged = deltas.stream().anyMatch(delta -> !delta.nodes().isEmpty());
     Set<Integer> shardIds = new TreeSet<>(hasChanged ? image.rosters().keySet() : Set.of());
