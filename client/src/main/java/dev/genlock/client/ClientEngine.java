@@ -60,7 +60,7 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
   }
 
   private long getReadCount() {
-    return reads.readCount;
+    return reads.completer.readCount;
   }
 
   private void resumeReads() {

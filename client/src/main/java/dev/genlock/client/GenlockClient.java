@@ -153,14 +153,14 @@ public final class GenlockClient implements AutoCloseable {
     ReadDispatcher reads = engine.reads;
     WriteDispatcher writes = engine.writes;
     return new ClientCounters(
-        reads.readCount,
-        reads.vectorCount,
-        reads.rowCount,
-        reads.staleRowCount,
+        reads.completer.readCount,
+        reads.completer.vectorCount,
+        reads.completer.rowCount,
+        reads.completer.staleRowCount,
         reads.messageCount,
         reads.hedgeCount,
         reads.retryCount,
-        reads.failureCount.sum(),
+        reads.completer.failureCount.sum(),
         writes.writtenRowCount,
         writes.messageCount,
         writes.retryCount);

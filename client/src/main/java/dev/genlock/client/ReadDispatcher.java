@@ -1,9 +1,7 @@
 package dev.genlock.client;
 
-import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.serving.RouteState;
@@ -11,8 +9,6 @@ import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +31,6 @@ final class ReadDispatcher {
 
   private static final long MAX_REPLY_BYTES_PER_CALL = Runtime.getRuntime().maxMemory() / 8;
 
-  private static final long MIN_FORCED_HEDGE_NANOS = 50_000_000L;
   private static final long SCAN_INTERVAL_NANOS_PER_ATTEMPT = 2_000L;
   private static final long MIN_BACKOFF_NANOS = 2_000_000L;
   private static final long MAX_BACKOFF_NANOS = 200_000_000L;
@@ -48,24 +43,18 @@ final class ReadDispatcher {
   private final ReadAdmission admission;
   private final EarliestTimer timer;
   private final ReadBatcher batcher;
+  private final ReadHedger hedger;
   private final long timeoutNanos;
-  private final int maxCallCount;
-  private final GenlockException overloadError;
-  private final AtomicInteger callCount = new AtomicInteger();
   private final ReadAttemptTable attempts = new ReadAttemptTable();
   private final ReadFrameCodec codec = new ReadFrameCodec();
   private final ReaderSelector selector = new ReaderSelector(this::sendLookups);
   private final PendingKeyRouter pendingKeys = new PendingKeyRouter();
   private List<ReadCall> waitingCalls = new ArrayList<>();
 
-  long readCount;
-  long vectorCount;
-  long rowCount;
-  long staleRowCount;
+  final ReadCompleter completer;
   long messageCount;
   long hedgeCount;
   long retryCount;
-  final LongAdder failureCount = new LongAdder();
 
   ReadDispatcher(ClientContext context, Topology topology, RouteTable routes) {
     this.context = context;
@@ -73,7 +62,7 @@ final class ReadDispatcher {
     this.topology = topology;
     this.routes = routes;
     timeoutNanos = context.options.readTimeout().toNanos();
-    maxCallCount = context.options.maxReadsInFlight();
+    completer = new ReadCompleter(context, this::releaseAdmission);
     hedgePolicy = new HedgePolicy(timeoutNanos, loop.getNanoTime());
     timer = new EarliestTimer(loop, this::handleTimer);
     GenlockException shedError =
@@ -81,12 +70,10 @@ final class ReadDispatcher {
             ErrorCode.OVERLOADED,
             "the read was not sent, because the store nodes answer fewer reads than are requested");
     admission =
-        new ReadAdmission(loop, timeoutNanos, this::startRound, call -> fail(call, shedError));
+        new ReadAdmission(
+            loop, timeoutNanos, this::startRound, call -> completer.fail(call, shedError));
+    hedger = new ReadHedger(hedgePolicy, admission, selector, timeoutNanos);
     batcher = new ReadBatcher(loop, attempts);
-    overloadError =
-        new GenlockException(
-            ErrorCode.OVERLOADED,
-            "the client has too many reads in flight; maxReadsInFlight is " + maxCallCount);
   }
 
   /** Starts {@code call}, or throws if the client is closed or overloaded. Thread-safe. */
@@ -94,11 +81,7 @@ final class ReadDispatcher {
     if (context.isClosed()) {
       throw ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
     }
-    if (callCount.incrementAndGet() > maxCallCount) {
-      callCount.decrementAndGet();
-      failureCount.increment();
-      throw overloadError;
-    }
+    completer.registerCall();
     long nowNanos = loop.getNanoTime();
     call.deadlineNanos = nowNanos + timeoutNanos;
     call.minimumEpoch = context.getRequiredEpoch();
@@ -119,16 +102,21 @@ final class ReadDispatcher {
     }
   }
 
+  private void releaseAdmission(ReadCall call) {
+    admission.release(call);
+  }
+
   private void startRound(ReadCall call, long nowNanos) {
     GenlockException clusterRefusal = context.getClusterRefusal();
     if (context.isClosed() || call.reader.isClosed()) {
-      fail(call, new GenlockException(ErrorCode.UNAVAILABLE, "the reader or its client is closed"));
+      completer.fail(
+          call, new GenlockException(ErrorCode.UNAVAILABLE, "the reader or its client is closed"));
       return;
     } else if (clusterRefusal != null) {
-      fail(call, clusterRefusal);
+      completer.fail(call, clusterRefusal);
       return;
     } else if (nowNanos - call.deadlineNanos >= 0) {
-      failAtDeadline(call);
+      completer.failAtDeadline(call);
       return;
     }
     RouteTable.Entry route = call.reader.route;
@@ -145,7 +133,7 @@ final class ReadDispatcher {
       if (call.routeTicket == 0 && !route.fixed) {
         waitForRoute(call);
       } else {
-        fail(call, refusal);
+        completer.fail(call, refusal);
       }
       return;
     }
@@ -154,7 +142,7 @@ final class ReadDispatcher {
     pendingKeys.recordKeys(call.lookups.length);
     if (call.lookups.length == 0) {
       call.epoch = state.epoch();
-      loop.execute(() -> succeed(call, new byte[0]));
+      loop.execute(() -> completer.succeed(call, new byte[0]));
     } else if (selector.assign(call, call.lookups, NodeLink.SUSPECT, nowNanos)
         < call.lookups.length) {
       call.lastFailure = "a shard has no reachable reader";
@@ -232,7 +220,7 @@ final class ReadDispatcher {
       acceptedCount = ReadFrameCodec.acceptRows(attempt, frame, offset, length);
     } catch (GenlockException e) {
       LOG.error("refusing a read reply: {}", e.getMessage());
-      fail(call, e);
+      completer.fail(call, e);
       return;
     }
     if (acceptedCount < attempt.lookups.length && attempt.skipsPending) {
@@ -243,7 +231,7 @@ final class ReadDispatcher {
     }
     call.replyBytes += length;
     if (call.replyBytes > MAX_REPLY_BYTES_PER_CALL) {
-      fail(
+      completer.fail(
           call,
           GenlockException.limitExceeded(
               "the rows of one read exceed "
@@ -300,13 +288,13 @@ final class ReadDispatcher {
     try {
       rowStatuses = StalenessCheck.computeRowStatuses(call, nowNanos, wallMicros);
     } catch (GenlockException e) {
-      fail(call, e);
+      completer.fail(call, e);
       return;
     }
     if (rowStatuses == null) {
       restart(call, "a reply was delayed for too long to judge staleness");
     } else {
-      succeed(call, rowStatuses);
+      completer.succeed(call, rowStatuses);
     }
   }
 
@@ -323,7 +311,8 @@ final class ReadDispatcher {
         RouteState state = route.state;
         if (route.fixed && nodeEpoch >= Math.max(state.epoch(), call.minimumEpoch)) {
           ErrorCode reported = code == ErrorCode.ROUTE_UNKNOWN ? ErrorCode.NOT_FOUND : code;
-          fail(call, new GenlockException(reported, state.key().manifestId() + ": " + text));
+          completer.fail(
+              call, new GenlockException(reported, state.key().manifestId() + ": " + text));
         } else if (!route.fixed
             && (nodeEpoch > state.epoch()
                 || state.refusal() != null
@@ -338,7 +327,7 @@ final class ReadDispatcher {
         if (code == ErrorCode.LEASE_EXPIRED) {
           recordFailedRoundTrip(attempt);
         }
-        call.readCountAtLeaseRefusal = readCount;
+        call.readCountAtLeaseRefusal = completer.readCount;
         link.markRefusing(link.getLastReceivedNanos());
         retry(attempt, reason);
       }
@@ -351,14 +340,14 @@ final class ReadDispatcher {
           retry(attempt, reason);
         } else {
           admission.recordRefusal(loop.getNanoTime());
-          fail(call, new GenlockException(code, link.describeFailure(text)));
+          completer.fail(call, new GenlockException(code, link.describeFailure(text)));
         }
       }
       default -> {
         if (code.isRetryable()) {
           retry(attempt, reason);
         } else {
-          fail(call, new GenlockException(code, link.describeFailure(text)));
+          completer.fail(call, new GenlockException(code, link.describeFailure(text)));
         }
       }
     }
@@ -406,8 +395,9 @@ final class ReadDispatcher {
 
   private void backOff(ReadCall call, long nowNanos) {
     // Calls on an unavailable shard must leave capacity for the others.
-    if (callCount.get() > 1 + maxCallCount / 2) {
-      fail(call, new GenlockException(ErrorCode.UNAVAILABLE, String.valueOf(call.lastFailure)));
+    if (completer.isHalfFull()) {
+      completer.fail(
+          call, new GenlockException(ErrorCode.UNAVAILABLE, String.valueOf(call.lastFailure)));
       return;
     }
     long delayNanos =
@@ -443,7 +433,7 @@ final class ReadDispatcher {
         continue;
       }
       if (nowNanos - call.deadlineNanos >= 0) {
-        failAtDeadline(call);
+        completer.failAtDeadline(call);
       } else if (call.plan == null && call.reader.route.isResolved(call.routeTicket)) {
         startRound(call, nowNanos);
       } else if (call.plan == null || nowNanos - call.resumeAtNanos < 0) {
@@ -473,7 +463,7 @@ final class ReadDispatcher {
       return;
     }
     // The budget is too small for all the calls that a short loss of every lease leaves waiting.
-    boolean free = !call.usedFreeRetry && readCount > call.readCountAtLeaseRefusal;
+    boolean free = !call.usedFreeRetry && completer.readCount > call.readCountAtLeaseRefusal;
     if (free || hedgePolicy.tryAcquireRetry(nowNanos)) {
       call.usedFreeRetry |= free;
       call.triedLinks = null;
@@ -513,7 +503,7 @@ final class ReadDispatcher {
     ReadCall call = attempt.call;
     NodeLink link = attempt.link;
     if (attempt.isCurrent() && nowNanos - call.deadlineNanos >= 0) {
-      failAtDeadline(call);
+      completer.failAtDeadline(call);
     }
     if (!attempt.isCurrent()) {
       attempts.remove(attempt.requestId, link);
@@ -523,88 +513,19 @@ final class ReadDispatcher {
     long delayNanos = hedgePolicy.getDelayNanos(call.rowOffsets.length);
     scheduleCheck(attempt, ageNanos < delayNanos ? delayNanos - ageNanos : ageNanos / 2, nowNanos);
     KeyLookup[] missing = ReadCall.findMissing(attempt.lookups, attempt);
-    if (ageNanos < delayNanos || missing.length == 0) {
-      return;
-    }
-    if (link.getLastReceivedNanos() - attempt.sentNanos <= 0) {
-      link.markSilent(nowNanos);
-    }
-    boolean mayPay = hedgePolicy.hasToken() && !admission.isCongested(nowNanos);
-    // One token pays for all the reads that a silent node holds: it is sent no more.
-    if (link.isSuspect() && !link.hedgesPrepaid && mayPay) {
-      hedgePolicy.spendToken();
-      link.hedgesPrepaid = true;
-    }
-    // A very late attempt may be repeated even at a reader that the call has tried.
-    // In an overload, however, every node is that late.
-    long minForcedNanos =
-        admission.isShedding(nowNanos) ? timeoutNanos / 4 : MIN_FORCED_HEDGE_NANOS;
-    boolean forced = ageNanos >> call.forcedHedgeCount >= Math.max(minForcedNanos, 4 * delayNanos);
-    boolean free = link.hedgesPrepaid || (forced && link.isSuspect());
-    if (!free && !mayPay) {
-      return;
-    }
-    call.markTried(link);
-    if (selector.assign(call, missing, forced ? NodeLink.TRIED : NodeLink.HELD, nowNanos) > 0) {
+    if (ageNanos >= delayNanos
+        && missing.length > 0
+        && hedger.tryHedge(attempt, missing, delayNanos, nowNanos)) {
       hedgeCount++;
       batcher.flush();
-      call.forcedHedgeCount = Math.min(Integer.SIZE, call.forcedHedgeCount + (forced ? 1 : 0));
-      if (!free) {
-        hedgePolicy.spendToken();
-      }
     }
-  }
-
-  private void succeed(ReadCall call, byte[] rowStatuses) {
-    FeatureBatch batch = new FeatureBatch(call, rowStatuses);
-    finish(call);
-    readCount++;
-    vectorCount += call.vectorCount;
-    rowCount += rowStatuses.length;
-    for (byte status : rowStatuses) {
-      staleRowCount += status == FeatureStatus.STALE.ordinal() ? 1 : 0;
-    }
-    try {
-      if (call.claimCallback()) {
-        call.callback.onSuccess(batch);
-      }
-    } catch (RuntimeException e) {
-      LOG.error("a read callback failed", e);
-    }
-  }
-
-  private void failAtDeadline(ReadCall call) {
-    String message =
-        "the read did not finish within " + Durations.format(context.options.readTimeout());
-    String cause = call.routeTicket != 0 ? "its route could not be resolved" : call.lastFailure;
-    fail(
-        call,
-        cause == null
-            ? new GenlockException(ErrorCode.TIMEOUT, message)
-            : new GenlockException(ErrorCode.UNAVAILABLE, message + "; " + cause));
-  }
-
-  private void fail(ReadCall call, GenlockException error) {
-    if (!call.finished) {
-      finish(call);
-      failureCount.increment();
-      // Not inline: a callback that starts another read could recurse without bound.
-      loop.execute(() -> call.reportFailure(error));
-    }
-  }
-
-  private void finish(ReadCall call) {
-    call.finished = true;
-    admission.release(call);
-    call.endRound();
-    callCount.decrementAndGet();
   }
 
   /** Fails every call, after the client has been marked closed. */
   void close() {
     GenlockException error = ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
-    attempts.listMatching(unused -> true).forEach(attempt -> fail(attempt.call, error));
-    waitingCalls.forEach(call -> fail(call, error));
-    admission.takeWaitingCalls().forEach(call -> fail(call, error));
+    attempts.listMatching(unused -> true).forEach(attempt -> completer.fail(attempt.call, error));
+    waitingCalls.forEach(call -> completer.fail(call, error));
+    admission.takeWaitingCalls().forEach(call -> completer.fail(call, error));
   }
 }
