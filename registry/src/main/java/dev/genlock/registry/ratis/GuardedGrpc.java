@@ -24,6 +24,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,6 +119,18 @@ public final class GuardedGrpc implements RpcType {
         @Override
         public GrpcServicesImpl getServerRpc() {
           return unguarded;
+        }
+
+        // Ratis 3.2.2 tries to append the first entry of a purged log, although the request must
+        // name the term of the entry before it.
+        @Override
+        public @Nullable SnapshotInfo shouldInstallSnapshot() {
+          SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+          long nextIndex = follower.getNextIndex();
+          boolean isPreviousPurged = nextIndex > 0 && nextIndex == getRaftLog().getStartIndex();
+          return isPreviousPurged && snapshot != null && snapshot.getIndex() >= nextIndex
+              ? snapshot
+              : super.shouldInstallSnapshot();
         }
 
         // In Ratis 3.2.2 an assertion fails if a reply changes the follower's next index while a

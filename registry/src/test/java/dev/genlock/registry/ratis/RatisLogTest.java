@@ -180,6 +180,24 @@ class RatisLogTest {
   }
 
   @Test
+  void followerCatchesUpWhoseLastEntryIsTheLastThatTheLeaderPurged() throws Exception {
+    try (TestGroup group = new TestGroup(root, 3, 32)) {
+      IntStream.range(0, 24).forEach(number -> group.commit("old " + number));
+      group.waitUntilAllApplied("old 23");
+      int stopped = group.waitForLeader();
+      group.stop(stopped);
+      // A new term starts a new segment, and the snapshot purges all earlier ones.
+      IntStream.range(0, 10).forEach(number -> group.commit("new " + number));
+      LogAppender appender = findAppender(group.getNode(group.waitForLeader()).log);
+      waitUntil(() -> appender.getRaftLog().getStartIndex() > 0);
+
+      group.start(stopped, false);
+
+      group.waitUntilAllApplied("new 9");
+    }
+  }
+
+  @Test
   void operatorCanVouchForDisksWhenAVoterIsGone() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
       group.commit("first");
