@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.client.ClientOptions;
+import dev.genlock.harness.bench.BenchFault;
 import dev.genlock.harness.bench.BenchOptions;
 import dev.genlock.harness.bench.BenchReport;
 import dev.genlock.harness.bench.Benchmark;
@@ -80,6 +81,26 @@ class BenchmarkTest {
   }
 
   @Test
+  void runLastsUntilTheAddedStoresHaveTheirReplicas() {
+    RunSummary run = runWithFault(BenchFault.DOUBLE_STORES).runs().getFirst();
+
+    assertThat(run.wrongAnswerCount()).isZero();
+    assertThat(run.events())
+        .filteredOn(event -> event.description().startsWith("3 stores added"))
+        .singleElement()
+        .satisfies(
+            event -> assertThat(event.description()).contains("6 stores, each with 6 to 6 voters"));
+    assertThat(run.measuredSeconds())
+        .isGreaterThan(WORKLOAD.getSpec().measurement().durationSeconds());
+  }
+
+  @Test
+  void refusesADrainBelowTheReplicationFactor() {
+    assertThatThrownBy(() -> runWithFault(BenchFault.DRAIN))
+        .hasMessageContaining("would leave 2 store nodes for 3 replicas");
+  }
+
+  @Test
   void workersMergeIntoOneRunAtTheTotalRate(@TempDir Path directory) throws Exception {
     ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), ClientOptions.DEFAULT, _ -> {});
     Instant startTime = Instant.now().plusSeconds(10);
@@ -112,5 +133,19 @@ class BenchmarkTest {
     assertThat(report.runs().getFirst().vectorsPerSecond()).isBetween(150.0, 250.0);
     assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1)))
         .hasMessageContaining("1 of 2 result files are missing");
+  }
+
+  private static BenchReport runWithFault(BenchFault fault) {
+    BenchOptions options =
+        new BenchOptions(
+            List.of(),
+            List.of(200.0),
+            false,
+            false,
+            List.of(fault),
+            null,
+            false,
+            ClusterOptions.DEFAULT.withFreeBasePort());
+    return new Benchmark(WORKLOAD, options, _ -> {}).run();
   }
 }
