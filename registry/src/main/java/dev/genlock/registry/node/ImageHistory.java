@@ -3,9 +3,12 @@ package dev.genlock.registry.node;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The recent changes of the image, and when this process saw them commit. */
 final class ImageHistory {
@@ -16,6 +19,7 @@ final class ImageHistory {
   private final EventLoop loop;
   private final ArrayDeque<ImageDelta> deltas = new ArrayDeque<>();
   private final ArrayDeque<Removal> unfencedRemovals = new ArrayDeque<>();
+  private final Map<String, Long> failureNanosByNodeId = new HashMap<>();
   private long fencedEpoch;
 
   ImageHistory(EventLoop loop) {
@@ -27,6 +31,14 @@ final class ImageHistory {
     if (deltas.size() > MAX_DELTA_COUNT) {
       deltas.removeFirst();
     }
+    delta.nodes().removed().forEach(failureNanosByNodeId::remove);
+    for (NodeInfo node : delta.nodes().updated()) {
+      if (node.live()) {
+        failureNanosByNodeId.remove(node.id());
+      } else {
+        failureNanosByNodeId.putIfAbsent(node.id(), loop.getNanoTime());
+      }
+    }
     boolean removesReader =
         delta.rosters().updated().stream()
             .flatMap(roster -> roster.departing().stream())
@@ -36,9 +48,17 @@ final class ImageHistory {
     }
   }
 
+  /** Returns, by node id, the time since this process saw each failed store node fail. */
+  Map<String, Long> getFailedDurationsNanos() {
+    Map<String, Long> durations = new HashMap<>(failureNanosByNodeId);
+    durations.replaceAll((_, failureNanos) -> loop.getNanoTime() - failureNanos);
+    return durations;
+  }
+
   /** Restarts at the image of a snapshot, whose departing readers wait a whole fence time. */
   void reset(ClusterImage image) {
     deltas.clear();
+    failureNanosByNodeId.clear();
     unfencedRemovals.addLast(new Removal(image.epoch(), loop.getNanoTime()));
   }
 

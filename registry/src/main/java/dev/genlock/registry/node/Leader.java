@@ -18,6 +18,7 @@ import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.RegistryState;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ final class Leader {
   /** A longer gap between ticks is a pause of this process, in which it observed nothing. */
   private static final long MAX_TICK_GAP_NANOS = 2 * RegistryNode.TICK_NANOS;
 
+  /** The time in which a failed node that has returned finds a new leader. */
+  private static final long CONTACT_DELAY_NANOS = 3_000_000_000L;
+
   private static final int MAX_NAME_LENGTH = 255;
 
   private record Registration(NodeConnection connection, NodeMessage.Register request) {}
@@ -46,6 +50,10 @@ final class Leader {
   private final Proposer proposer;
   private final ConnectedNodes connectedNodes;
   private final long replacementDelayNanos;
+
+  /** For how long each node that has stayed failed had been so when this leadership began. */
+  private final Map<String, Long> earlierFailedNanosByNodeId;
+
   private final FailureDetector detector = new FailureDetector();
   private final PlacementPlanner planner;
   private final Map<String, Registration> registrations = new TreeMap<>();
@@ -59,7 +67,9 @@ final class Leader {
       RegistryState state,
       Proposer proposer,
       ConnectedNodes connectedNodes,
-      Duration replacementDelay) {
+      Duration replacementDelay,
+      Map<String, Long> earlierFailedNanosByNodeId) {
+    this.earlierFailedNanosByNodeId = new HashMap<>(earlierFailedNanosByNodeId);
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
@@ -79,6 +89,7 @@ final class Leader {
       detector.advanceTime(Math.min(elapsedNanos, MAX_TICK_GAP_NANOS));
     }
     ClusterImage image = state.getImage();
+    earlierFailedNanosByNodeId.keySet().removeIf(image::isLive);
     FailureDetector.Verdict verdict = detector.evaluate(image);
     if (!verdict.isEmpty() && !isPending(Command.SetLiveness.class)) {
       LOG.info("Store nodes failed: {}; returned: {}", verdict.failed(), verdict.returned());
@@ -95,14 +106,21 @@ final class Leader {
     }
     // Shards whose reshard is about to start must not be moved first.
     if (!isPending(Command.SetTargets.class) && !isPending(Command.ChangeShards.class)) {
-      List<TargetChange> changes =
-          planner.planChanges(
-              image, node -> detector.getFailedDurationNanos(node) >= replacementDelayNanos);
+      List<TargetChange> changes = planner.planChanges(image, this::isLost);
       if (!changes.isEmpty()) {
         submit(new Command.SetTargets(changes));
       }
     }
     flushRequests();
+  }
+
+  private boolean isLost(NodeInfo node) {
+    long observedNanos = detector.getFailedDurationNanos(node);
+    long earlierNanos =
+        observedNanos < CONTACT_DELAY_NANOS
+            ? 0
+            : earlierFailedNanosByNodeId.getOrDefault(node.id(), 0L);
+    return observedNanos + earlierNanos >= replacementDelayNanos;
   }
 
   /** Returns true if the request came from the current process of a registered node. */

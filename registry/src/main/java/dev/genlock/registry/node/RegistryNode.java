@@ -292,7 +292,14 @@ public final class RegistryNode implements LogListener {
           settings.replicationFactor(),
           state.getReplicationFactor());
     }
-    leader = new Leader(loop, state, proposer, connectedNodes, settings.replacementDelay());
+    leader =
+        new Leader(
+            loop,
+            state,
+            proposer,
+            connectedNodes,
+            settings.replacementDelay(),
+            history.getFailedDurationsNanos());
     readerFencer.startLeading();
     catalog.onLeadershipChanged(true);
     while (!heldMessages.isEmpty()) {

@@ -97,6 +97,21 @@ class VoterPlacementTest {
   }
 
   @Test
+  void changeOfLeaderDoesNotRestartTheReplacementDelay() {
+    startCluster(9, 1);
+    registry.stores.get("n4").kill();
+    registry.loop.runForMillis(20_000);
+
+    registry.node.onLeaderChanged(null);
+    registry.node.onLeaderChanged(TestRegistry.ADDRESS);
+
+    registry.loop.runForMillis(9_000);
+    assertThat(countByNode(r -> r.target().voters())).containsKey("n4");
+    registry.loop.runForMillis(5_000);
+    assertThat(countByNode(r -> r.target().voters())).doesNotContainKey("n4");
+  }
+
+  @Test
   void shardWithoutALiveMajorityReplacesOneVoterAtOnce() {
     startCluster(9, 1);
     List<String> voters = registry.getRoster(1).durable();
