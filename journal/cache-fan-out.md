@@ -30,6 +30,13 @@ One run each, in the order released, 1 to 3, 1, 1 and 2. Rates are per store.
 Change 1 raised the packets, probably because loops that keep up put fewer messages into a frame. At this write rate the keyspaces shrink to 6 shards each. At the reference
 rate they need 20, 14 and 6, so change 3 saves fewer packets there.
 
+24 stores on the 12 server CPUs of an otherwise idle machine, alternating: `dense.yaml` with 215,000 entities, 100,000 vectors/s, 20,000 rows/s and no rollouts, for 20 s after 60 s of warm-up.
+
+| Commit | Worst-window p99, ms | Write p99, ms | Messages per vector | Server CPU per vector, µs |
+|---|---|---|---|---|
+| 6887285 | 17.7, 6.9, 14.9 | 812, 461, 839 | 1.52, 1.38, 1.50 | 109, 104, 105 |
+| 926f3da | 2.9, 2.6, 2.9 | 58, 52, 55 | 1.01 in all | 89, 86, 89 |
+
 ## Choices
 
 | Question | Chosen | Rejected, by reasoning |
@@ -43,5 +50,9 @@ rate they need 20, 14 and 6, so change 3 saves fewer packets there.
 - The first version shrank a keyspace to 6 shards and grew it to 16 at once. The writes that had waited for the switch arrived together and counted as its rate.
   A keyspace that has or is about to get caches now grows only after 10 minutes, which also outlasts most bulk loads.
 - The cache planner added the old and new shards of a reshard together, so a small keyspace could look like the largest. It now measures the serving shards.
+- Reads timed out with `NOT_READER` in two of those three warm-ups. Reading the code gave two causes. A node pushes at most one update in 100 ms, and spent it on a reshard's seal, so the
+  switch arrived late. The refused reads then waited for the retry budget. The seal is no longer pushed, and new shards release all waiting reads (`ReadRoutingTest`: 1 of 2,000
+  within 10 ms before, all after). Twelve stores at 30,000 vectors/s did not reproduce the timeouts with either version.
 
-The price of change 3 is one reshard per small keyspace soon after its first reads, during which its writes wait for about 3 s.
+The price of change 3 is one reshard per small keyspace soon after its first reads, during which its writes wait for about 3 s. The reshards run one at a time, so the third
+keyspace gets its first cache only after about 20 to 30 s.

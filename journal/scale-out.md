@@ -215,3 +215,11 @@ UDP used `recvmmsg` and `sendmmsg`. Server CPU per read in µs, three alternatin
 
 The transport hardly matters on this machine; waking a thread on another virtual CPU is the probable cost. TCP with Reno instead of BBR was the same. A tenth of the CPU and a third of the
 packets do not repay a second transport with its own encryption, ports and flow control, so it was not built.
+
+## Half of the production load
+
+There was machine time for 154 cores for 12 minutes, so I halved the 1,000-machine layout and put 63 clients in each process. `docs/capacity.md` has the figures.
+The reads per store at which the large run collapsed now held, with no eviction, on half the cores. That is no direct comparison: each store has 23 peers instead of 47, and applies half the rows.
+
+I had left 41 s between the loss of a store and the cut of a zone, for a replacement delay of 30 s. The leader was killed in between, and its successor began the delay again.
+A follower now notes when it saw a node fail, and continues from there once the node has had 3 s to find it. Only `VoterPlacementTest` shows that; the run was not repeated.
