@@ -112,6 +112,7 @@ Wrong guesses:
 - A delay between calls of up to 500 ms that fell by an eighth still shed 9% of the reads 2 s after the overload.
 
 Five of the remaining seven evictions were for silence or a closed connection. Heartbeats share the saturated link, and after 3 s the node's lease has ended anyway.
+[Overload](overload.md) continues this, replaces most of change 9, and found that change 7 had no effect on epoll.
 
 ### A zone returns
 
