@@ -219,3 +219,76 @@ With the primary's marking of decided rows as pending removed, the program repor
 In run 1 a pause of the registry leader made 779 reads unavailable; all were of routes that are otherwise refused. In run 3, 275 reads were unavailable in a round
 with a full registry disk, and up to 27 in rounds with one failed store node; these were not examined. A restart of all nodes on these CPUs often stalled writes beyond their 30 s timeout.
 Not covered: `fsync` and power loss, real congestion, and old clients against new nodes.
+
+## Changing the cluster
+
+The brief and the docs promise the following. The check was independent of the product's authors, except for the fixes below and `keyspace reshard`.
+
+| Promise | Before | Now also |
+|---|---|---|
+| Added nodes are filled; a drained node is emptied and can be removed; a drain can be cancelled | Simulator, without removal | `add_stores`, `remove_stores`, `drain_store` |
+| Reads continue in a reshard, writes wait a little over 3 s, and a new leader continues it | Simulator | `reshard`, `automatic_reshard` |
+| Caches come and go without breaking P3 | Simulator, and restarts in `verify` | The drains, which removed up to 27 caches at once |
+| A rolling restart fails no read | One upgrade | `rolling_restart`, and the upgrade runs below |
+| A zone can fail and return | Virtual machines | `kill_zone`, `isolate_zone` |
+| Registry voters can be added | `RatisLogTest`, without load | The upgrade runs |
+
+No command could start a reshard, and the planner starts one only at sizes or rates that a recorded history cannot have. Lower thresholds behind a test switch were rejected, because the
+product has no such switches. `keyspace reshard` was added instead. It logs the planner's existing command, which registry nodes of earlier releases can apply, and is therefore absent from `genlock history`.
+
+| | Finding | Found by | Fix | Test that fails without it |
+|---|---|---|---|---|
+| 14 | **A scan could skip a shard**, and a backup lack its rows. A retry repeats its first request, whose reply for an old shard advanced the position among the new ones. That needs a node that has not seen the switch; otherwise the scan timed out. No run hit this. | Reading | 09c47bb | `ConnectionTest.scanWhoseRetry...` |
+| 15 | A registry leader with a full disk acted as leader for the 3 s in which Ratis shut down. | The history and logs of run 3 above | 70eb66b | `RatisLogTest.reportsTheLoss...` |
+| 16 | After a failed snapshot, Ratis serialized the state again about 60 times a second. | The same logs | 70eb66b: the node stops | `RatisLogTest.failsWhenItCannot...` |
+| 17 | A read that needed a route timed out while its client's home was isolated. | Earlier runs | f923a8f | `RouteTableTest.routeThatAnIsolated...` |
+| 18 | A restarted registry node stayed unready for 4 minutes, until the next snapshot, under two leaders. Its log ended exactly where theirs began, and Ratis 3.2.2 then neither appends nor sends a snapshot. A new term starts a segment, so a former leader is likely to be there. | Run 5 | 088d864 | `RatisLogTest.followerCatchesUpWhose...` |
+
+Runs 1 to 7 had 5 CPUs of a shared machine. Builds and tests ran beside run 1.
+
+| Run | Commit | Program and faults | Calls | Result |
+|---|---|---|---|---|
+| 1 | 6887285 | `verify --secure --set seed=22 --duration 900`: all 25 faults, then overlapping ones | 1,556,476 | Passed |
+| 2 | 3f628a0 with fixes 14 to 17 and the new harness | Seed 31: all changes, with 8 kinds of kills, pauses and partitions | 1,307,398 | Passed |
+| 3 | 2d13d2f with the change of 15e9f35 | Seed 32, `--secure`: all changes, with 13 faults, among them restarts of all nodes and bad disks | 1,141,931 | Passed |
+| 4 | 81d1971 | Seed 33, 6 to 9 stores: four changes and 10 faults | 1,343,997 | Passed |
+| 5 | 110bb81 | Upgrade | 1,020,283 | No violation, but finding 18 |
+| 6 | 2d13d2f; 088d864 | Upgrade, once before run 5 and once after the fix | 615,878; 530,935 | Passed |
+| 7 | 51883b9 | `verify --secure --set seed=34 --duration 1380`: all 28 faults and 5 changes | 2,091,627 | Passed |
+| 8 | 4c17221 | The same with seed 35 and `--duration 720`, on 6 CPUs | 1,270,599 | Passed |
+
+All 41 mutations were caught at 4c17221, where simulator seeds 2,000,001 to 2,003,000 also passed. Reading the changes from 6887285 to 4c17221, to overload handling, placement,
+subscriptions and replication, found no wrong answer and no weakened test.
+
+An upgrade run replaces each node of a 6887285 cluster in turn, reshards 120,000 customers four times, and grows the registry from 3 voters to 5. A store is killed after each of the last three switches.
+Old and new `verify call` processes and the old `bench` run throughout. The benchmark had no failed read and no wrong answer, but its worst window had a p99 of 615 to 761 ms.
+
+Changes that ran alone failed no read. Run 8 reports 110 for `add_stores`, but they followed a restart of all nodes and had failed before the new nodes were up. A reshard stalled writes for 3.4 to 3.7 s. With the forwarding of writes to new shards removed, `verify --changes reshard,automatic_reshard`
+reached the limit of 1,000 violations in 66,100 calls. That rule and three others of a reshard are now in `tools/check-mutations`.
+
+### The unavailable reads of single faults
+
+| Reads | Cause |
+|---|---|
+| 27, 5 and 3 with one failed store | An error of the report. They began in the last second of their round, and the next round's fault, a kill of all nodes or a partition, failed them. That second now belongs to the next round. |
+| 275 with a full registry disk, and 48 in run 1 | Finding 15. All were of refused routes, and their refusal needs the registry. A successor led after 1 s, but they were answered only once the old leader had closed its sockets. That its status requests kept the stores from leaving it is an inference. None failed in run 3. |
+| 64 in run 2, and up to 65 in an upgrade run | Refused routes during elections of 1.3 to 2.1 s, with a read timeout of 2 s. Not a defect: a refusal without the registry could break P7. The report now counts them separately. |
+| 36 in run 4 | A zone with the registry leader was cut off while voters moved between its two stores. A fifth of the reads waited for 1.4 s, probably for rows in flight. After the failover the retry budget released them too slowly. Not fixed. |
+| 233 in run 7, of which 95 were of served routes | A zone with the registry leader and two of the four stores was killed about 1 s after a partition had healed, in which voters had been replaced. Rows in flight were unreadable, and writes stalled for 9 s. That a shard had two voters in that zone is an inference. Not fixed. |
+| 2 in run 1, with a paused store just after a restart of all nodes | Not explained. The scenario's reader now logs each failure's message at debug level. |
+
+### The time of a restart of all nodes
+
+Five registry nodes with one core each, a snapshot of 1.2 MB and about 2,400 later entries had a leader after 11.4 to 15.5 s in four starts.
+
+| Step | Time |
+|---|---|
+| Launcher and JVM, until the service port is bound | 2.2 to 4 s, and up to 9 s on the slowest node |
+| Ratis loads its classes, the snapshot and the log | 3 s, and up to 7 s |
+| Restart gate and election, once four nodes are up | 1.4 to 2 s |
+| The leader applies the entries after the snapshot, which it can do only after the election | 3.7 to 4 s. The log can be over three times as long. |
+| Then each store compiles its transforms | 4.6 to 5.2 s in run 1. Loading the compiler takes 1.6 to 1.8 s on one idle core. |
+
+It is the CPU time of cold JVMs, with no single hot spot; decoding entries is the largest part of the replay. Stores now load the compiler while they wait for the registry (15e9f35), and that step took 2.0 to 4.5 s in run 3.
+On shared CPUs the total did not change, and it was not measured on separate machines. For the registry, a class-data archive gave 8.9, 10.3 and 14.5 s, no pre-touching 12.0 and 12.3 s, and only
+the first compiler 10.5 s. The machine was too noisy to adopt any of them.
