@@ -52,9 +52,10 @@ rate they need 20, 14 and 6, so change 3 saves fewer packets there.
 - The cache planner added the old and new shards of a reshard together, so a small keyspace could look like the largest. It now measures the serving shards.
 - Reads timed out with `NOT_READER` in two of those three warm-ups. Reading the code gave two causes. A node pushes at most one update in 100 ms, and spent it on a reshard's seal, so the
   switch arrived late. The refused reads then waited for the retry budget. The seal is no longer pushed, and new shards release all waiting reads (`ReadRoutingTest`: 1 of 2,000
-  within 10 ms before, all after). Twelve stores at 30,000 vectors/s did not reproduce the timeouts with either version.
+  within 10 ms before, all after). Twelve stores at 30,000 vectors/s did not reproduce the timeouts with either version. In three alternating runs of the first 40 s on 24 stores, 926f3da had success of
+  99.993% (expired leases, on a busy host), 100% and 99.991% (`NOT_READER`), and 539175c 100% in all. The worst window's p99.9 fell from 420, 233 and 684 ms to 79, 154 and 62 ms.
 
 The price of change 3 is one reshard per small keyspace soon after its first reads, during which its writes wait for about 3 s. The reshards run one at a time, so the third
-keyspace gets its first cache only after about 20 to 30 s.
+keyspace gets its first cache only after about 20 to 30 s. Those 40 s averaged 3.1 to 3.2 messages per vector, with window p99 of 9 to 35 ms.
 
 A rolling upgrade of 6 stores and 3 registry nodes from 6887285 to 16b7b67, under clients of both versions, failed no read or write. The checker found no violation in 383,457 calls.
