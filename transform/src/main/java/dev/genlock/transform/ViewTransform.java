@@ -16,12 +16,19 @@ public final class ViewTransform {
   private final RowLayout sourceLayout;
   private final RowLayout outputLayout;
   private final List<FeatureProgram> programs;
+  private final boolean boundedCost;
 
   private ViewTransform(
       RowLayout sourceLayout, RowLayout outputLayout, List<FeatureProgram> programs) {
     this.sourceLayout = sourceLayout;
     this.outputLayout = outputLayout;
     this.programs = programs;
+    boundedCost =
+        programs.stream()
+            .noneMatch(
+                program ->
+                    program instanceof FeatureProgram.Expression expression
+                        && expression.primitiveForm() == null);
   }
 
   /**
@@ -59,7 +66,18 @@ public final class ViewTransform {
     compile(new ViewDefinition("sample", source, List.of(feature), null, null, null));
   }
 
-  /** Creates an evaluator for one thread. It shares the compiled programs, so this is cheap. */
+  /**
+   * Returns whether every feature is a column copy or primitive arithmetic, so that the time for
+   * one row is linear in the size of the view and the bytes copied, whatever the row's values.
+   */
+  public boolean hasBoundedCost() {
+    return boundedCost;
+  }
+
+  /**
+   * Creates an evaluator for one thread. Any thread may call this; it shares the compiled programs
+   * and takes time linear in the number of features.
+   */
   public TransformEvaluator createEvaluator() {
     return new TransformEvaluator(sourceLayout, outputLayout, programs);
   }

@@ -182,6 +182,25 @@ class ViewTransformTest {
     assertTrue(error.getMessage().contains(expectedMessage), error.getMessage());
   }
 
+  @ParameterizedTest(name = "{0}: {2}")
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          cuisine -> string -> true
+          missing == null ? 0.0 : double(cents) / seconds -> float64 -> true
+          cuisine.matches('^Th') -> bool -> false
+          size(cuisine) -> int64 -> false
+          vector.all(x, x > 0.0) -> bool -> false
+          """)
+  void onlyCopiesAndPrimitiveArithmeticHaveBoundedCost(
+      String expression, String type, boolean expected) {
+    assertEquals(
+        expected,
+        compile(FeatureDefinition.of("f", ValueType.parse(type), expression)).hasBoundedCost());
+  }
+
   @Test
   void rejectsFeatureWithoutExpressionOrColumn() {
     GenlockException error =
