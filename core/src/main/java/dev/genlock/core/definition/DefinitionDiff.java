@@ -49,6 +49,11 @@ public final class DefinitionDiff {
         Durations.format(before.maxLag()),
         Durations.format(after.maxLag()),
         false);
+    compareValues(
+        prefix + "retention",
+        Durations.format(before.retention()),
+        Durations.format(after.retention()),
+        false);
     compareValues(prefix + "description", before.description(), after.description(), false);
     compareValues(prefix + "owner", before.owner(), after.owner(), false);
   }

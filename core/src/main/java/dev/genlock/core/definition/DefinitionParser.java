@@ -38,6 +38,7 @@ public final class DefinitionParser {
           "timestamp_field",
           "initial_load",
           "max_lag",
+          "retention",
           "revision",
           "columns",
           "description",
@@ -144,6 +145,7 @@ public final class DefinitionParser {
             ? source.parseText("initial_load", DefinitionParser::parseInitialLoad)
             : InitialLoad.REQUIRED,
         parseDuration(source, "max_lag"),
+        source.hasValue("retention") ? parseDuration(source, "retention") : null,
         source.findText("description"),
         source.findText("owner"));
   }

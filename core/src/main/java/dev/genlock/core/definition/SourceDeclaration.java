@@ -18,6 +18,7 @@ public record SourceDeclaration(
     List<ColumnDefinition> columns,
     InitialLoad initialLoad,
     @Nullable Duration maxLag,
+    @Nullable Duration retention,
     @Nullable String description,
     @Nullable String owner) {
   public SourceDeclaration {
@@ -34,6 +35,7 @@ public record SourceDeclaration(
         columns,
         initialLoad,
         maxLag,
+        retention,
         description,
         owner);
   }

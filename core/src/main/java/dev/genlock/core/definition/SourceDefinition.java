@@ -8,13 +8,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The schema of one source generation. {@code initialLoad}, {@code maxLag}, descriptions and {@code
- * owner} are outside its fingerprint.
+ * The schema of one source generation. {@code initialLoad}, {@code maxLag}, {@code retention},
+ * descriptions and {@code owner} are outside its fingerprint.
  *
  * @param entities the key's parts in order; empty for a source with one global row
  * @param timestampField the field of a written row that holds its event time
  * @param revision the producer's logic, which every write must state; null if undeclared
  * @param maxLag the longest normal interval between writes; null for never
+ * @param retention the age, from event time, above which rows are removed; null keeps all
  */
 public record SourceDefinition(
     String name,
@@ -24,6 +25,7 @@ public record SourceDefinition(
     List<ColumnDefinition> columns,
     InitialLoad initialLoad,
     @Nullable Duration maxLag,
+    @Nullable Duration retention,
     @Nullable String description,
     @Nullable String owner) {
   public static final int MAX_ENTITY_COUNT = 8;
@@ -38,6 +40,7 @@ public record SourceDefinition(
     Names.checkText("description", description);
     Names.checkText("owner", owner);
     Durations.checkRange("max_lag", maxLag);
+    Durations.checkRange("retention", retention);
     if (entities.size() > MAX_ENTITY_COUNT) {
       throw GenlockException.limitExceeded(
           "source %s has %d entities; the limit is %d"
@@ -51,6 +54,30 @@ public record SourceDefinition(
     fieldNames.add(timestampField);
     columns.forEach(column -> fieldNames.add(column.name()));
     Names.checkFields("source " + name + " (keys, timestamp_field and columns)", fieldNames);
+  }
+
+  /** Creates a source without a retention. */
+  public SourceDefinition(
+      String name,
+      List<EntityDefinition> entities,
+      String timestampField,
+      @Nullable String revision,
+      List<ColumnDefinition> columns,
+      InitialLoad initialLoad,
+      @Nullable Duration maxLag,
+      @Nullable String description,
+      @Nullable String owner) {
+    this(
+        name,
+        entities,
+        timestampField,
+        revision,
+        columns,
+        initialLoad,
+        maxLag,
+        null,
+        description,
+        owner);
   }
 
   /** Returns the index of the column named {@code columnName}, or -1. */

@@ -17,10 +17,12 @@ public record ClusterImage(
     PSortedMap<Integer, ViewGeneration> views,
     PSortedMap<String, Deployment> deployments,
     PSortedMap<String, NodeInfo> nodes,
-    PSortedMap<Integer, Roster> rosters) {
+    PSortedMap<Integer, Roster> rosters,
+    PSortedMap<Long, Erasure> erasures) {
   public static final ClusterImage EMPTY =
       new ClusterImage(
           0,
+          TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
@@ -48,7 +50,8 @@ public record ClusterImage(
         delta.views().applyTo(base.views, ViewGeneration::id),
         delta.deployments().applyTo(base.deployments, Deployment::name),
         delta.nodes().applyTo(base.nodes, NodeInfo::id),
-        delta.rosters().applyTo(base.rosters, Roster::shardId));
+        delta.rosters().applyTo(base.rosters, Roster::shardId),
+        delta.erasures().applyTo(base.erasures, Erasure::id));
   }
 
   /** Returns the delta from {@code older} to this image, in time linear in both. */
@@ -61,7 +64,8 @@ public record ClusterImage(
         computeDelta(older.views, views),
         computeDelta(older.deployments, deployments),
         computeDelta(older.nodes, nodes),
-        computeDelta(older.rosters, rosters));
+        computeDelta(older.rosters, rosters),
+        computeDelta(older.erasures, erasures));
   }
 
   private static <K extends Comparable<? super K>, V> TableDelta<K, V> computeDelta(

@@ -1,5 +1,7 @@
 package dev.genlock.core.image;
 
+import java.util.List;
+
 /**
  * The changes that lead from the image at {@code fromEpoch} to the one at {@code epoch}. A delta
  * whose {@code fromEpoch} is 0 holds a whole image.
@@ -12,4 +14,11 @@ public record ImageDelta(
     TableDelta<Integer, ViewGeneration> views,
     TableDelta<String, Deployment> deployments,
     TableDelta<String, NodeInfo> nodes,
-    TableDelta<Integer, Roster> rosters) {}
+    TableDelta<Integer, Roster> rosters,
+    TableDelta<Long, Erasure> erasures) {
+
+  /** Snapshots of format version 1 have no {@code erasures}. */
+  public ImageDelta {
+    erasures = erasures == null ? new TableDelta<Long, Erasure>(List.of(), List.of()) : erasures;
+  }
+}

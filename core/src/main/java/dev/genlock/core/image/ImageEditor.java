@@ -21,6 +21,7 @@ public final class ImageEditor {
   public final Table<String, Deployment> deployments;
   public final Table<String, NodeInfo> nodes;
   public final Table<Integer, Roster> rosters;
+  public final Table<Long, Erasure> erasures;
 
   public ImageEditor(ClusterImage image) {
     fromEpoch = image.epoch();
@@ -31,6 +32,7 @@ public final class ImageEditor {
     deployments = new Table<>(image.deployments(), Deployment::name);
     nodes = new Table<>(image.nodes(), NodeInfo::id);
     rosters = new Table<>(image.rosters(), Roster::shardId);
+    erasures = new Table<>(image.erasures(), Erasure::id);
   }
 
   /** Returns the epoch that the changes will have. */
@@ -56,7 +58,7 @@ public final class ImageEditor {
 
   public boolean hasChanges() {
     return newEpochRequired
-        || Stream.<Table<?, ?>>of(keyspaces, sources, views, deployments, nodes, rosters)
+        || Stream.<Table<?, ?>>of(keyspaces, sources, views, deployments, nodes, rosters, erasures)
             .anyMatch(table -> !table.changedKeys.isEmpty());
   }
 
@@ -69,7 +71,8 @@ public final class ImageEditor {
         views.toDelta(),
         deployments.toDelta(),
         nodes.toDelta(),
-        rosters.toDelta());
+        rosters.toDelta(),
+        erasures.toDelta());
   }
 
   /** One collection of the image. Reads see earlier changes. */

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unretired source generation. Retiring it removes it from the image, and shards drop its rows.
@@ -12,6 +13,9 @@ import java.util.concurrent.TimeUnit;
  * @param id the table id, unique among all source and view generations and never reused
  * @param projectionIds older generations of this source that every write also feeds
  * @param writerTokens the newest fencing token of each named writer
+ * @param dataVersions in the order in which they were staged
+ * @param expiredBeforeMicros rows dated before this may have expired under an earlier retention, so
+ *     such writes stay ignored; null if the retention was never lengthened
  */
 public record SourceGeneration(
     int id,
@@ -20,25 +24,140 @@ public record SourceGeneration(
     SourceDefinition definition,
     int keyspaceId,
     List<Integer> projectionIds,
-    Map<String, Long> writerTokens) {
+    Map<String, Long> writerTokens,
+    List<DataVersion> dataVersions,
+    @Nullable Long expiredBeforeMicros) {
+
+  /** Snapshots of format version 1 have no {@code dataVersions}. */
+  public SourceGeneration {
+    dataVersions =
+        dataVersions == null ? List.of(DataVersion.createInitial(id)) : List.copyOf(dataVersions);
+  }
+
+  /** Creates a generation that has only its initial data version. */
+  public SourceGeneration(
+      int id,
+      int number,
+      String fingerprint,
+      SourceDefinition definition,
+      int keyspaceId,
+      List<Integer> projectionIds,
+      Map<String, Long> writerTokens) {
+    this(
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        projectionIds,
+        writerTokens,
+        List.of(DataVersion.createInitial(id)),
+        null);
+  }
+
   /** Returns {@code max_lag}, or {@code Long.MAX_VALUE} for never. */
   public long getMaxLagMicros() {
     Duration maxLag = definition.maxLag();
     return maxLag == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(maxLag);
   }
 
+  /** Returns the event time before which rows have expired, or {@code Long.MIN_VALUE}. */
+  public long getRetentionFloorMicros(long nowMicros) {
+    Duration retention = definition.retention();
+    return retention == null
+        ? Long.MIN_VALUE
+        : nowMicros - TimeUnit.MICROSECONDS.convert(retention);
+  }
+
+  public DataVersion getServedVersion() {
+    for (DataVersion version : dataVersions) {
+      if (version.state() == DataVersion.State.SERVED) {
+        return version;
+      }
+    }
+    throw new IllegalStateException("source generation " + id + " has no served data version");
+  }
+
+  public @Nullable DataVersion findStagedVersion() {
+    for (DataVersion version : dataVersions) {
+      if (version.state().isStaged()) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable DataVersion findVersion(int tableId) {
+    for (DataVersion version : dataVersions) {
+      if (version.tableId() == tableId) {
+        return version;
+      }
+    }
+    return null;
+  }
+
   public SourceGeneration withDefinition(SourceDefinition newDefinition) {
     return new SourceGeneration(
-        id, number, fingerprint, newDefinition, keyspaceId, projectionIds, writerTokens);
+        id,
+        number,
+        fingerprint,
+        newDefinition,
+        keyspaceId,
+        projectionIds,
+        writerTokens,
+        dataVersions,
+        expiredBeforeMicros);
   }
 
   public SourceGeneration withProjectionIds(List<Integer> newProjectionIds) {
     return new SourceGeneration(
-        id, number, fingerprint, definition, keyspaceId, newProjectionIds, writerTokens);
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        newProjectionIds,
+        writerTokens,
+        dataVersions,
+        expiredBeforeMicros);
   }
 
   public SourceGeneration withWriterTokens(Map<String, Long> newWriterTokens) {
     return new SourceGeneration(
-        id, number, fingerprint, definition, keyspaceId, projectionIds, newWriterTokens);
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        projectionIds,
+        newWriterTokens,
+        dataVersions,
+        expiredBeforeMicros);
+  }
+
+  public SourceGeneration withDataVersions(List<DataVersion> newDataVersions) {
+    return new SourceGeneration(
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        projectionIds,
+        writerTokens,
+        newDataVersions,
+        expiredBeforeMicros);
+  }
+
+  public SourceGeneration withExpiredBeforeMicros(long newExpiredBeforeMicros) {
+    return new SourceGeneration(
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        projectionIds,
+        writerTokens,
+        dataVersions,
+        newExpiredBeforeMicros);
   }
 }

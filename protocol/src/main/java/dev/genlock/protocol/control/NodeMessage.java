@@ -1,6 +1,7 @@
 package dev.genlock.protocol.control;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Roster;
 import java.util.List;
@@ -85,6 +86,47 @@ public sealed interface NodeMessage {
    * has no reply.
    */
   record ReshardReady(int shardId, long phaseEpoch) implements NodeMessage {}
+
+  /**
+   * The primary of a shard that clients use has committed all that the data version's state, which
+   * began at {@code stateEpoch}, requires: the merge if it is MERGING, or the switch if it is
+   * SWITCHING. It is repeated until the image changes, and has no reply.
+   *
+   * @param rowCount the rows of the version in this shard, tombstones included
+   * @param freshRowCount after a merge, the served rows that are fresh and not deleted
+   * @param deletedFreshRowCount those of them that the version lacks or deletes
+   * @param deletedRowCount the same among the served rows of any age
+   * @param keptRowCount the served rows that stay because they are dated after the version
+   */
+  record DataVersionReady(
+      int shardId,
+      int tableId,
+      long stateEpoch,
+      long rowCount,
+      long freshRowCount,
+      long deletedFreshRowCount,
+      long deletedRowCount,
+      long keptRowCount)
+      implements NodeMessage {}
+
+  /**
+   * Background work cannot continue on a node, so the registry must end it. It is repeated until
+   * the image changes, and has no reply.
+   *
+   * @param reason a sentence for the operator that names the node
+   */
+  record WorkFailed(WorkKind kind, int id, long epoch, ErrorCode code, String reason)
+      implements NodeMessage {}
+
+  /** The kinds of background work, with the meaning of {@code id} and {@code epoch}. */
+  enum WorkKind {
+    /** A view generation's id and its {@code backfillEpoch}. */
+    BACKFILL,
+    /** A keyspace's id and the {@code phaseEpoch} of its reshard. */
+    RESHARD,
+    /** The {@code tableId} and {@code stateEpoch} of a LOADING or MERGING data version. */
+    DATA_VERSION
+  }
 
   /** The answer to {@link RegistryMessage.StatusRequest}. */
   record StatusReply(long requestId, NodeStatus status) implements NodeMessage {}

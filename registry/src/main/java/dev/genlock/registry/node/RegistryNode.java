@@ -339,8 +339,10 @@ public final class RegistryNode implements LogListener {
           catalog.onBackfillsCompleted(request.nodeId(), request.completedBackfills());
         }
       }
+      case NodeMessage.WorkFailed _ -> {}
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
+      case NodeMessage.DataVersionReady _ -> {}
       case NodeMessage.WitnessRequest _, NodeMessage.WitnessQuery _ -> {}
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);
       case NodeMessage.AdminCall call ->

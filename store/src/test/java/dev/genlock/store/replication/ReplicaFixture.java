@@ -202,6 +202,7 @@ final class ReplicaFixture implements AutoCloseable {
         createDelta(List.of()),
         createDelta(List.of()),
         createDelta(nodes),
+        createDelta(List.of()),
         createDelta(List.of()));
   }
 

@@ -1,0 +1,49 @@
+package dev.genlock.core.image;
+
+/**
+ * One set of rows of a source generation: the rows of a {@code replace} load, which are dated up to
+ * {@code asOfMicros}, and the written rows that are dated after it.
+ *
+ * <p>A source generation has one SERVED version and at most one that is staged. A rollback stages a
+ * second table under the number of an ARCHIVED version, whose rows it copies.
+ *
+ * @param number names the version for users. One load has one number in all generations it feeds.
+ * @param tableId unique among all table ids and never reused. A source generation's first version
+ *     has the generation's id.
+ * @param asOfMicros writes dated up to this time do not change the version
+ * @param stateEpoch the epoch at which {@code state} began
+ * @param freshAfterMicros while MERGING, the event time after which a served row counts as fresh
+ */
+public record DataVersion(
+    int number, int tableId, long asOfMicros, State state, long stateEpoch, long freshAfterMicros) {
+
+  /**
+   * The states in the order of their transitions. A rollback begins as MERGING. Removing a LOADING
+   * or MERGING version from the image abandons it, and removing an ARCHIVED one deletes its rows.
+   */
+  public enum State {
+    /** Receives the rows of its load, and every other write. */
+    LOADING,
+    /** Primaries add the written rows of the other versions, and count what a switch deletes. */
+    MERGING,
+    /** Sealed for good. Each shard switches to it by a log entry. */
+    SWITCHING,
+    /** Every shard serves it, unless it has switched to a SWITCHING one. */
+    SERVED,
+    /** Replaced, and kept on disk for a rollback. */
+    ARCHIVED;
+
+    public boolean isStaged() {
+      return this == LOADING || this == MERGING || this == SWITCHING;
+    }
+  }
+
+  /** Returns the version that a source generation has before its first {@code replace} load. */
+  public static DataVersion createInitial(int sourceId) {
+    return new DataVersion(0, sourceId, Long.MIN_VALUE, State.SERVED, 0, Long.MIN_VALUE);
+  }
+
+  public DataVersion withState(State newState, long newStateEpoch) {
+    return new DataVersion(number, tableId, asOfMicros, newState, newStateEpoch, freshAfterMicros);
+  }
+}
