@@ -156,7 +156,7 @@ final class WriteLane {
     WriteWindow.Ticket ticket = window.recordMessage(byteCount, context.loop.getNanoTime());
     link.sendRequest(
         new ClientRequest.Write(
-            shard.id, context.getNewestEpoch(), key.kind(), key.writer(), rows.array()),
+            shard.id, context.getNewestEpoch(), 0, key.kind(), key.writer(), rows.array()),
         ATTEMPT_TIMEOUT_NANOS,
         reply -> handleReply(messageNumber, ticket, reply));
   }
@@ -168,9 +168,9 @@ final class WriteLane {
     }
     long nowNanos = context.loop.getNanoTime();
     boolean wasWindowFull = !window.isOpen();
-    window.recordReply(ticket, reply instanceof ClientReply.Done, nowNanos);
+    window.recordReply(ticket, reply instanceof ClientReply.Written, nowNanos);
     scheduleFlush();
-    if (reply instanceof ClientReply.Done) {
+    if (reply instanceof ClientReply.Written) {
       failureCount = 0;
       progressNanos = nowNanos;
       if (queue.isEmpty()) {

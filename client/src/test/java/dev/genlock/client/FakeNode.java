@@ -3,6 +3,7 @@ package dev.genlock.client;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ReadFrames;
@@ -11,7 +12,6 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -208,7 +208,7 @@ final class FakeNode {
         deliver(answerRead(frame), busyUntilNanos - nowNanos + replyDelayMillis * 1_000_000);
         return;
       }
-      ClientRequest request = MessageCodec.decodeFrame(frame, 0, frame.length, ClientRequest.class);
+      ClientRequest request = ClientFrames.decodeRequest(frame, 0, frame.length);
       cluster.requests.add(request.body());
       if (request.body() instanceof ClientRequest.ResolveRoutes
           && isolatedAtEpoch <= cluster.epoch) {
@@ -217,7 +217,7 @@ final class FakeNode {
       ClientReply.Body scripted = cluster.script.apply(request.body());
       ClientReply.Body body = scripted != null ? scripted : answer(request.body());
       deliver(
-          MessageCodec.encodeFrame(new ClientReply(request.requestId(), body)),
+          ClientFrames.encodeReply(new ClientReply(request.requestId(), body)),
           request.body() instanceof ClientRequest.Write ? replyDelayMillis * 1_000_000 : 0);
     }
 
@@ -248,11 +248,11 @@ final class FakeNode {
         return new ClientReply.Failure(ErrorCode.NOT_PRIMARY, "not the primary", cluster.epoch);
       }
       savedWrites.add(write);
-      return new ClientReply.Done();
+      return new ClientReply.Written(0);
     }
 
     private void reply(long requestId, ClientReply.Body body) {
-      deliver(MessageCodec.encodeFrame(new ClientReply(requestId, body)), 0);
+      deliver(ClientFrames.encodeReply(new ClientReply(requestId, body)), 0);
     }
 
     private void deliver(byte[] frame, long delayNanos) {

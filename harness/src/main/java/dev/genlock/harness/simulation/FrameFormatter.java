@@ -2,6 +2,7 @@ package dev.genlock.harness.simulation;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.protocol.transport.MessageCodec;
@@ -23,17 +24,21 @@ final class FrameFormatter {
         switch (frame[0]) {
           case FrameType.MESSAGE ->
               MessageCodec.decodeFrame(frame, 0, frame.length, JsonNode.class).toString();
-          case FrameType.REPLICATION ->
-              ARRAY_IDENTITY.matcher(PeerFrames.formatFrame(frame)).replaceAll("bytes");
+          case FrameType.REPLICATION -> PeerFrames.formatFrame(frame);
           case FrameType.READ_REQUEST ->
               "ReadRequest id=%d epoch=%d"
                   .formatted(
                       LittleEndian.getInt(frame, ReadFrames.REQUEST_ID_OFFSET),
                       LittleEndian.getLong(frame, ReadFrames.REQUEST_EPOCH_OFFSET));
           case FrameType.READ_REPLY -> formatReadReply(frame);
+          case FrameType.WRITE_REQUEST, FrameType.PING ->
+              ClientFrames.decodeRequest(frame, 0, frame.length).toString();
+          case FrameType.WRITE_REPLY, FrameType.PONG ->
+              ClientFrames.decodeReply(frame, 0, frame.length).toString();
           case FrameType.REGISTRY_CLOCK -> "Clock";
           default -> "frame of type " + frame[0];
         };
+    text = ARRAY_IDENTITY.matcher(text).replaceAll("bytes");
     return text.length() <= MAX_LENGTH || frame[0] == FrameType.REPLICATION
         ? text
         : text.substring(0, MAX_LENGTH) + "...";

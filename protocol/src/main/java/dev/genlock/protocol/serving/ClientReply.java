@@ -19,6 +19,13 @@ public record ClientReply(long requestId, Body body) {
   /** Success without a result. */
   public record Done() implements Body {}
 
+  /**
+   * All rows of a write are saved.
+   *
+   * @param supersededRowCount how many of them are not served, because the key has a newer row
+   */
+  public record Written(int supersededRowCount) implements Body {}
+
   /** A refusal or failure, with the node's epoch. */
   public record Failure(ErrorCode code, String message, long epoch) implements Body {}
 

@@ -1,6 +1,7 @@
 package dev.genlock.protocol.serving;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.error.GenlockException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,15 +50,22 @@ public record ClientRequest(long requestId, Body body) {
   public record ResolveView(String name, int number) implements Body {}
 
   /**
-   * Writes source rows of one shard at its primary. {@link ClientReply.Done} means that all are
+   * Writes source rows of one shard at its primary. {@link ClientReply.Written} means that all are
    * saved. Writes are idempotent, so any retryable failure can be retried.
    *
    * @param rows a row block whose table ids are source generations
    * @param epoch the newest epoch that the client has seen
+   * @param correctionEpoch the epoch that began the correction, or 0 for an ordinary write
    * @param writer the fencing identity if {@code kind} is SESSION
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Write(int shardId, long epoch, WriteKind kind, @Nullable Writer writer, byte[] rows)
+  public record Write(
+      int shardId,
+      long epoch,
+      long correctionEpoch,
+      WriteKind kind,
+      @Nullable Writer writer,
+      byte[] rows)
       implements Body {
     public Write {
       Objects.requireNonNull(rows, "rows");
@@ -67,11 +75,38 @@ public record ClientRequest(long requestId, Body body) {
   /** How a write proves progress. */
   public enum WriteKind {
     /** The write itself is progress if it advances the event time of a key. */
-    PUSH,
+    PUSH(1),
     /** Progress is recorded when the load is sealed. */
-    LOAD,
+    LOAD(2),
     /** Progress is recorded by the checkpoints of the writer session. */
-    SESSION
+    SESSION(3),
+    /** A correction of the given keys. */
+    OVERWRITE(4),
+    /** Rows of a snapshot that replaces the source's content. */
+    REPLACE(5),
+    /** Rows of a backup. */
+    RESTORE(6);
+
+    private static final WriteKind[] KINDS = values();
+
+    private final int wireNumber;
+
+    WriteKind(int wireNumber) {
+      this.wireNumber = wireNumber;
+    }
+
+    public int getWireNumber() {
+      return wireNumber;
+    }
+
+    static WriteKind fromWireNumber(int wireNumber) {
+      for (WriteKind kind : KINDS) {
+        if (kind.wireNumber == wireNumber) {
+          return kind;
+        }
+      }
+      throw GenlockException.invalidArgument("unknown write kind " + wireNumber);
+    }
   }
 
   /** A named writer and its fencing token. */

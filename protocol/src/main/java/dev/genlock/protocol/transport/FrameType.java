@@ -11,6 +11,11 @@ public final class FrameType {
   /** A batch of replication messages between store nodes. */
   public static final byte REPLICATION = 4;
 
+  public static final byte WRITE_REQUEST = 5;
+  public static final byte WRITE_REPLY = 6;
+  public static final byte PING = 7;
+  public static final byte PONG = 8;
+
   /** A clock reading between registry nodes. */
   public static final byte REGISTRY_CLOCK = 16;
 

@@ -1,122 +1,100 @@
 package dev.genlock.protocol.serving;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
-import java.util.ArrayList;
+import dev.genlock.protocol.serving.ClientRequest.Write;
+import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import dev.genlock.protocol.serving.ClientRequest.Writer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ClientFramesTest {
-  private static final long[] VALUES = {
-    -1,
-    0,
-    23,
-    24,
-    255,
-    256,
-    65_535,
-    65_536,
-    Integer.MAX_VALUE,
-    1L << 31,
-    (1L << 32) - 1,
-    1L << 32,
-    Long.MAX_VALUE
-  };
+  private static final int KIND_OFFSET = 29;
+  private static final int NAME_LENGTH_OFFSET = 30;
+  private static final int NAME_OFFSET = 34;
+  private static final ClientRequest SESSION_WRITE =
+      new ClientRequest(
+          1, new Write(2, 3, 4, WriteKind.SESSION, new Writer("j", 5), new byte[] {6, 7}));
 
   @Test
-  void framesEqualThoseOfTheGeneralCodecAtEveryIntegerWidth() {
-    for (long value : VALUES) {
-      for (Object message : createMessages(value, Math.floorMod(value, 70_000))) {
-        byte[] frame =
-            message instanceof ClientRequest request
-                ? ClientFrames.encodeRequest(request)
-                : ClientFrames.encodeReply((ClientReply) message);
-        assertThat(frame).as("%s", message).isEqualTo(MessageCodec.encodeFrame(message));
-        assertDecodersAgree(frame, message);
+  void writeAndItsReplyHaveTheDocumentedLayout() {
+    assertThat(HexFormat.of().formatHex(ClientFrames.encodeRequest(SESSION_WRITE)))
+        .isEqualTo(
+            "05 0100000000000000 02000000 0300000000000000 0400000000000000 03 01000000 6a"
+                    .replace(" ", "")
+                + "0500000000000000"
+                + "0607");
+    assertThat(ClientFrames.encodeReply(new ClientReply(1, new ClientReply.Written(2))))
+        .asHexString()
+        .isEqualTo("06" + "0100000000000000" + "02000000");
+    assertThat(WriteKind.values())
+        .extracting(kind -> kind + "=" + kind.getWireNumber())
+        .containsExactly("PUSH=1", "LOAD=2", "SESSION=3", "OVERWRITE=4", "REPLACE=5", "RESTORE=6");
+  }
+
+  @Test
+  void binaryMessagesDecodeToWhatWasEncoded() {
+    for (long value : new long[] {Long.MIN_VALUE, -1, 0, 300, Long.MAX_VALUE}) {
+      assertRoundTrip(new ClientRequest(value, new ClientRequest.Ping()));
+      for (WriteKind kind : WriteKind.values()) {
+        Writer writer = kind == WriteKind.SESSION ? new Writer("café", value ^ 3) : null;
+        byte[] rows = new byte[Math.floorMod(value, 1000)];
+        Arrays.fill(rows, (byte) 7);
+        assertRoundTrip(
+            new ClientRequest(
+                value, new Write((int) value, value ^ 1, value ^ 2, kind, writer, rows)));
+      }
+      for (ClientReply.Body body :
+          List.of(
+              new ClientReply.Written((int) value),
+              new ClientReply.Pong(value ^ 1, value ^ 2, value ^ 3),
+              new ClientReply.Done())) {
+        byte[] frame = ClientFrames.encodeReply(new ClientReply(value, body));
+        assertThat(ClientFrames.decodeReply(addPadding(frame), 3, frame.length))
+            .isEqualTo(new ClientReply(value, body));
       }
     }
   }
 
   @Test
-  void changedOrTruncatedFrameDecodesAsInTheGeneralCodec() {
-    for (long value : new long[] {3, Integer.MAX_VALUE, Long.MAX_VALUE - Integer.MAX_VALUE - 1}) {
-      for (Object message : createMessages(value, 5)) {
-        byte[] frame = MessageCodec.encodeFrame(message);
-        for (int offset = 0; offset < frame.length; offset++) {
-          for (int bit = 0; bit < Byte.SIZE; bit++) {
-            byte[] changed = frame.clone();
-            changed[offset] ^= (byte) (1 << bit);
-            assertDecodersAgree(changed, message);
-          }
-          assertDecodersAgree(Arrays.copyOf(frame, offset + 2), message);
-        }
-      }
+  void malformedFramesAreRefused() {
+    byte[] write = ClientFrames.encodeRequest(SESSION_WRITE);
+    for (int length = 1; length < write.length - 2; length++) {
+      assertRefused(Arrays.copyOf(write, length), "bytes");
     }
+    assertRefused(replaceByte(write, KIND_OFFSET, 9), "unknown write kind 9");
+    assertRefused(replaceByte(write, NAME_LENGTH_OFFSET, 99), "writerNameLength is 99");
+    assertRefused(replaceByte(write, NAME_OFFSET, 0xFF), "UTF-8");
+    byte[] ping = ClientFrames.encodeRequest(new ClientRequest(1, new ClientRequest.Ping()));
+    assertRefused(Arrays.copyOf(ping, ping.length + 1), "cannot have 10 bytes");
   }
 
-  @Test
-  void templateMatchesFramesOfTheGeneralCodec() {
-    FrameTemplate template =
-        new FrameTemplate(
-            new ClientReply(
-                FrameTemplate.FIELD,
-                new ClientReply.Admin(FrameTemplate.TEXT_FIELD.getBytes(UTF_8))));
-    byte[] frame =
-        MessageCodec.encodeFrame(new ClientReply(300, new ClientReply.Admin(new byte[] {7, 8})));
-
-    assertThat(template.matchFrame(frame, 0, frame.length))
+  private static void assertRoundTrip(ClientRequest request) {
+    byte[] frame = ClientFrames.encodeRequest(request);
+    assertThat(ClientFrames.decodeRequest(addPadding(frame), 3, frame.length))
         .usingRecursiveComparison()
-        .isEqualTo(new FrameTemplate.Match(new long[] {300, 2}, new byte[][] {{7, 8}}));
+        .isEqualTo(request);
   }
 
-  private static List<Object> createMessages(long value, int rowByteCount) {
-    byte[] rows = new byte[rowByteCount];
-    new SplittableRandom(value).nextBytes(rows);
-    List<Object> messages = new ArrayList<>();
-    for (ClientRequest.WriteKind kind : ClientRequest.WriteKind.values()) {
-      ClientRequest.Writer writer =
-          kind == ClientRequest.WriteKind.SESSION ? new ClientRequest.Writer("job", 1) : null;
-      messages.add(
-          new ClientRequest(
-              value ^ 1, new ClientRequest.Write((int) value, value ^ 2, kind, writer, rows)));
-    }
-    messages.add(new ClientRequest(value, new ClientRequest.Ping()));
-    messages.add(new ClientReply(value, new ClientReply.Done()));
-    messages.add(new ClientReply(value, new ClientReply.Pong(value ^ 1, value ^ 2, value ^ 3)));
-    return messages;
+  private static void assertRefused(byte[] frame, String message) {
+    assertThatThrownBy(() -> ClientFrames.decodeRequest(addPadding(frame), 3, frame.length))
+        .isInstanceOf(GenlockException.class)
+        .hasMessageContaining(message);
   }
 
-  private static void assertDecodersAgree(byte[] frame, Object message) {
-    int length = frame.length;
-    byte[] buffer = new byte[3 + length];
-    System.arraycopy(frame, 0, buffer, 3, length);
-    if (message instanceof ClientRequest) {
-      assertThat(describeResult(() -> ClientFrames.decodeRequest(buffer, 3, length)))
-          .isEqualTo(
-              describeResult(
-                  () ->
-                      MessageCodec.decodeRequest(
-                          FrameType.MESSAGE, buffer, 3, length, ClientRequest.class)));
-    } else {
-      assertThat(describeResult(() -> ClientFrames.decodeReply(buffer, 3, length)))
-          .isEqualTo(
-              describeResult(() -> MessageCodec.decodeFrame(buffer, 3, length, ClientReply.class)));
-    }
+  private static byte[] addPadding(byte[] frame) {
+    byte[] buffer = new byte[3 + frame.length + 50];
+    System.arraycopy(frame, 0, buffer, 3, frame.length);
+    return buffer;
   }
 
-  private static String describeResult(Supplier<Object> decode) {
-    try {
-      return HexFormat.of().formatHex(MessageCodec.encodeFrame(decode.get()));
-    } catch (GenlockException e) {
-      return e.getCode().name();
-    }
+  private static byte[] replaceByte(byte[] frame, int offset, int value) {
+    byte[] changed = frame.clone();
+    changed[offset] = (byte) value;
+    return changed;
   }
 }

@@ -20,7 +20,6 @@ import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.store.replication.PeerFrames;
 import dev.genlock.transform.TransformEvaluator;
 import dev.genlock.transform.ViewTransform;
@@ -163,10 +162,11 @@ public final class DecoderFuzzTarget {
             new ClientRequest.Write(
                 1,
                 2,
+                0,
                 ClientRequest.WriteKind.SESSION,
                 new ClientRequest.Writer("w", 1),
                 new byte[9]))) {
-      inputs.add(addSelector(0, MessageCodec.encodeFrame(new ClientRequest(1, body))));
+      inputs.add(addSelector(0, ClientFrames.encodeRequest(new ClientRequest(1, body))));
     }
     for (AdminRequest<?> request :
         List.of(

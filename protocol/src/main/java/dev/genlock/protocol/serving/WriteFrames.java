@@ -1,0 +1,90 @@
+package dev.genlock.protocol.serving;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.serving.ClientRequest.Write;
+import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import dev.genlock.protocol.serving.ClientRequest.Writer;
+import dev.genlock.protocol.transport.FrameType;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+
+/**
+ * The layout of writes and of their replies. All numbers are little-endian.
+ *
+ * <pre>
+ * request: u8 type, i64 requestId, i32 shardId, i64 epoch, i64 correctionEpoch, u8 kind,
+ *          i32 writerNameLength, [writerName, i64 writerToken], rows
+ * reply:   u8 type, i64 requestId, i32 supersededRowCount
+ * </pre>
+ *
+ * <p>A {@code writerNameLength} of -1 means that the write has no writer. The rows fill the rest of
+ * the frame. A refusal is a {@link ClientReply.Failure} in a frame of its own type.
+ */
+final class WriteFrames {
+  private static final int REQUEST_FIELD_BYTES = 25;
+  private static final int NO_WRITER = -1;
+
+  private WriteFrames() {}
+
+  static byte[] encodeRequest(long requestId, Write write) {
+    Writer writer = write.writer();
+    byte[] name = writer == null ? new byte[0] : writer.name().getBytes(UTF_8);
+    int writerBytes = writer == null ? 0 : name.length + Long.BYTES;
+    ByteBuffer frame =
+        ClientFrames.startFrame(
+                FrameType.WRITE_REQUEST,
+                requestId,
+                REQUEST_FIELD_BYTES + writerBytes + write.rows().length)
+            .putInt(write.shardId())
+            .putLong(write.epoch())
+            .putLong(write.correctionEpoch())
+            .put((byte) write.kind().getWireNumber());
+    if (writer == null) {
+      frame.putInt(NO_WRITER);
+    } else {
+      frame.putInt(name.length).put(name).putLong(writer.token());
+    }
+    return frame.put(write.rows()).array();
+  }
+
+  /** Reads the fields after the request id. */
+  static Write decodeRequest(ByteBuffer frame) {
+    int shardId = frame.getInt();
+    long epoch = frame.getLong();
+    long correctionEpoch = frame.getLong();
+    WriteKind kind = WriteKind.fromWireNumber(frame.get());
+    int nameLength = frame.getInt();
+    Writer writer =
+        nameLength == NO_WRITER ? null : new Writer(decodeName(frame, nameLength), frame.getLong());
+    byte[] rows = new byte[frame.remaining()];
+    frame.get(rows);
+    return new Write(shardId, epoch, correctionEpoch, kind, writer, rows);
+  }
+
+  static byte[] encodeReply(long requestId, ClientReply.Written written) {
+    return ClientFrames.startFrame(FrameType.WRITE_REPLY, requestId, Integer.BYTES)
+        .putInt(written.supersededRowCount())
+        .array();
+  }
+
+  /** Reads the fields after the request id. */
+  static ClientReply.Written decodeReply(ByteBuffer frame) {
+    return new ClientReply.Written(frame.getInt());
+  }
+
+  private static String decodeName(ByteBuffer frame, int length) {
+    if (length < 0 || length > frame.remaining()) {
+      throw GenlockException.invalidArgument(
+          "writerNameLength is %d, but %d bytes follow".formatted(length, frame.remaining()));
+    }
+    ByteBuffer name = frame.slice(frame.position(), length);
+    frame.position(frame.position() + length);
+    try {
+      return UTF_8.newDecoder().decode(name).toString();
+    } catch (CharacterCodingException e) {
+      throw GenlockException.invalidArgument("writerName is not valid UTF-8");
+    }
+  }
+}
