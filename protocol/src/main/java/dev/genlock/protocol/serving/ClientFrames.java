@@ -24,24 +24,26 @@ public final class ClientFrames {
   private ClientFrames() {}
 
   public static byte[] encodeRequest(ClientRequest request) {
-    return switch (request.body()) {
-      case ClientRequest.Write write -> WriteFrames.encodeRequest(request.requestId(), write);
-      case ClientRequest.Ping _ -> startFrame(FrameType.PING, request.requestId(), 0).array();
-      default -> MessageCodec.encodeFrame(request);
-    };
+    if (request.body() instanceof ClientRequest.Write write) {
+      return WriteFrames.encodeRequest(request.requestId(), write);
+    }
+    return request.body() instanceof ClientRequest.Ping
+        ? startFrame(FrameType.PING, request.requestId(), 0).array()
+        : MessageCodec.encodeFrame(request);
   }
 
   public static byte[] encodeReply(ClientReply reply) {
-    return switch (reply.body()) {
-      case ClientReply.Written written -> WriteFrames.encodeReply(reply.requestId(), written);
-      case ClientReply.Pong pong ->
-          startFrame(FrameType.PONG, reply.requestId(), 3 * Long.BYTES)
-              .putLong(pong.epoch())
-              .putLong(pong.updateEpoch())
-              .putLong(pong.clusterTimeMicros())
-              .array();
-      default -> MessageCodec.encodeFrame(reply);
-    };
+    if (reply.body() instanceof ClientReply.Written written) {
+      return WriteFrames.encodeReply(reply.requestId(), written);
+    }
+    if (reply.body() instanceof ClientReply.Pong pong) {
+      return startFrame(FrameType.PONG, reply.requestId(), 3 * Long.BYTES)
+          .putLong(pong.epoch())
+          .putLong(pong.updateEpoch())
+          .putLong(pong.clusterTimeMicros())
+          .array();
+    }
+    return MessageCodec.encodeFrame(reply);
   }
 
   /** Has the limits and checks of {@link MessageCodec#decodeRequest}. */
