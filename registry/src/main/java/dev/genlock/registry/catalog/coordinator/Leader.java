@@ -60,7 +60,14 @@ final class Leader {
       Command.Operation operation, Evidence evidence, AdminOptions options, String requestHash) {
     long id = host.getLoop().getRandom().nextLong();
     Command command =
-        new Command(id, options, requestHash, rollbackWindowMicros, evidence, operation);
+        new Command(
+            id,
+            options,
+            requestHash,
+            rollbackWindowMicros,
+            evidence,
+            operation,
+            CatalogEditor.RULES_VERSION);
     if (options.dryRun()) {
       return awaitBarrier()
           .thenApply(

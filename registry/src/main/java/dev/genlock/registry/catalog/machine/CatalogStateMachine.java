@@ -151,6 +151,7 @@ public final class CatalogStateMachine {
   }
 
   private Object executeCommand(Command command, CatalogEditor editor) {
+    editor.rulesVersion = command.rulesVersion();
     command.options().checkExpectedEpoch(editor.getEpoch());
     if (!isAllowedDuringRestore(command.operation())) {
       RestoreManager.checkNotRestoring(editor);

@@ -7,6 +7,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.List;
  *
  * @param id random, so that a second commit of one submission is recognized
  * @param requestHash identifies the caller's request, to detect a reused idempotency key
+ * @param rulesVersion see {@link CatalogEditor#rulesVersion}
  */
 public record Command(
     long id,
@@ -23,7 +25,8 @@ public record Command(
     String requestHash,
     long rollbackWindowMicros,
     Evidence evidence,
-    Operation operation) {
+    Operation operation,
+    int rulesVersion) {
 
   private static final byte FORMAT_VERSION = 1;
 

@@ -30,6 +30,9 @@ import org.pcollections.PSortedMap;
  * discards the changes, which makes commands all-or-nothing and dry runs exact.
  */
 public final class CatalogEditor {
+  /** The rules of this release. Commands that release 0.1.0 logged have version 0. */
+  public static final int RULES_VERSION = 1;
+
   public final ImageEditor image;
   public final long nowMicros;
   public final long rollbackWindowMicros;
@@ -44,6 +47,12 @@ public final class CatalogEditor {
 
   /** History entries from a backup, which precede {@link #getChanges}. */
   public List<HistoryReply.Entry> restoredHistory = List.of();
+
+  /**
+   * The rules under which the command was logged. A node that replays its log must reach the
+   * outcomes that were acknowledged, so a changed rule applies only from its version on.
+   */
+  public int rulesVersion = RULES_VERSION;
 
   private final boolean dryRun;
   private int lastTableId;
