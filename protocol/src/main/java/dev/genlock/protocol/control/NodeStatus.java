@@ -10,15 +10,22 @@ import java.util.List;
  * leads, and omit tables that none of them holds.
  *
  * @param shards every replica on the node
+ * @param purgedErasureEpoch the newest erasure of which no file of the node holds a row, or 0
  */
 public record NodeStatus(
-    long epoch, List<Shard> shards, List<Source> sources, List<View> views, List<RouteUse> routes) {
+    long epoch,
+    List<Shard> shards,
+    List<Source> sources,
+    List<View> views,
+    List<RouteUse> routes,
+    long purgedErasureEpoch) {
   /**
    * One replica. The counters run from the replica's creation.
    *
    * @param leading true if the node is the primary and has committed an entry of {@code term}
    * @param byteCount the memory of all its tables
    * @param viewByteCount the part of {@code byteCount} that a cache would hold
+   * @param erasedEpoch the newest erasure that the replica has applied, or 0
    */
   public record Shard(
       int shardId,
@@ -27,7 +34,8 @@ public record NodeStatus(
       long byteCount,
       long viewByteCount,
       long readKeyCount,
-      long writtenRowCount) {}
+      long writtenRowCount,
+      long erasedEpoch) {}
 
   /**
    * The progress of a source generation.

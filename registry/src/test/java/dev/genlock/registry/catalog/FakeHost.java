@@ -212,13 +212,13 @@ final class FakeHost implements CatalogHost {
     for (Roster roster : image.rosters().values()) {
       long term = reportedTerms.getOrDefault(nodeId, roster.term());
       boolean leading = roster.primary().equals(nodeId);
-      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0));
+      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, 0));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();
     List<NodeStatus.View> views = new ArrayList<>();
     if (!nodeId.equals(NODE_IDS.getFirst())) {
       return new NodeStatus(
-          reportedEpochs.getOrDefault(nodeId, image.epoch()), shards, sources, views, List.of());
+          reportedEpochs.getOrDefault(nodeId, image.epoch()), shards, sources, views, List.of(), 0);
     }
     for (int id : Objects.requireNonNullElse(request.sourceIds(), image.sources().keySet())) {
       SourceRows rows = sourceRows.getOrDefault(id, new SourceRows());
@@ -235,7 +235,7 @@ final class FakeHost implements CatalogHost {
       views.add(new NodeStatus.View(id, rowCount, rowCount * 50, freshRowCount));
     }
     return new NodeStatus(
-        image.epoch(), shards, sources, views, request.includeRoutes() ? routeUses : List.of());
+        image.epoch(), shards, sources, views, request.includeRoutes() ? routeUses : List.of(), 0);
   }
 
   @Override

@@ -199,11 +199,12 @@ public final class FakeStoreNode implements Connection {
                 2 * load.viewByteCount,
                 load.viewByteCount,
                 readKeyCounts.merge(roster.shardId(), readCount, Long::sum),
-                writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum)));
+                writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum),
+                0));
       }
     }
     reportedNanos = nowNanos;
-    return new NodeStatus(image.epoch(), shards, List.of(), List.of(), List.of());
+    return new NodeStatus(image.epoch(), shards, List.of(), List.of(), List.of(), 0);
   }
 
   @Override

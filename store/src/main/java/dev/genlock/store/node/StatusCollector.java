@@ -48,7 +48,8 @@ final class StatusCollector {
               state.getViewByteCount() + state.getSourceByteCount(),
               state.getViewByteCount(),
               state.getReadKeyCount(),
-              state.getWrittenRowCount()));
+              state.getWrittenRowCount(),
+              0));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.
         boolean inUse = isInUse(state.getShardId());
@@ -61,7 +62,12 @@ final class StatusCollector {
       }
     }
     return new NodeStatus(
-        image.epoch(), shards, List.copyOf(sources.values()), List.copyOf(views.values()), routes);
+        image.epoch(),
+        shards,
+        List.copyOf(sources.values()),
+        List.copyOf(views.values()),
+        routes,
+        0);
   }
 
   /** The idle shards of a reshard repeat the rows of the others. */

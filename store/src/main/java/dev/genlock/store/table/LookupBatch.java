@@ -37,16 +37,24 @@ public final class LookupBatch {
     }
   }
 
-  /** Returns false, and sets a lookup that finds nothing, if the table's version is too low. */
+  /**
+   * Returns false, and sets a lookup that finds nothing, if the table's version is too low or the
+   * table is being replaced.
+   */
   public boolean setLookup(
       int index, TableDirectory tables, int tableId, long minVersion, long hash) {
-    if (tables.getVersion(tableId) < Math.max(1, minVersion)) {
+    long[] entries = tables.getEntries();
+    long sequence = TableDirectory.getField(entries, tableId, TableDirectory.SEQUENCE_INDEX);
+    long version = TableDirectory.getField(entries, tableId, TableDirectory.VERSION_INDEX);
+    long seed = TableDirectory.getField(entries, tableId, TableDirectory.SEED_INDEX);
+    long root = TableDirectory.getField(entries, tableId, TableDirectory.ROOT_INDEX);
+    if (version < Math.max(1, minVersion)
+        || sequence != TableDirectory.getField(entries, tableId, TableDirectory.SEQUENCE_INDEX)) {
       clearLookup(index);
       return false;
     }
-    positions[index] =
-        RowTable.computePosition(tables.getField(tableId, TableDirectory.SEED_INDEX), hash);
-    segments[index] = tables.getField(tableId, TableDirectory.ROOT_INDEX);
+    positions[index] = RowTable.computePosition(seed, hash);
+    segments[index] = root;
     return true;
   }
 

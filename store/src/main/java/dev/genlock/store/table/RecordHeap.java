@@ -38,6 +38,7 @@ final class RecordHeap {
   private int blockCount;
   private long blockBytes;
   private long freeBytes;
+  private long liveBytes;
   private long nextOffset;
   private long endOffset;
 
@@ -47,6 +48,7 @@ final class RecordHeap {
 
   long allocateRecord(int size) {
     int roundedSize = roundSize(size);
+    liveBytes += roundedSize;
     int sizeClass = getSizeClass(roundedSize);
     long[] stack = sizeClass < freeStacksByClass.length ? freeStacksByClass[sizeClass] : null;
     if (stack != null && stack[COUNT_INDEX] > 0) {
@@ -65,6 +67,12 @@ final class RecordHeap {
     long record = nextOffset;
     nextOffset += roundedSize;
     return record;
+  }
+
+  /** Hands an unpublished record to deferred reclamation. */
+  void retireRecord(long record, int size) {
+    liveBytes -= roundSize(size);
+    memory.retireRecord(this, record, size);
   }
 
   /** Makes a record reusable. No reader may still be able to reach it. */
@@ -108,6 +116,11 @@ final class RecordHeap {
 
   long getFreeBytes() {
     return freeBytes;
+  }
+
+  /** Returns the size of the records that have not been retired. */
+  long getLiveBytes() {
+    return liveBytes;
   }
 
   private void addBlock(int recordSize) {

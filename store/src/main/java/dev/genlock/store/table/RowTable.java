@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * is linearizable. The price is two dependent cache misses per lookup, which a caller overlaps with
  * a {@link RowPrefetcher}.
  *
- * <p>{@link #copyRow}, {@link #contains}, the touch methods and {@link #isDropped} may be called
- * from any thread between {@link TableMemory.Reader#enter} and {@link TableMemory.Reader#exit}. The
- * rest is for the owner thread. {@code hash} must be the same in every call for one key.
+ * <p>{@link #copyRow}, {@link #contains} and {@link #isDropped} may be called from any thread
+ * between {@link TableMemory.Reader#enter} and {@link TableMemory.Reader#exit}. The rest is for the
+ * owner thread. {@code hash} must be the same in every call for one key.
  */
 public final class RowTable {
   public static final long SCAN_END = -1;
@@ -43,6 +43,7 @@ public final class RowTable {
 
   private int compactionPosition;
   private boolean compactionScheduled;
+  private boolean hasRemovedDuringCompaction;
   private long rowCount;
   private long byteCount;
   private volatile boolean dropped;
@@ -74,8 +75,7 @@ public final class RowTable {
       throw new IllegalStateException("the table is dropped");
     }
     int position = computePosition(hash);
-    RecordHeap target =
-        drainingHeap != null && position >= compactionPosition ? drainingHeap : heap;
+    RecordHeap target = selectHeap(position);
     long record = target.allocateRecord(Records.HEADER_SIZE + keyLength + rowLength);
     Records.writeRecord(record, key, keyOffset, keyLength, row, rowOffset, rowLength);
     long replaced = index.putRecord(position, key, keyOffset, keyLength, record);
@@ -85,19 +85,50 @@ public final class RowTable {
       return;
     }
     int header = Records.readHeader(replaced);
-    memory.retireRecord(target, replaced, Records.getSize(header));
+    target.retireRecord(replaced, Records.getSize(header));
     if (rowLength == Records.getRowLength(header)) {
       // Writing no field keeps this object's cache line valid for the readers.
       return;
     }
     byteCount += rowLength - Records.getRowLength(header);
+    // Free records pile up when rows move to other size classes.
+    if (heap.getFreeBytes() > Math.max(MIN_FREE_BYTES_TO_COMPACT, heap.getBlockBytes() / 3)) {
+      scheduleCompaction();
+    }
+  }
+
+  /** Removes the key's row, and returns whether there was one. */
+  public boolean remove(long hash, byte[] key, int keyOffset, int keyLength) {
+    Objects.checkFromIndexSize(keyOffset, keyLength, key.length);
+    int position = computePosition(hash);
+    long record = index.removeRecord(position, key, keyOffset, keyLength);
+    if (record == 0) {
+      return false;
+    }
+    int size = Records.getSize(Records.readHeader(record));
+    selectHeap(position).retireRecord(record, size);
+    hasRemovedDuringCompaction = true;
+    rowCount--;
+    byteCount -= size - Records.HEADER_SIZE;
+    if (isHeapSparse()) {
+      scheduleCompaction();
+    }
+    return true;
+  }
+
+  private RecordHeap selectHeap(int position) {
+    return drainingHeap != null && position >= compactionPosition ? drainingHeap : heap;
+  }
+
+  /** Returns whether removals have left most of the heap unused. Less is kept for new rows. */
+  private boolean isHeapSparse() {
+    return heap.getBlockBytes() > 2 * heap.getLiveBytes() + MIN_FREE_BYTES_TO_COMPACT;
+  }
+
+  private void scheduleCompaction() {
     if (!compactionScheduled) {
-      // Free records pile up only when rows move to other size classes.
-      compactionScheduled =
-          heap.getFreeBytes() > Math.max(MIN_FREE_BYTES_TO_COMPACT, heap.getBlockBytes() / 3);
-      if (compactionScheduled) {
-        memory.scheduleCompaction(this);
-      }
+      compactionScheduled = true;
+      memory.scheduleCompaction(this);
     }
   }
 
@@ -147,8 +178,8 @@ public final class RowTable {
 
   /**
    * Adds the next rows to {@code output}: at least one, if any is left, and then until their keys
-   * and rows reach {@code maxBytes}. A scan visits every key that was present at its start exactly
-   * once, with its current row, whatever is written between calls.
+   * and rows reach {@code maxBytes}. A scan visits every key that is present throughout exactly
+   * once, and any other key at most once, with its current row, whatever is written between calls.
    *
    * @param cursor 0, or the result of the previous call
    * @return the next cursor, or {@link #SCAN_END}
@@ -176,8 +207,9 @@ public final class RowTable {
       return;
     }
     Set<Long> chosenSlots = new HashSet<>();
+    long[] segments = index.listSegments();
     while (chosenSlots.size() < count) {
-      long slot = index.pickSlot(random);
+      long slot = SlotIndex.pickSlot(segments, random);
       if (chosenSlots.add(slot)) {
         scratch.copyRecord(slot, tableId, output);
       }
@@ -224,6 +256,7 @@ public final class RowTable {
       drainingHeap = heap;
       heap = new RecordHeap(memory);
       compactionPosition = 0;
+      hasRemovedDuringCompaction = false;
     }
     compactionPosition = visitSlots(compactionPosition, maxBytes, SCRATCH.get(), this::moveRecord);
     if (compactionPosition < SlotIndex.POSITION_LIMIT) {
@@ -231,6 +264,10 @@ public final class RowTable {
     }
     retireDrainingHeap();
     compactionScheduled = false;
+    // Rows may have been removed after they had moved.
+    if (isHeapSparse() && hasRemovedDuringCompaction) {
+      scheduleCompaction();
+    }
     return true;
   }
 
@@ -283,8 +320,12 @@ public final class RowTable {
   }
 
   /** Passes the root of the index to {@code listener} now, and whenever it changes. */
-  void setRootListener(LongConsumer listener) {
-    index.setRootListener(listener);
+  void addRootListener(LongConsumer listener) {
+    index.addRootListener(listener);
+  }
+
+  void removeRootListener(LongConsumer listener) {
+    index.removeRootListener(listener);
   }
 
   int computePosition(long hash) {

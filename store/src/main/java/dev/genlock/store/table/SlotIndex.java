@@ -4,8 +4,11 @@ import static dev.genlock.store.table.AddressSpace.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Maps keys to records by extendible hashing over linear-probing segments.
@@ -16,6 +19,11 @@ import java.util.random.RandomGenerator;
  * bits); growth therefore reads no record. A segment doubles up to 64 KiB, and then splits in two.
  * Either step builds new segments and publishes them before the next write, so a reader that is
  * still in the old segment sees a state that was current during its call.
+ *
+ * <p>A slot never moves within its segment, because a reader could miss it. A removal therefore
+ * leaves a marker that probes pass over and that an insertion reuses. Markers count towards a
+ * segment's load, and a full segment with many of them is rebuilt at the same size. Sparse segments
+ * merge or halve, also by rebuilding.
  *
  * <p>A segment is described by one long: its offset, the number of position bits that select it
  * (depth), and the logarithm of its slot count. The <em>root</em> of an index is 0 if it is empty,
@@ -33,14 +41,22 @@ final class SlotIndex {
   private static final int MIN_CAPACITY_BITS = BlockAllocator.MIN_ORDER - 3;
   private static final int WINDOW_BITS = 7;
   private static final int MAX_DEPTH = AddressSpace.PAGE_ORDER - 3;
+
+  /** The marker of a removed slot. No record has offset 0. */
+  private static final long REMOVED = -1L << RECORD_BITS;
+
+  private static final int MAX_PROBE_LENGTH_AFTER_SHRINKING = 32;
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
 
   private final TableMemory memory;
   private volatile long root;
-  private LongConsumer rootListener = _ -> {};
+  private final List<LongConsumer> rootListeners = new ArrayList<>(0);
 
-  /** The used slots of each segment, at the segment's first directory index. */
-  private int[] slotCounts = {0};
+  /** The keys of each segment, at the segment's first directory index. */
+  private int[] keyCounts = {0};
+
+  /** The {@link #REMOVED} slots of each segment, at the same index. */
+  private int[] markerCounts = {0};
 
   SlotIndex(TableMemory memory) {
     this.memory = memory;
@@ -58,9 +74,13 @@ final class SlotIndex {
     return root;
   }
 
-  void setRootListener(LongConsumer listener) {
-    rootListener = listener;
+  void addRootListener(LongConsumer listener) {
+    rootListeners.add(listener);
     listener.accept(root);
+  }
+
+  void removeRootListener(LongConsumer listener) {
+    rootListeners.remove(listener);
   }
 
   /** Returns the key's record, or 0. Any thread. */
@@ -74,9 +94,7 @@ final class SlotIndex {
     }
     for (int index = getHomeIndex(segment, position); ; index++) {
       long slot = readSlot(segment, index);
-      if (slot == 0
-          || (getPosition(slot) == position
-              && Records.hasKey(getRecord(slot), key, keyOffset, keyLength))) {
+      if (slot == 0 || hasKey(slot, position, key, keyOffset, keyLength)) {
         return getRecord(slot);
       }
     }
@@ -89,7 +107,7 @@ final class SlotIndex {
     }
     for (int index = getHomeIndex(segment, position); ; index++) {
       long slot = readSlot(segment, index);
-      if (slot == 0 || getPosition(slot) == position) {
+      if (slot == 0 || (getPosition(slot) == position && slot != REMOVED)) {
         return getRecord(slot);
       }
     }
@@ -98,22 +116,72 @@ final class SlotIndex {
   /** Publishes {@code record} under its key, and returns the record that it replaces, or 0. */
   long putRecord(int position, byte[] key, int keyOffset, int keyLength, long record) {
     long segment = findSegment(position);
-    while (segment == 0
-        || slotCounts[getFirstIndex(segment, position)] >= getCapacity(segment) * 13 / 16) {
+    while (segment == 0 || isFull(segment, position)) {
       growSegment(segment, position);
       segment = findSegment(position);
     }
+    int markerIndex = -1;
     for (int index = getHomeIndex(segment, position); ; index++) {
       long slot = readSlot(segment, index);
       if (slot == 0) {
-        slotCounts[getFirstIndex(segment, position)]++;
-      } else if (getPosition(slot) != position
-          || !Records.hasKey(getRecord(slot), key, keyOffset, keyLength)) {
+        keyCounts[getFirstIndex(segment, position)]++;
+        if (markerIndex >= 0) {
+          markerCounts[getFirstIndex(segment, position)]--;
+          index = markerIndex;
+        }
+      } else if (!hasKey(slot, position, key, keyOffset, keyLength)) {
+        if (slot == REMOVED && markerIndex < 0) {
+          markerIndex = index;
+        }
         continue;
       }
       writeSlot(segment, index, (long) position << RECORD_BITS | record >>> 3);
       return getRecord(slot);
     }
+  }
+
+  /** Unpublishes the key, and returns its record, or 0 if it was absent. */
+  long removeRecord(int position, byte[] key, int keyOffset, int keyLength) {
+    long segment = findSegment(position);
+    if (segment == 0) {
+      return 0;
+    }
+    for (int index = getHomeIndex(segment, position); ; index++) {
+      long slot = readSlot(segment, index);
+      if (slot == 0) {
+        return 0;
+      }
+      if (hasKey(slot, position, key, keyOffset, keyLength)) {
+        clearSlot(segment, position, index);
+        return getRecord(slot);
+      }
+    }
+  }
+
+  private void clearSlot(long segment, int position, int slotIndex) {
+    int firstIndex = getFirstIndex(segment, position);
+    writeSlot(segment, slotIndex, REMOVED);
+    markerCounts[firstIndex]++;
+    if (readSlot(segment, slotIndex + 1) == 0) {
+      // No probe has to pass the markers at the end of a run.
+      for (int index = slotIndex; readSlot(segment, index) == REMOVED; index--) {
+        writeSlot(segment, index, 0);
+        markerCounts[firstIndex]--;
+      }
+    }
+    // An attempt reads whole segments and can fail, so it is repeated when the keys have halved.
+    if (Integer.bitCount(--keyCounts[firstIndex]) <= 1) {
+      boolean hasShrunk;
+      do {
+        hasShrunk = shrinkSegment(position);
+      } while (hasShrunk);
+    }
+  }
+
+  private static boolean hasKey(long slot, int position, byte[] key, int keyOffset, int keyLength) {
+    return getPosition(slot) == position
+        && slot != REMOVED
+        && Records.hasKey(getRecord(slot), key, keyOffset, keyLength);
   }
 
   /** Points {@code slot}, which must be present, to a copy of its record. */
@@ -150,7 +218,9 @@ final class SlotIndex {
         if (index >= lastHomeIndex) {
           break;
         }
-      } else if (getPosition(slot) >= firstPosition && getPosition(slot) < endPosition) {
+      } else if (slot != REMOVED
+          && getPosition(slot) >= firstPosition
+          && getPosition(slot) < endPosition) {
         // An insertion sort, because the slots are nearly in order already.
         int target = slotCount++;
         for (; target > 0 && getPosition(slots[target - 1]) > getPosition(slot); target--) {
@@ -162,43 +232,55 @@ final class SlotIndex {
     return slotCount;
   }
 
-  /** Returns a uniformly chosen used slot. The index must not be empty. */
-  long pickSlot(RandomGenerator random) {
+  /** Returns the segments by ascending position. */
+  long[] listSegments() {
+    return IntStream.iterate(
+            0,
+            position -> root != 0 && position < POSITION_LIMIT,
+            position -> position + (POSITION_LIMIT >> getDepth(findSegment(position))))
+        .mapToLong(this::findSegment)
+        .toArray();
+  }
+
+  /** Returns the slot of a uniformly chosen key of {@code segments}, which must hold one. */
+  static long pickSlot(long[] segments, RandomGenerator random) {
     // Once there are several segments, all have the same capacity.
     while (true) {
-      int position = random.nextInt(POSITION_LIMIT);
-      long segment = findSegment(position);
-      if (getDirectoryIndex(root, position) == getFirstIndex(segment, position)) {
-        long slot = readSlot(segment, random.nextInt(getCapacity(segment)));
-        if (slot != 0) {
-          return slot;
-        }
+      long segment = segments[random.nextInt(segments.length)];
+      long slot = readSlot(segment, random.nextInt(getCapacity(segment)));
+      if (getRecord(slot) != 0) {
+        return slot;
       }
     }
   }
 
   /** Empties the index and hands its segments to deferred reclamation. */
   void retireSegments() {
-    long oldRoot = root;
-    publishRoot(0);
-    for (int position = 0; oldRoot != 0 && position < POSITION_LIMIT; ) {
-      long segment = findSegment(oldRoot, position);
+    long[] segments = listSegments();
+    publishOnlySegment(0, 0);
+    for (long segment : segments) {
       retireSegment(segment);
-      position += POSITION_LIMIT >> getDepth(segment);
     }
-    retireDirectory(oldRoot);
   }
 
+  private boolean isFull(long segment, int position) {
+    int firstIndex = getFirstIndex(segment, position);
+    return keyCounts[firstIndex] + markerCounts[firstIndex] >= getCapacity(segment) * 13 / 16;
+  }
+
+  /** Replaces a full segment by one without markers, by a larger one, or by two. */
   private void growSegment(long segment, int position) {
     if (segment == 0) {
       publishRoot(allocateSegment(0, MIN_CAPACITY_BITS));
       return;
     }
     int depth = getDepth(segment);
-    if (getCapacity(segment) < MAX_SEGMENT_SLOT_COUNT) {
-      long larger = allocateSegment(0, getCapacityBits(segment) + 1);
-      copySlots(segment, larger, larger);
-      publishRoot(larger);
+    int keyCount = keyCounts[getFirstIndex(segment, position)];
+    boolean needsMoreSlots = keyCount > getCapacity(segment) * 10 / 16;
+    if (!needsMoreSlots || getCapacity(segment) < MAX_SEGMENT_SLOT_COUNT) {
+      long rebuilt = allocateSegment(depth, getCapacityBits(segment) + (needsMoreSlots ? 1 : 0));
+      copySlots(segment, rebuilt, rebuilt, Integer.MAX_VALUE);
+      publishSegment(rebuilt, position, keyCount);
     } else {
       if (depth == MAX_DEPTH) {
         throw new IllegalStateException("too many keys have hashes near position " + position);
@@ -208,27 +290,95 @@ final class SlotIndex {
       }
       long lower = allocateSegment(depth + 1, getCapacityBits(segment));
       long upper = allocateSegment(depth + 1, getCapacityBits(segment));
-      int upperCount = copySlots(segment, lower, upper);
-      int firstIndex = getFirstIndex(segment, position);
-      int halfSpan = slotCounts.length >> (depth + 1);
-      slotCounts[firstIndex] -= upperCount;
-      slotCounts[firstIndex + halfSpan] = upperCount;
-      for (int index = 0; index < 2 * halfSpan; index++) {
-        SLOTS.setRelease(
-            MEMORY, getEntryOffset(root, firstIndex + index), index < halfSpan ? lower : upper);
-      }
+      int upperCount = copySlots(segment, lower, upper, Integer.MAX_VALUE);
+      int upperBit = POSITION_LIMIT >> (depth + 1);
+      publishSegment(lower, position & ~upperBit, keyCount - upperCount);
+      publishSegment(upper, position | upperBit, upperCount);
     }
     retireSegment(segment);
+  }
+
+  /** Merges a sparse segment with its sparse sibling, or halves the only one, if it can. */
+  private boolean shrinkSegment(int position) {
+    long segment = findSegment(position);
+    int depth = getDepth(segment);
+    int keyCount = keyCounts[getFirstIndex(segment, position)];
+    if (keyCount > getCapacity(segment) / 8) {
+      return false;
+    }
+    if (depth == 0) {
+      if (keyCount == 0) {
+        retireSegments();
+        return false;
+      }
+      return getCapacityBits(segment) > MIN_CAPACITY_BITS
+          && replaceSegments(
+              allocateSegment(0, getCapacityBits(segment) - 1), position, keyCount, segment);
+    }
+    int siblingPosition = position ^ (POSITION_LIMIT >> depth);
+    long sibling = findSegment(siblingPosition);
+    int siblingKeyCount = keyCounts[getFirstIndex(sibling, siblingPosition)];
+    return getDepth(sibling) == depth
+        && siblingKeyCount <= getCapacity(sibling) / 8
+        && replaceSegments(
+            allocateSegment(depth - 1, getCapacityBits(segment)),
+            position,
+            keyCount + siblingKeyCount,
+            segment,
+            sibling);
+  }
+
+  /**
+   * Moves the keys of {@code sources} to {@code target}, unless they would form long runs there, as
+   * they do when the others were removed in scan order.
+   */
+  private boolean replaceSegments(long target, int position, int keyCount, long... sources) {
+    for (long source : sources) {
+      if (copySlots(source, target, target, MAX_PROBE_LENGTH_AFTER_SHRINKING) < 0) {
+        retireSegment(target);
+        return false;
+      }
+    }
+    publishSegment(target, position, keyCount);
+    for (long source : sources) {
+      retireSegment(source);
+    }
+    return true;
+  }
+
+  /** Makes {@code segment}, which has no markers, serve its range around {@code position}. */
+  private void publishSegment(long segment, int position, int keyCount) {
+    if (getDepth(segment) == 0) {
+      publishOnlySegment(segment, keyCount);
+      return;
+    }
+    int firstIndex = getFirstIndex(segment, position);
+    keyCounts[firstIndex] = keyCount;
+    markerCounts[firstIndex] = 0;
+    for (int index = 0; index < keyCounts.length >> getDepth(segment); index++) {
+      SLOTS.setRelease(MEMORY, getEntryOffset(root, firstIndex + index), segment);
+    }
+  }
+
+  private void publishOnlySegment(long segment, int keyCount) {
+    long oldRoot = root;
+    keyCounts = new int[] {keyCount};
+    markerCounts = new int[1];
+    publishRoot(segment);
+    retireDirectory(oldRoot);
   }
 
   private void doubleDirectory() {
     long oldRoot = root;
     int depth = getDepth(oldRoot) + 1;
     long doubled = memory.allocateBlock(getDirectoryOrder(depth)) << 16 | depth << 8;
-    int[] counts = slotCounts;
-    slotCounts = new int[1 << depth];
-    for (int index = 0; index < slotCounts.length; index++) {
-      slotCounts[index] = counts[index / 2];
+    int[] oldKeyCounts = keyCounts;
+    int[] oldMarkerCounts = markerCounts;
+    keyCounts = new int[1 << depth];
+    markerCounts = new int[1 << depth];
+    for (int index = 0; index < keyCounts.length; index++) {
+      keyCounts[index] = oldKeyCounts[index / 2];
+      markerCounts[index] = oldMarkerCounts[index / 2];
       MEMORY.set(
           JAVA_LONG,
           getEntryOffset(doubled, index),
@@ -240,7 +390,7 @@ final class SlotIndex {
 
   private void publishRoot(long newRoot) {
     root = newRoot;
-    rootListener.accept(newRoot);
+    rootListeners.forEach(listener -> listener.accept(newRoot));
   }
 
   private void retireDirectory(long oldRoot) {
@@ -257,17 +407,24 @@ final class SlotIndex {
     return (directory >>> 16) + 8L * index;
   }
 
-  /** Distributes the slots by their next position bit, and returns how many went to upper. */
-  private static int copySlots(long source, long lower, long upper) {
+  /**
+   * Distributes the keys by their next position bit, and returns how many went to upper, or -1 as
+   * soon as one needs more than {@code maxProbeLength} probes.
+   */
+  private static int copySlots(long source, long lower, long upper, int maxProbeLength) {
     int upperCount = 0;
     for (int sourceIndex = 0; sourceIndex < getCapacity(source); sourceIndex++) {
       long slot = readSlot(source, sourceIndex);
-      if (slot != 0) {
+      if (getRecord(slot) != 0) {
         boolean isUpper = (slot << getDepth(source)) < 0;
         long target = isUpper ? upper : lower;
-        int index = getHomeIndex(target, getPosition(slot));
+        int homeIndex = getHomeIndex(target, getPosition(slot));
+        int index = homeIndex;
         while (readSlot(target, index) != 0) {
           index++;
+        }
+        if (index - homeIndex >= maxProbeLength) {
+          return -1;
         }
         writeSlot(target, index, slot);
         upperCount += isUpper ? 1 : 0;
@@ -302,7 +459,7 @@ final class SlotIndex {
   }
 
   private int getFirstIndex(long segment, int position) {
-    return getDirectoryIndex(root, position) & -(slotCounts.length >> getDepth(segment));
+    return getDirectoryIndex(root, position) & -(keyCounts.length >> getDepth(segment));
   }
 
   private static int getDepth(long segment) {

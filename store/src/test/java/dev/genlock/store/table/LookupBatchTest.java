@@ -84,15 +84,69 @@ class LookupBatchTest {
     reads.join();
   }
 
+  @Test
+  void replacedTableNoLongerAffectsItsEntry() {
+    RowTable replaced = memory.createTable(1);
+    tables.publish(TABLE_ID, replaced, VERSION);
+    tables.publish(TABLE_ID + 1, table, VERSION);
+    tables.publish(TABLE_ID, table, VERSION);
+    tables.remove(TABLE_ID + 1);
+    putValue(1, 1);
+
+    putValue(replaced, 2, 2);
+    assertThat(findValue(1, 1)).isEqualTo(1);
+    replaced.drop();
+    assertThat(findValue(1, 1)).isEqualTo(1);
+    assertThat(findValue(2, 2)).isEqualTo(-1);
+  }
+
+  @Test
+  void concurrentReaderNeverMixesTheSeedAndTheRootOfTwoTables() {
+    int keyCount = 100;
+    RowTable[] candidates = {table, memory.createTable(1), memory.createTable(2)};
+    for (int key = 0; key < keyCount; key++) {
+      for (RowTable candidate : candidates) {
+        putValue(candidate, key, key);
+      }
+    }
+    CompletableFuture<Void> reads =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int foundCount = 0; foundCount < 1_000_000; ) {
+                int key = foundCount % keyCount;
+                if (lookups.setLookup(0, tables, TABLE_ID, VERSION, key)) {
+                  if (copyValue(key) != key) {
+                    throw new AssertionError("key " + key + " is in every table, but was missed");
+                  }
+                  foundCount++;
+                }
+              }
+            },
+            task -> Thread.ofPlatform().daemon().start(task));
+
+    for (int step = 0; !reads.isDone(); step = (step + 1) % candidates.length) {
+      tables.publish(TABLE_ID, candidates[step], VERSION);
+    }
+    reads.join();
+  }
+
   private void putValue(long key, long hash) {
+    putValue(table, key, hash);
+  }
+
+  private static void putValue(RowTable table, long key, long hash) {
     byte[] bytes = encodeKey(key);
     table.put(hash, bytes, 0, bytes.length, bytes, 0, bytes.length);
   }
 
   /** Returns the key's row, which {@link #putValue} makes equal to the key, or -1. */
   private long findValue(long key, long hash) {
-    byte[] row = new byte[Long.BYTES];
     assertThat(lookups.setLookup(0, tables, TABLE_ID, VERSION, hash)).isTrue();
+    return copyValue(key);
+  }
+
+  private long copyValue(long key) {
+    byte[] row = new byte[Long.BYTES];
     lookups.findRecords(0, 1);
     int length = lookups.copyRow(0, encodeKey(key), 0, Long.BYTES, row, 0);
     return length < 0 ? -1 : LittleEndian.getLong(row, 0);

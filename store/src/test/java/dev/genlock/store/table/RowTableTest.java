@@ -232,6 +232,139 @@ class RowTableTest {
     }
   }
 
+  @Test
+  void matchesASetWhileItGrowsAndShrinks() {
+    Set<Long> expected = new HashSet<>();
+    for (int step = 0; step < 1_200_000; step++) {
+      long id = random.nextInt(40_000);
+      if (random.nextInt(100) < (step / 200_000 % 2 == 0 ? 80 : 2)) {
+        putRow(encodeKey(id), encodeRow(id, 16));
+        expected.add(id);
+      } else if (removeRow(id) != expected.remove(id)) {
+        throw new AssertionError("remove gave the wrong result for id " + id + " at step " + step);
+      }
+      if (step % 5000 == 0) {
+        memory.reclaim();
+      }
+      if (step % 100_000 == 0) {
+        RowBlockWriter block = new RowBlockWriter();
+        table.scan(0, Integer.MAX_VALUE, 9, block);
+        assertThat(decodeBlock(block).keySet()).isEqualTo(expected);
+        block.clear();
+        table.sample(random, 50, 9, block);
+        assertThat(expected.containsAll(decodeBlock(block).keySet())).isTrue();
+      }
+    }
+    assertThat(table.getRowCount()).isEqualTo(expected.size());
+    assertThat(table.getByteCount()).isEqualTo(24L * expected.size());
+  }
+
+  @Test
+  void memoryStaysFlatWhileNewKeysReplaceOldOnes() {
+    int liveCount = 20_000;
+    fillTable(liveCount, 64);
+    long earlyBytes = 0;
+    for (int id = liveCount; id < 100 * liveCount; id++) {
+      putRow(encodeKey(id), encodeRow(0, 64));
+      removeRow(id - liveCount);
+      if (id % 1000 == 0) {
+        memory.reclaim();
+        if (id <= 10 * liveCount) {
+          earlyBytes = Math.max(earlyBytes, memory.getUsedBytes());
+        }
+      }
+    }
+    reclaimAll();
+    assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(earlyBytes * 11 / 10);
+    assertThat(earlyBytes).isLessThan(2 * table.getByteCount());
+  }
+
+  @Test
+  void shrinkingTableReturnsItsRecordsAndItsIndex() {
+    fillTable(300_000, 64);
+    for (int id = 3000; id < 300_000; id++) {
+      removeRow(id);
+    }
+    reclaimAll();
+    assertThat(memory.getUsedBytes()).isLessThan(3 * table.getByteCount());
+    for (int id = 0; id < 3000; id++) {
+      assertThat(removeRow(id)).isTrue();
+    }
+    reclaimAll();
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void scanVisitsEachRemainingKeyOnceWhileSegmentsMerge() {
+    int keyCount = 100_000;
+    fillTable(keyCount, 16);
+    List<Long> visitedIds = new ArrayList<>();
+    long nextId = 2000;
+    for (long cursor = 0; cursor != RowTable.SCAN_END; ) {
+      RowBlockWriter block = new RowBlockWriter();
+      cursor = table.scan(cursor, 2000, 9, block);
+      visitedIds.addAll(decodeBlock(block).keySet());
+      for (int step = 0; step < 1500 && nextId < keyCount; step++) {
+        removeRow(nextId++);
+      }
+      memory.reclaim();
+    }
+    assertThat(nextId).isEqualTo(keyCount);
+    assertThat(visitedIds).doesNotHaveDuplicates().filteredOn(id -> id < 2000).hasSize(2000);
+  }
+
+  @Test
+  void scanThatRemovesItsRowsEmptiesTheTable() {
+    fillTable(100_000, 16);
+    for (long cursor = 0; cursor != RowTable.SCAN_END; ) {
+      RowBlockWriter block = new RowBlockWriter();
+      cursor = table.scan(cursor, 20_000, 9, block);
+      decodeBlock(block).keySet().forEach(this::removeRow);
+      memory.reclaim();
+    }
+    reclaimAll();
+    assertThat(table.getRowCount()).isZero();
+    assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(64 << 10);
+  }
+
+  @Test
+  void readersMissNoRowWhileOtherKeysComeAndGo() throws Exception {
+    int keyCount = 500;
+    fillTable(keyCount, 8);
+    AtomicLongArray seenVersions = new AtomicLongArray(keyCount);
+    AtomicBoolean writing = new AtomicBoolean(true);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      SplittableRandom readerRandom = random.split();
+      Future<?> result = executor.submit(() -> checkReads(readerRandom, seenVersions, writing));
+      try {
+        for (int round = 0; round < 30; round++) {
+          int firstId = keyCount + round * 50_000;
+          int liveCount = 1 + random.nextInt(30_000);
+          for (int step = 0; step < 50_000 + liveCount; step++) {
+            if (step < 50_000) {
+              putRow(encodeKey(firstId + step), encodeRow(1, 8));
+            }
+            if (step >= liveCount) {
+              removeRow(firstId + step - liveCount);
+            }
+            if (step % 100 == 0) {
+              memory.reclaim();
+            }
+          }
+        }
+      } finally {
+        writing.set(false);
+      }
+      result.get();
+    }
+    assertThat(table.getRowCount()).isEqualTo(keyCount);
+  }
+
+  private boolean removeRow(long id) {
+    byte[] key = encodeKey(id);
+    return table.remove(computeHash(key), key, 0, key.length);
+  }
+
   private void checkReads(
       SplittableRandom readerRandom, AtomicLongArray seenVersions, AtomicBoolean writing) {
     TableMemory.Reader reader = memory.registerReader();
