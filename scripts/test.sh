@@ -43,6 +43,7 @@ run_python_checks() {
 }
 
 [[ $part == java ]] || check_python_tools
+[[ $part == java ]] || "$python" tools/check-mutations --patterns-only
 # Independent modules are built and tested together, one for each 8 cores.
 [[ $part == python ]] || ./mvnw -B -T 0.125C verify
 [[ $part == java ]] || run_python_checks
