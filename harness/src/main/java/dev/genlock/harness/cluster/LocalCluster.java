@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,9 +143,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Creates the credentials of a secure cluster, unless they exist. Starting it does so too. */
   public void createCredentials() {
     if (options.secure() && !Files.exists(getAuthority().directory())) {
-      Authority.create(
-          getAuthority().directory(),
-          nodes.stream().map(node -> node.getAddress().host()).toList());
+      // The rename keeps an interrupted creation from counting as complete.
+      Path temporaryDirectory = directory.resolve("credentials.tmp");
+      try {
+        Directories.deleteContents(Files.createDirectories(temporaryDirectory));
+        Authority.create(
+            temporaryDirectory, nodes.stream().map(node -> node.getAddress().host()).toList());
+        Files.move(temporaryDirectory, getAuthority().directory(), StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException error) {
+        throw GenlockException.invalidArgument("cannot write to " + directory + ": " + error);
+      }
     }
   }
 

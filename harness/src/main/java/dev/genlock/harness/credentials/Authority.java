@@ -141,8 +141,10 @@ public record Authority(Path directory) {
     }
     KeyPair keys = generateCertificateKeys();
     writePrivateKey(getCaKeyFile(), keys.getPrivate());
-    Files.writeString(getCaFile(), Certificates.createAuthority(keys));
-    Files.copy(getCaFile(), getNodeDirectory().resolve(NodeCredentials.CA_FILE));
+    String certificate = Certificates.createAuthority(keys);
+    for (Path file : List.of(getCaFile(), getNodeDirectory().resolve(NodeCredentials.CA_FILE))) {
+      Files.writeString(file, certificate, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    }
     createNodeCertificate(hosts);
     createTokenKey("");
     writePrivateFile(getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE), "");

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,16 @@ final class DirectorySync {
     force(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     force(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** Returns the entries of {@code directory} by name, or none if it is no directory. */
+  static List<Path> listDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.sorted().toList();
+    }
   }
 
   synchronized void syncIfChanged() {

@@ -16,6 +16,14 @@ public final class DiskFailures {
     return streamCauses(failure).anyMatch(cause -> hasText(cause, "No space left on device"));
   }
 
+  /** Returns whether the device failed a write or a sync. Java reports EIO only by its text. */
+  public static boolean isFailedWrite(Throwable failure) {
+    return streamCauses(failure)
+        .anyMatch(
+            cause ->
+                cause instanceof UnsavedMetadataException || hasText(cause, "Input/output error"));
+  }
+
   /**
    * Returns whether the node's files are damaged. Ratis has no exception class for that, so this
    * matches the messages with which it fails to parse its log and its term file.

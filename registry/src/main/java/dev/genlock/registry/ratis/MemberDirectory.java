@@ -31,7 +31,6 @@ final class MemberDirectory {
   private static final byte CHECKSUM_MARKER = 2;
 
   private static final String QUARANTINE_PREFIX = "quarantine-";
-  private static final String CONFIGURATION_FILE = "raft-meta.conf";
   private static final String IDENTITY_FILE = "identity";
   private static final String STORAGE_DIRECTORY = "raft";
 
@@ -54,6 +53,7 @@ final class MemberDirectory {
    */
   static MemberDirectory open(Path directory, Address address, int consensusPort, boolean mayFormat)
       throws IOException {
+    finishInterruptedQuarantine(directory);
     Path identityFile = directory.resolve(IDENTITY_FILE);
     if (!Files.exists(identityFile)) {
       if (!(mayFormat || hasQuarantine(directory))
@@ -88,7 +88,7 @@ final class MemberDirectory {
           "the log %s is missing; empty %s and start with --format to rejoin under a new id"
               .formatted(opened.getGroupDirectory(), directory));
     }
-    checkConfiguration(opened.getGroupDirectory().resolve("current").resolve(CONFIGURATION_FILE));
+    checkConfiguration(opened.getGroupFiles().getVotersFile());
     return opened;
   }
 
@@ -151,11 +151,30 @@ final class MemberDirectory {
 
   /** Moves the data of a directory that is not open aside. It is never deleted automatically. */
   static Path quarantine(Path directory) throws IOException {
-    int number = 1;
-    while (Files.exists(directory.resolve(QUARANTINE_PREFIX + number))) {
-      number++;
+    Path target = directory.resolve(QUARANTINE_PREFIX + (countQuarantines(directory) + 1));
+    moveData(directory, Files.createDirectory(target));
+    return target;
+  }
+
+  /** The identity is moved last, so without it and with the log a quarantine is incomplete. */
+  private static void finishInterruptedQuarantine(Path directory) throws IOException {
+    Path target = directory.resolve(QUARANTINE_PREFIX + countQuarantines(directory));
+    if (Files.exists(target.resolve(STORAGE_DIRECTORY))
+        && !Files.exists(target.resolve(IDENTITY_FILE))
+        && !Files.exists(directory.resolve(STORAGE_DIRECTORY))) {
+      moveData(directory, target);
     }
-    Path target = Files.createDirectory(directory.resolve(QUARANTINE_PREFIX + number));
+  }
+
+  private static int countQuarantines(Path directory) {
+    int count = 0;
+    while (Files.exists(directory.resolve(QUARANTINE_PREFIX + (count + 1)))) {
+      count++;
+    }
+    return count;
+  }
+
+  private static void moveData(Path directory, Path target) throws IOException {
     for (String name : List.of(STORAGE_DIRECTORY, IDENTITY_FILE)) {
       if (Files.exists(directory.resolve(name))) {
         Files.move(directory.resolve(name), target.resolve(name));
@@ -163,7 +182,6 @@ final class MemberDirectory {
     }
     DirectorySync.force(target);
     DirectorySync.force(directory);
-    return target;
   }
 
   private static boolean hasQuarantine(Path directory) {
@@ -193,6 +211,10 @@ final class MemberDirectory {
 
   Path getStorageDirectory() {
     return directory.resolve(STORAGE_DIRECTORY);
+  }
+
+  GroupFiles getGroupFiles() {
+    return new GroupFiles(getGroupDirectory());
   }
 
   Path getGroupDirectory() {

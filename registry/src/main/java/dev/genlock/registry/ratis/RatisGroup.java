@@ -75,7 +75,9 @@ final class RatisGroup implements AutoCloseable {
             .build();
     try {
       server.start();
-      return new RatisGroup(server, server.getDivision(directory.getGroupId()));
+      RaftServer.Division division = server.getDivision(directory.getGroupId());
+      guard.storage().monitorTerm(division);
+      return new RatisGroup(server, division);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;

@@ -64,6 +64,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   private final RestartGate gate = new RestartGate();
   private final long startNanos;
   private volatile @Nullable RatisGroup group;
+  private volatile @Nullable GroupStorage storage;
   private volatile @Nullable Thread startThread;
   private volatile boolean closed;
   private boolean confirmedAsVoter;
@@ -188,9 +189,11 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    RatisGroup running = group;
-    if (running != null) {
-      running.close();
+    try (var _ = storage) {
+      RatisGroup running = group;
+      if (running != null) {
+        running.close();
+      }
     }
   }
 
@@ -323,13 +326,13 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
             if (directory.getFounders().isEmpty()) {
               directory.joinGroup(founders);
             }
-            DirectorySync sync =
-                new DirectorySync(directory.getGroupDirectory().resolve("current"));
+            GroupStorage opened = GroupStorage.open(directory.getGroupFiles(), onFatalError);
+            storage = opened;
             group =
                 RatisGroup.start(
                     directory,
-                    new RpcGuard(directory.getMember().getPeerId(), gate, sync),
-                    new RatisStateMachine(loop, listener, sync, onFatalError),
+                    new RpcGuard(directory.getMember().getPeerId(), gate, opened),
+                    new RatisStateMachine(loop, listener, opened, onFatalError),
                     settings.snapshotInterval(),
                     settings.credentials());
           } catch (IOException | RuntimeException e) {

@@ -12,6 +12,10 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis settings that differ from its defaults, each with its reason. */
 final class RatisProperties {
+  /** The limit on an entry with the fields that Ratis adds. */
+  static final SizeInBytes MAX_RECORD_SIZE =
+      SizeInBytes.valueOf(ConsensusLog.MAX_ENTRY_BYTES + 4096);
+
   private RatisProperties() {}
 
   static RaftProperties create(Member member, Path storageDirectory, int snapshotInterval) {
@@ -36,10 +40,9 @@ final class RatisProperties {
 
     // A metadata entry after each commit would double the disk flushes.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-    long entryLimit = ConsensusLog.MAX_ENTRY_BYTES + 4096;
-    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
-        properties, SizeInBytes.valueOf(entryLimit));
-    RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(entryLimit + 4096));
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_RECORD_SIZE);
+    RaftServerConfigKeys.Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(MAX_RECORD_SIZE.getSize() + 4096));
     // Only closed segments are purged, so their size follows the snapshot interval.
     SizeInBytes segmentSize = SizeInBytes.valueOf(snapshotInterval * 64L);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segmentSize);

@@ -3,7 +3,6 @@ package dev.genlock.registry.ratis;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.consensus.LogListener;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -18,6 +17,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -51,17 +52,17 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Map<RaftPeerId, Long> warnedNanos = new ConcurrentHashMap<>();
   private final EventLoop loop;
   private final LogListener listener;
-  private final DirectorySync logSync;
+  private final GroupStorage groupStorage;
   private final Consumer<Throwable> onFatalError;
 
   RatisStateMachine(
       EventLoop loop,
       LogListener listener,
-      DirectorySync logSync,
+      GroupStorage groupStorage,
       Consumer<Throwable> onFatalError) {
     this.loop = loop;
     this.listener = listener;
-    this.logSync = logSync;
+    this.groupStorage = groupStorage;
     this.onFatalError = onFatalError;
   }
 
@@ -69,21 +70,17 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
-    rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
+    rewriteDigests();
     storage.init(raftStorage);
     DirectorySync.force(raftStorage.getStorageDir().getRoot().toPath());
     reinitialize();
   }
 
   /** Ratis ignores a snapshot whose digest file is damaged. A snapshot has its own checksum. */
-  private static void rewriteDigests(Path directory) throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(Files.createDirectories(directory))) {
-      for (Path file : files) {
-        if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches()) {
-          MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
-        }
-      }
+  private void rewriteDigests() throws IOException {
+    Files.createDirectories(groupStorage.getFiles().getSnapshotDirectory());
+    for (GroupFiles.Snapshot snapshot : groupStorage.getFiles().listSnapshots()) {
+      MD5FileUtil.computeAndSaveMd5ForFile(snapshot.path().toFile());
     }
   }
 
@@ -100,10 +97,7 @@ final class RatisStateMachine extends BaseStateMachine {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
       Path file = snapshot.getFile().getPath();
-      // Ratis flushes neither an installed snapshot nor the rename of its directory.
-      DirectorySync.force(file);
-      DirectorySync.force(file.resolveSibling("."));
-      DirectorySync.force(file.resolveSibling(".."));
+      groupStorage.syncGroupDirectory();
       byte[] state = Checksums.removeChecksum(Files.readAllBytes(file), file);
       runOnLoop(Executors.callable(() -> listener.restoreSnapshot(state)));
       setLastAppliedTermIndex(snapshot.getTermIndex());
@@ -129,6 +123,18 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+    groupStorage.checkVotersSaved(index);
+  }
+
+  /** Ratis calls this before it removes the entries from {@code index} on from the files. */
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    groupStorage.recordTruncation(index);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public StateMachineStorage getStateMachineStorage() {
     return storage;
   }
@@ -138,7 +144,10 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
     // The leader counts its own copy, which may be the first entry of a new segment file.
-    logSync.syncIfChanged();
+    groupStorage.syncLogDirectory();
+    if (transaction.getServerRole() == RaftPeerRole.LEADER) {
+      groupStorage.recordAcknowledged(entry.getIndex());
+    }
     loop.execute(
         () -> {
           try {
@@ -168,7 +177,7 @@ final class RatisStateMachine extends BaseStateMachine {
       throw e;
     }
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), applied));
-    logSync.syncIfChanged();
+    groupStorage.syncLogDirectory();
     return applied.getIndex();
   }
 

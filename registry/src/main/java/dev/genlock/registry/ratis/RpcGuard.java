@@ -2,11 +2,13 @@ package dev.genlock.registry.ratis;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -15,15 +17,17 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * The checks around each vote and append that this node takes part in: the request must name this
- * node's disk, the {@link RestartGate} must permit it, and the Raft metadata must be durable before
- * any message reveals it.
+ * node's disk, the {@link RestartGate} must permit it, and the Raft metadata and the log's bounds
+ * must be written before any message reveals them.
  */
-record RpcGuard(RaftPeerId ownId, RestartGate gate, DirectorySync metadataSync) {
+record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
   RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
       throws IOException {
     checkRecipient(request.getServerRequest());
@@ -31,7 +35,7 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, DirectorySync metadataSync) 
       return createVoteRefusal(request);
     }
     RequestVoteReplyProto reply = server.requestVote(request);
-    metadataSync.syncIfChanged();
+    storage.syncLogDirectory();
     return reply;
   }
 
@@ -41,7 +45,7 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, DirectorySync metadataSync) 
     if (!permitsVote(request)) {
       return createVoteRefusal(request);
     }
-    metadataSync.syncIfChanged();
+    storage.syncLogDirectory();
     try {
       return services.requestVote(request);
     } catch (StatusRuntimeException e) {
@@ -72,7 +76,24 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, DirectorySync metadataSync) 
     // The reply to a heartbeat acknowledges no entry.
     return request.getEntriesCount() == 0
         ? reply
-        : reply.whenComplete((_, _) -> metadataSync.syncIfChanged());
+        : reply.thenApply(result -> recordAppend(server, request, result));
+  }
+
+  private AppendEntriesReplyProto recordAppend(
+      RaftServer server, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+    storage.syncLogDirectory();
+    if (reply.getServerReply().getSuccess()) {
+      try {
+        storage.recordAppended(
+            server
+                .getDivision(ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
+                .getRaftLog(),
+            TermIndex.valueOf(request.getEntriesList().getLast()));
+      } catch (IOException e) {
+        throw new CompletionException(e);
+      }
+    }
+    return reply;
   }
 
   InstallSnapshotReplyProto receiveSnapshot(RaftServer server, InstallSnapshotRequestProto request)
@@ -81,9 +102,34 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, DirectorySync metadataSync) 
     if (request.getLeaderTerm() < gate.getFloor().currentTerm()) {
       throw new IOException("snapshot from term " + request.getLeaderTerm() + ", which has ended");
     }
-    InstallSnapshotReplyProto reply = server.installSnapshot(request);
-    metadataSync.syncIfChanged();
+    InstallSnapshotReplyProto reply =
+        request.getSnapshotChunk().getDone()
+            ? installLastChunk(server, request)
+            : server.installSnapshot(request);
+    storage.syncLogDirectory();
     return reply;
+  }
+
+  /**
+   * With the last chunk Ratis deletes the old snapshot and the log, and does not sync the new
+   * snapshot first. So it gets the data and the end mark as two requests, with a sync between them.
+   */
+  private InstallSnapshotReplyProto installLastChunk(
+      RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+    InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
+    InstallSnapshotReplyProto reply =
+        server.installSnapshot(
+            request.toBuilder().setSnapshotChunk(chunk.toBuilder().setDone(false)).build());
+    if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+      return reply;
+    }
+    storage.syncReceivedSnapshot();
+    InstallSnapshotRequestProto end =
+        request.toBuilder()
+            .setSnapshotChunk(
+                chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1))
+            .build();
+    return server.installSnapshot(end).toBuilder().setRequestIndex(chunk.getRequestIndex()).build();
   }
 
   private boolean permitsVote(RequestVoteRequestProto request) {

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A registry process. After a disk failure it stops its server, reports the cause, and starts a new
- * one: once there is space if the disk was full, or with a new id if the data is damaged and other
- * voters hold a copy. Any other failure ends it.
+ * one: at once after a failed write or sync, once there is space if the disk was full, or with a
+ * new id if the data is damaged and other voters hold a copy. Any other failure ends it.
  */
 public final class RegistrySupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RegistrySupervisor.class);
@@ -90,6 +90,11 @@ public final class RegistrySupervisor implements AutoCloseable {
           "stopped serving: {} is full; waiting until it has {} MiB free",
           directory,
           MIN_FREE_DISK_BYTES >> 20);
+    } else if (DiskFailures.isFailedWrite(failure)) {
+      LOG.error(
+          "stopped serving: cannot write to {}: {}",
+          directory,
+          DiskFailures.describeCause(failure));
     } else {
       throw failure;
     }

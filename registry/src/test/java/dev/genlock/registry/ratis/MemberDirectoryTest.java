@@ -61,6 +61,26 @@ class MemberDirectoryTest {
         .hasMessageContaining("identity is missing");
   }
 
+  @Test
+  void formatsAgainAfterTheFirstIdentityWasTorn() throws IOException {
+    Files.write(directory.resolve("identity.tmp"), new byte[] {2, 7});
+
+    Member member = MemberDirectory.open(directory, ADDRESS, 7001, true).getMember();
+
+    assertThat(MemberDirectory.open(directory, ADDRESS, 7001, false).getMember()).isEqualTo(member);
+  }
+
+  @Test
+  void finishesAnInterruptedQuarantine() throws IOException {
+    Path quarantine = Files.createDirectory(directory.resolve("quarantine-1"));
+    Files.move(joinGroup().getStorageDirectory(), quarantine.resolve("raft"));
+
+    MemberDirectory reopened = MemberDirectory.open(directory, ADDRESS, 7001, false);
+
+    assertThat(reopened.isNewlyFormatted()).isTrue();
+    assertThat(quarantine.resolve("identity")).exists();
+  }
+
   private MemberDirectory joinGroup() throws IOException {
     MemberDirectory opened = MemberDirectory.open(directory, ADDRESS, 7001, true);
     opened.joinGroup(List.of(opened.getMember()));

@@ -394,7 +394,8 @@ class RatisLogTest {
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {
-    for (Path path : findFiles(source, "(?!in_use.lock).*")) {
+    // The member is running, so its bounds must be copied before its log, which only grows.
+    for (Path path : findFiles(source, "(?!in_use.lock).*").stream().sorted().toList()) {
       Files.copy(path, target.resolve(source.relativize(path)));
     }
   }

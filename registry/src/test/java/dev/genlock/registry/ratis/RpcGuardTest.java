@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.image.Address;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +30,7 @@ class RpcGuardTest {
 
   private final RestartGate gate = new RestartGate();
   private final List<Long> syncCountsAtCalls = new ArrayList<>();
-  private DirectorySync sync;
+  private GroupStorage storage;
   private RpcGuard guard;
 
   /** A server that records its calls, and agrees to everything. */
@@ -38,7 +40,7 @@ class RpcGuardTest {
               RaftServer.class.getClassLoader(),
               new Class<?>[] {RaftServer.class},
               (_, method, _) -> {
-                syncCountsAtCalls.add(sync.getSyncCount());
+                syncCountsAtCalls.add(storage.getDirectorySyncCount());
                 return method.getName().equals("requestVote")
                     ? RequestVoteReplyProto.getDefaultInstance()
                     : CompletableFuture.completedFuture(
@@ -46,9 +48,16 @@ class RpcGuardTest {
               });
 
   @BeforeEach
-  void createGuard(@TempDir Path directory) {
-    sync = new DirectorySync(directory);
-    guard = new RpcGuard(OWN_ID, gate, sync);
+  void createGuard(@TempDir Path directory) throws IOException {
+    GroupFiles files = new GroupFiles(directory);
+    Files.createDirectory(files.getLogDirectory());
+    storage = GroupStorage.open(files, _ -> {});
+    guard = new RpcGuard(OWN_ID, gate, storage);
+  }
+
+  @AfterEach
+  void closeStorage() {
+    storage.close();
   }
 
   @Test
@@ -59,7 +68,7 @@ class RpcGuardTest {
     guard.receiveAppend(server, createAppend(OWN_ID, 1)).join();
 
     assertThat(syncCountsAtCalls).containsExactly(0L, 1L);
-    assertThat(sync.getSyncCount()).isEqualTo(2);
+    assertThat(storage.getDirectorySyncCount()).isEqualTo(2);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.genlock.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.genlock.protocol.process.LogBounds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ final class DataDirectory {
   static final String NAME = "data";
 
   private static final int FORMAT_VERSION = 1;
+  private static final String BOUNDS_FILE = "bounds";
   private static final String SEGMENT_SUFFIX = ".log";
   private static final String SPARE_SUFFIX = ".spare";
   private static final String CHECKPOINT_SUFFIX = ".checkpoint";
@@ -46,7 +48,8 @@ final class DataDirectory {
       DataDirectory created =
           new DataDirectory(parent.resolve(NAME + ".new"), UUID.randomUUID().toString(), null);
       DurableFiles.createDirectories(created.path);
-      LogBounds.createFile(created);
+      DurableFiles.replaceFile(
+          created.path.resolve(BOUNDS_FILE), LogBounds.encodeFile(created.getSalt(), 0, 0));
       created.saveClusterId(null);
       DurableFiles.renamePath(created.path, path);
     }
@@ -63,6 +66,19 @@ final class DataDirectory {
               .formatted(identity.group(2), FORMAT_VERSION));
     }
     return new DataDirectory(path, fields.group(1), fields.group(2));
+  }
+
+  LogBounds openBounds() {
+    Path file = path.resolve(BOUNDS_FILE);
+    try {
+      return LogBounds.open(file, getSalt(), e -> DiskException.forIoError(file, e))
+          .orElseThrow(
+              () ->
+                  DiskException.forCorruption(
+                      file, "its size is wrong or no copy matches its checksum"));
+    } catch (IOException e) {
+      throw DiskException.forIoError(file, e);
+    }
   }
 
   Path getPath() {

@@ -1,5 +1,6 @@
 package dev.genlock.store.disk;
 
+import dev.genlock.protocol.process.LogBounds;
 import dev.genlock.protocol.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class DiskStorage implements ShardDisk, AutoCloseable {
   private static final long SEGMENT_WEIGHT = 64 << 20;
   private static final long MIN_LOG_WEIGHT = 256 << 20;
-  private static final long BOUNDS_SYNC_INTERVAL_MILLIS = 100;
   private static final int MAX_ENTRIES_PER_READ = 16_384;
 
   private final DirectoryLock lock;
@@ -103,7 +103,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     LogBounds bounds = null;
     try {
       DataDirectory data = DataDirectory.open(directory);
-      bounds = new LogBounds(data);
+      bounds = data.openBounds();
       return new DiskStorage(lock, data, bounds, loop, onFailure, segmentWeight, minLogWeight);
     } catch (RuntimeException e) {
       if (bounds != null) {
@@ -165,7 +165,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     recovered = true;
     log.start();
     boundsThread.scheduleWithFixedDelay(
-        guardTask(bounds::sync), 0, BOUNDS_SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        guardTask(bounds::sync), 0, LogBounds.SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     startSegment();
   }
 

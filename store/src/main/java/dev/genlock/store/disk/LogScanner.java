@@ -2,17 +2,23 @@ package dev.genlock.store.disk;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.genlock.protocol.process.LogBounds;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * The first pass of recovery: verifies the whole log and builds its index. It changes files only
- * after everything has been found intact, and then cuts off a torn tail and deletes unused files.
+ * after everything has been found intact, and then cuts off a torn tail, rewrites the unsynced
+ * records and deletes unused files.
  */
 final class LogScanner {
   private LogScanner() {}
@@ -23,6 +29,7 @@ final class LogScanner {
     List<Long> positions =
         allPositions.stream().filter(position -> position >= bounds.getStartPosition()).toList();
     long endPosition = bounds.getStartPosition();
+    List<DiskRecord> unsyncedRecords = new ArrayList<>();
     for (long position : positions) {
       if (position != endPosition) {
         throw createGapError(directory, index, endPosition, position);
@@ -31,6 +38,10 @@ final class LogScanner {
       try (RecordFileReader reader = new RecordFileReader(directory.getSegment(position))) {
         for (DiskRecord record; (record = reader.tryReadRecord()) != null; ) {
           index.applyRecord(record);
+          if (position == positions.getLast()
+              && index.getEndPosition() > bounds.getSyncedPosition()) {
+            unsyncedRecords.add(record);
+          }
         }
         endPosition = index.getEndPosition();
         boolean mustBeSynced =
@@ -45,12 +56,14 @@ final class LogScanner {
     }
     Set<Long> checkpointIds = verifyShards(directory, index);
 
-    // After a process crash, what was just read may exist only in the page cache.
     if (!positions.isEmpty()) {
-      truncateAndSync(
-          directory.getSegment(positions.getLast()).path(), endPosition - positions.getLast());
+      rewriteTail(
+          directory.getSegment(positions.getLast()),
+          unsyncedRecords,
+          endPosition - positions.getLast());
     }
     DurableFiles.syncPath(directory.getPath());
+    DurableFiles.syncPath(directory.getPath().resolve(".."));
     bounds.setSyncedPosition(endPosition);
     bounds.sync();
 
@@ -112,11 +125,24 @@ final class LogScanner {
     return DiskException.forCorruption(directory.getPath(), defect);
   }
 
-  private static void truncateAndSync(Path file, long size) {
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+  /**
+   * Makes {@code records} the durable end of a segment of {@code size} bytes. They may exist only
+   * in the page cache, and after a failed sync in pages that count as clean, which no sync writes.
+   */
+  private static void rewriteTail(RecordFile segment, List<DiskRecord> records, long size) {
+    long offset = size - records.stream().mapToLong(DiskRecord::getSize).sum();
+    try (FileChannel channel = FileChannel.open(segment.path(), WRITE);
+        OutputStream output =
+            new BufferedOutputStream(Channels.newOutputStream(channel.position(offset)))) {
+      for (DiskRecord record : records) {
+        output.write(record.encodeHeader(segment.salt(), offset));
+        output.write(record.payload());
+        offset += record.getSize();
+      }
+      output.flush();
       channel.truncate(size).force(true);
     } catch (IOException e) {
-      throw DiskException.forIoError(file, e);
+      throw DiskException.forIoError(segment.path(), e);
     }
   }
 }

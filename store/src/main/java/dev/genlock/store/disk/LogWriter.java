@@ -1,5 +1,6 @@
 package dev.genlock.store.disk;
 
+import dev.genlock.protocol.process.LogBounds;
 import dev.genlock.store.scheduling.ThreadPriority;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

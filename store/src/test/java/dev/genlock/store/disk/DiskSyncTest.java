@@ -3,12 +3,14 @@ package dev.genlock.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import jdk.jfr.Event;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -59,6 +61,39 @@ class DiskSyncTest {
       }
     }
     assertThat(acknowledgementCount).isEqualTo(21);
+  }
+
+  /** After a failed sync, only pages that are written again reach the disk. */
+  @Test
+  void recoveryRewritesTheUnsyncedTailBeforeItSyncs() throws IOException {
+    Path disk = directory.resolve("disk");
+    Path bounds = disk.resolve("data/bounds");
+    byte[] boundsBeforeFailure;
+    try (DiskFixture fixture = new DiskFixture(disk)) {
+      fixture.appendEntry(1, 1, "synced");
+      boundsBeforeFailure = Files.readAllBytes(bounds);
+      fixture.appendEntry(1, 2, "b");
+      fixture.appendEntry(2, 1, "c");
+    }
+    Files.write(bounds, boundsBeforeFailure);
+    Path segment = DiskFixture.listFiles(disk, ".log").getLast();
+    byte[] content = Files.readAllBytes(segment);
+    Path dump = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileWrite").withoutThreshold();
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      DiskFixture.recoverState(disk);
+      recording.dump(dump);
+    }
+
+    assertThat(
+            RecordingFile.readAllEvents(dump).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getEndTime)))
+        .filteredOn(event -> segment.toString().equals(event.getString("path")))
+        .map(event -> event.hasField("bytesWritten") ? "write " + event.getLong("bytesWritten") : "sync")
+        .containsExactly("write " + 2 * (DiskRecord.HEADER_SIZE + 1), "sync");
+    assertThat(segment).hasBinaryContent(content);
   }
 
   private boolean holdsRecords(String path) {

@@ -1,0 +1,205 @@
+package dev.genlock.registry.ratis;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.genlock.protocol.process.LogBounds;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durability that Ratis omits: it syncs directories and received snapshots, and keeps the
+ * number of acknowledged entries in {@link LogBounds}. Any failure is fatal. Thread-safe.
+ */
+final class GroupStorage implements AutoCloseable {
+  private static final long BOUNDS_FORMAT_VERSION = 1;
+
+  private final GroupFiles files;
+  private final LogBounds bounds;
+  private final DirectorySync logDirectorySync;
+  private final Consumer<Throwable> onFatalError;
+  private final ScheduledExecutorService boundsThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("genlock-log-bounds").daemon().factory());
+  private volatile long truncationCount;
+  private volatile @Nullable Exception failure;
+  private long unsavedTerm = -1;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
+  private GroupStorage(GroupFiles files, LogBounds bounds, Consumer<Throwable> onFatalError) {
+    this.files = files;
+    this.bounds = bounds;
+    this.onFatalError = onFatalError;
+    logDirectorySync = new DirectorySync(files.getLogDirectory());
+    boundsThread.scheduleWithFixedDelay(
+        () -> runOrFail(bounds::sync), 0, LogBounds.SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs {@link StorageRecovery}. Ratis must start only afterwards. */
+  static GroupStorage open(GroupFiles files, Consumer<Throwable> onFatalError) throws IOException {
+    try (FileChannel lockFile = FileChannel.open(files.getLockFile(), CREATE, WRITE)) {
+      if (lockFile.tryLock() == null) {
+        throw new IOException("another process uses " + files.directory());
+      }
+      OptionalLong acknowledgedCount = OptionalLong.empty();
+      if (Files.exists(files.getBoundsFile())) {
+        try (LogBounds saved = openBounds(files)) {
+          acknowledgedCount = OptionalLong.of(saved.getSyncedPosition());
+        }
+      }
+      long entryCount = StorageRecovery.recoverStorage(files, acknowledgedCount);
+      DirectorySync.writeFile(
+          files.getBoundsFile(), LogBounds.encodeFile(BOUNDS_FORMAT_VERSION, 0, entryCount));
+      return new GroupStorage(files, openBounds(files), onFatalError);
+    }
+  }
+
+  private static LogBounds openBounds(GroupFiles files) throws IOException {
+    Path file = files.getBoundsFile();
+    return LogBounds.open(
+            file, BOUNDS_FORMAT_VERSION, e -> new UncheckedIOException("cannot write " + file, e))
+        .orElseThrow(
+            () -> new DamagedDataException(file + " is corrupt: no copy matches its checksum"));
+  }
+
+  GroupFiles getFiles() {
+    return files;
+  }
+
+  /** Makes new segments and the renames of Ratis's metadata durable. */
+  void syncLogDirectory() {
+    runOrFail(logDirectorySync::syncIfChanged);
+  }
+
+  /** Makes the rename of an installed snapshot's directory durable. */
+  void syncGroupDirectory() {
+    runOrFail(() -> DirectorySync.force(files.directory()));
+  }
+
+  long getDirectorySyncCount() {
+    return logDirectorySync.getSyncCount();
+  }
+
+  /**
+   * Fails once Ratis has given up saving a term. It would otherwise continue without the term, or
+   * as a candidate that never starts another election.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
+  void monitorTerm(RaftServer.Division division) {
+    boundsThread.scheduleWithFixedDelay(
+        () -> runOrFail(() -> checkTermSaved(division)),
+        0,
+        LogBounds.SYNC_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** A save in progress has a temporary file, except for an instant at its start and its end. */
+  private void checkTermSaved(RaftServer.Division division) throws IOException {
+    long term = division.getInfo().getCurrentTerm();
+    boolean unsaved =
+        !AtomicFileOutputStream.getTemporaryFile(files.getTermFile().toFile()).exists()
+            && division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < term;
+    if (unsaved && unsavedTerm == term) {
+      throw new UnsavedMetadataException(files.getTermFile());
+    }
+    unsavedTerm = unsaved ? term : -1;
+  }
+
+  /** Fails if Ratis could not save the voters of entry {@code index}, which a purge would lose. */
+  void checkVotersSaved(long index) {
+    Path file = files.getVotersFile();
+    runOrFail(
+        () -> {
+          if (!Files.exists(file)
+              || LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex() < index) {
+            throw new UnsavedMetadataException(file);
+          }
+        });
+  }
+
+  /** Makes a snapshot durable whose chunks have all arrived. */
+  void syncReceivedSnapshot() {
+    runOrFail(
+        () -> {
+          for (Path directory : DirectorySync.listDirectory(files.getReceivedSnapshotDirectory())) {
+            for (Path file : DirectorySync.listDirectory(directory)) {
+              DirectorySync.force(file);
+            }
+            DirectorySync.force(directory);
+          }
+        });
+  }
+
+  /** Records, before a follower's reply, that it holds {@code entry}, unless that was replaced. */
+  void recordAppended(RaftLog log, TermIndex entry) {
+    while (true) {
+      // Ratis holds the lock of its log during a truncation, so the log is read outside ours.
+      long countBefore = truncationCount;
+      if (!log.contains(entry)) {
+        return;
+      }
+      long index = Math.min(entry.getIndex(), log.getFlushIndex());
+      synchronized (this) {
+        if (truncationCount == countBefore) {
+          recordAcknowledged(index);
+          return;
+        }
+      }
+    }
+  }
+
+  /** Records that the entries up to {@code index} and their files' names are durable. */
+  synchronized void recordAcknowledged(long index) {
+    if (index >= bounds.getSyncedPosition()) {
+      runOrFail(() -> bounds.setSyncedPosition(index + 1));
+    }
+  }
+
+  /** Records durably that the entries from {@code index} on are about to be removed. */
+  synchronized void recordTruncation(long index) {
+    truncationCount = truncationCount + 1;
+    if (index < bounds.getSyncedPosition()) {
+      runOrFail(() -> bounds.setSyncedPosition(index));
+      runOrFail(bounds::sync);
+    }
+  }
+
+  @Override
+  public void close() {
+    boundsThread.close();
+    try (bounds) {
+      bounds.sync();
+    } catch (UncheckedIOException e) {
+      onFatalError.accept(e);
+    }
+  }
+
+  /** Nothing is retried after a failure, because a repeated sync succeeds without writing. */
+  private void runOrFail(CheckedRunnable<IOException> action) {
+    try {
+      if (failure == null) {
+        action.run();
+        return;
+      }
+    } catch (IOException | UncheckedIOException e) {
+      failure = e;
+      onFatalError.accept(e);
+    }
+    throw new IllegalStateException("cannot write to " + files.directory(), failure);
+  }
+}
