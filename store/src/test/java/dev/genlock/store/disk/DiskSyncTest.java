@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import jdk.jfr.Event;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -91,7 +90,9 @@ class DiskSyncTest {
             RecordingFile.readAllEvents(dump).stream()
                 .sorted(Comparator.comparing(RecordedEvent::getEndTime)))
         .filteredOn(event -> segment.toString().equals(event.getString("path")))
-        .map(event -> event.hasField("bytesWritten") ? "write " + event.getLong("bytesWritten") : "sync")
+        .map(
+            event ->
+                event.hasField("bytesWritten") ? "write " + event.getLong("bytesWritten") : "sync")
         .containsExactly("write " + 2 * (DiskRecord.HEADER_SIZE + 1), "sync");
     assertThat(segment).hasBinaryContent(content);
   }
