@@ -76,11 +76,42 @@ class RollbackRefusalEndToEndTest extends CheckedClusterTest {
       session.sendHeartbeat();
 
       assertRefusedUnderEveryCommand("moved", old, "the newer generation 2 holds rows");
+
+      for (String strayRow :
+          List.of(formatDelete(8), formatRow(9, Instant.now(), 1), formatDelete(7))) {
+        cluster.runForJson("push", "moved_stats@1", strayRow);
+        cluster
+            .runCommand("rollback", "moved")
+            .assertFailure(1, "GENERATION_NOT_MAINTAINED", "the newer generation 2 holds rows");
+      }
     }
 
     loadSnapshot("moved", "replace", 120);
     cluster.runForJson("rollback", "moved");
     assertServed("moved", old, 120);
+  }
+
+  @Test
+  void missedKeyIsFoundAlthoughTheOlderGenerationHasTheNewestRow() throws IOException {
+    Path old = promoteAndReplace("late", "never");
+    Instant now = Instant.now();
+    cluster.runForJson("push", "late_stats@1", formatRow(7, now.minusSeconds(600), 60));
+    cluster.runForJson("push", "late_stats@1", formatRow(8, now, 60));
+    Path file = cluster.writeDefinitions("late", "s");
+    Files.writeString(
+        file,
+        Files.readString(file).replace("max_lag: never", "max_lag: never\n    revision: job-2"));
+    cluster.runForJson("apply", file, "--wait");
+    String missedRow = formatRow(7, now.minusSeconds(300), 120);
+    cluster.runForJson("push", "late_stats@2", "--revision=job-2", missedRow);
+
+    cluster
+        .runCommand("rollback", "late")
+        .assertFailure(1, "GENERATION_NOT_MAINTAINED", "the newer generation 2 holds rows");
+
+    cluster.runForJson("push", "late_stats@1", missedRow);
+    cluster.runForJson("rollback", "late");
+    assertServed("late", old, 120);
   }
 
   @Test
@@ -112,6 +143,11 @@ class RollbackRefusalEndToEndTest extends CheckedClusterTest {
     cluster.runForJson("promote", name, old);
     cluster.runForJson("promote", name, cluster.applyView(name + "_next", "s"));
     return old;
+  }
+
+  private static String formatDelete(long restaurantId) {
+    return "{\"restaurant_id\": %d, \"event_time\": \"%s\", \"_delete\": true}"
+        .formatted(restaurantId, Instant.now());
   }
 
   private static void waitUntilRefused(String deployment, String reason) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one store node. {@code sources} and {@code views} are summed over the shards that it
@@ -40,16 +41,43 @@ public record NodeStatus(
   /**
    * The progress of a source generation.
    *
-   * @param newestEventTimeMicros {@code Long.MIN_VALUE} if there is no row
+   * @param newestEventTimeMicros of the rows that are not deletes, or {@code Long.MIN_VALUE}
    * @param activity the most recent periods of cluster time in which pushes advanced a key with no
    *     silence longer than {@code max_lag}, in ascending order. Each shard keeps its last 16.
+   * @param comparison with the newer generations, or null if none was made
    */
   public record Source(
       int sourceId,
       long rowCount,
       long byteCount,
       long newestEventTimeMicros,
-      List<Interval> activity) {}
+      List<Interval> activity,
+      SourceComparison.@Nullable Result comparison) {
+    public static Source createEmpty(int sourceId) {
+      return createEmpty(sourceId, null);
+    }
+
+    public static Source createEmpty(int sourceId, SourceComparison.@Nullable Result comparison) {
+      return new Source(sourceId, 0, 0, Long.MIN_VALUE, List.of(), comparison);
+    }
+
+    /** Adds the report of other shards. */
+    public Source merge(Source other, long maxLagMicros) {
+      List<Interval> intervals = new ArrayList<>(activity);
+      intervals.addAll(other.activity);
+      return new Source(
+          sourceId,
+          rowCount + other.rowCount,
+          byteCount + other.byteCount,
+          Math.max(newestEventTimeMicros, other.newestEventTimeMicros),
+          Interval.merge(intervals, maxLagMicros),
+          other.comparison == null ? comparison : other.comparison.merge(getComparison()));
+    }
+
+    public SourceComparison.Result getComparison() {
+      return comparison == null ? SourceComparison.Result.EMPTY : comparison;
+    }
+  }
 
   /** A closed interval of cluster time. */
   public record Interval(long startMicros, long endMicros) {

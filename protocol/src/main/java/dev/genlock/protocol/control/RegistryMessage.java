@@ -53,6 +53,7 @@ public sealed interface RegistryMessage {
    * @param lastReadDeployments the deployments whose routes are reported even if no subscribed
    *     client has them open, or null for all
    * @param openDeployments the further deployments whose open routes are reported, or null for all
+   * @param comparisons the source generations to compare in each shard that the node leads
    */
   record StatusRequest(
       long requestId,
@@ -61,8 +62,25 @@ public sealed interface RegistryMessage {
       boolean sampleCoverage,
       boolean includeRoutes,
       @Nullable List<String> lastReadDeployments,
-      @Nullable List<String> openDeployments)
-      implements RegistryMessage {}
+      @Nullable List<String> openDeployments,
+      List<SourceComparison> comparisons)
+      implements RegistryMessage {
+    /** Asks only for the replicas. */
+    public static final StatusRequest SHARDS_ONLY =
+        new StatusRequest(0, List.of(), List.of(), false, false, List.of(), List.of(), List.of());
+
+    public StatusRequest withRequestId(long newRequestId) {
+      return new StatusRequest(
+          newRequestId,
+          sourceIds,
+          viewIds,
+          sampleCoverage,
+          includeRoutes,
+          lastReadDeployments,
+          openDeployments,
+          comparisons);
+    }
+  }
 
   /** The encoded reply to {@link NodeMessage.AdminCall}. */
   @SuppressWarnings("ArrayRecordComponent")

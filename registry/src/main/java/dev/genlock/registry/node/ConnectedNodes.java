@@ -138,15 +138,7 @@ final class ConnectedNodes {
     statusWindow.put(
         requestId,
         loop.schedule(STATUS_WINDOW_TIMEOUT_NANOS, () -> releaseStatusWindow(requestId)));
-    connection.send(
-        new RegistryMessage.StatusRequest(
-            requestId,
-            request.sourceIds(),
-            request.viewIds(),
-            request.sampleCoverage(),
-            request.includeRoutes(),
-            request.lastReadDeployments(),
-            request.openDeployments()));
+    connection.send(request.withRequestId(requestId));
   }
 
   void onStatusReply(NodeConnection connection, NodeMessage.StatusReply reply) {

@@ -37,10 +37,6 @@ public final class PlacementPlanner {
   /** Balancing waits this long after a node comes or goes, since others often follow. */
   private static final long SETTLING_NANOS = 5_000_000_000L;
 
-  private static final RegistryMessage.StatusRequest SHARDS_ONLY =
-      new RegistryMessage.StatusRequest(
-          0, List.of(), List.of(), false, false, List.of(), List.of());
-
   /** Asks a store node for its status, and passes null on if it does not answer. */
   public interface StatusSource {
     void requestStatus(
@@ -163,7 +159,7 @@ public final class PlacementPlanner {
       if (node.live()) {
         statusSource.requestStatus(
             node.id(),
-            SHARDS_ONLY,
+            RegistryMessage.StatusRequest.SHARDS_ONLY,
             status -> {
               if (status != null) {
                 load.recordStatus(node.id(), status, loop.getNanoTime());

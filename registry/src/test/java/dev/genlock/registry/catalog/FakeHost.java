@@ -9,6 +9,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.testing.ManualLoop;
@@ -44,6 +45,7 @@ final class FakeHost implements CatalogHost {
   final ManualLoop loop = new ManualLoop();
   final ReplicatedCatalog catalog = new ReplicatedCatalog(this);
   final Map<Integer, SourceRows> sourceRows = new HashMap<>();
+  final Map<Integer, SourceComparison.Result> comparisonResults = new HashMap<>();
   final Map<Integer, Long> freshRowCounts = new HashMap<>();
   final List<NodeStatus.RouteUse> routeUses = new ArrayList<>();
   final Set<String> silentNodeIds = new HashSet<>();
@@ -226,7 +228,12 @@ final class FakeHost implements CatalogHost {
           rows.activity.reversed().stream().limit(16).toList();
       sources.add(
           new NodeStatus.Source(
-              id, rows.rowCount, rows.rowCount * 100, rows.newestEventMicros, lastIntervals));
+              id,
+              rows.rowCount,
+              rows.rowCount * 100,
+              rows.newestEventMicros,
+              lastIntervals,
+              compareSources(id, request)));
     }
     for (int id : Objects.requireNonNullElse(request.viewIds(), image.views().keySet())) {
       long rowCount =
@@ -236,6 +243,18 @@ final class FakeHost implements CatalogHost {
     }
     return new NodeStatus(
         image.epoch(), shards, sources, views, request.includeRoutes() ? routeUses : List.of(), 0);
+  }
+
+  /** Unless a test sets a result, every row has the same key and none is confirmed as missed. */
+  private SourceComparison.Result compareSources(
+      int olderId, RegistryMessage.StatusRequest request) {
+    if (request.comparisons().stream().noneMatch(comparison -> comparison.olderId() == olderId)) {
+      return null;
+    }
+    long newestMicros = sourceRows.getOrDefault(olderId, new SourceRows()).newestEventMicros;
+    return comparisonResults.getOrDefault(
+        olderId,
+        new SourceComparison.Result(Long.MIN_VALUE, 0, Long.MAX_VALUE, newestMicros, false));
   }
 
   @Override

@@ -37,8 +37,7 @@ class StatusWindowTest {
   }
 
   private void requestAllStatuses() {
-    RegistryMessage.StatusRequest request =
-        new RegistryMessage.StatusRequest(0, null, null, false, false, null, null);
+    RegistryMessage.StatusRequest request = RegistryMessage.StatusRequest.SHARDS_ONLY;
     for (String nodeId : registry.stores.keySet()) {
       registry
           .getHost()

@@ -135,6 +135,7 @@ final class EntryBuilder {
       return;
     }
     if (provesProgress
+        && !RowHeader.isTombstone(row, offset)
         && !advancedSourceIds.get(sourceId)
         && (currentLength < 0
             || RowHeader.getEventTimeMicros(row, offset)

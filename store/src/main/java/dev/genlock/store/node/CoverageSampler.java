@@ -14,23 +14,12 @@ import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowTable;
-import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 
-/**
- * Estimates the fresh rows of view tables for one status request.
- *
- * <p>A mass promotion asks for hundreds of views. They are sampled in short tasks before the status
- * is collected, so that the protocol loop keeps committing writes and renewing its lease.
- */
+/** Estimates the fresh rows of view tables for one status request. */
 final class CoverageSampler {
-  private static final int SAMPLE_ROWS_PER_SHARD = 512;
-  private static final int SAMPLE_ROWS_PER_TASK = 1024;
-
   private final EventLoop loop;
   private final RegistrySession session;
-  private final RowBlockWriter sampledRows = new RowBlockWriter();
-  private final ArrayDeque<ShardTable.View> unsampledTables = new ArrayDeque<>();
   private final IdentityHashMap<RowTable, Sample> samples = new IdentityHashMap<>();
 
   private record Sample(int rowCount, int freshRowCount) {}
@@ -40,49 +29,39 @@ final class CoverageSampler {
     this.session = session;
   }
 
-  /** Samples the requested views of the shards that the node leads, then runs {@code onDone}. */
-  void sampleViews(ReplicaSet replicas, RegistryMessage.StatusRequest request, Runnable onDone) {
+  /** Adds a step for each requested view of the shards that the node leads. */
+  void addSteps(SamplingTasks tasks, ReplicaSet replicas, RegistryMessage.StatusRequest request) {
     for (ShardReplica replica : replicas.getAll()) {
       if (request.sampleCoverage() && replica.isLeading()) {
         ShardState state = replica.getState();
-        unsampledTables.addAll(
+        for (ShardTable.View table :
             StatusCollector.select(
-                state, state.getViews(), request.viewIds(), ShardTable.View.class));
+                state, state.getViews(), request.viewIds(), ShardTable.View.class)) {
+          tasks.addStep(sampledRows -> sampleView(table, sampledRows));
+        }
       }
     }
-    sampleNextTables(onDone);
   }
 
   /** Uses the table's sample, or takes one if the node has begun to lead its shard since. */
   long estimateFreshRows(RowTable table, ViewGeneration view) {
-    Sample sample = samples.computeIfAbsent(table, _ -> takeSample(table, view));
+    Sample sample =
+        samples.computeIfAbsent(table, _ -> takeSample(table, view, new RowBlockWriter()));
     return sample.freshRowCount == 0
         ? 0
         : table.getRowCount() * sample.freshRowCount / sample.rowCount;
   }
 
-  private void sampleNextTables(Runnable onDone) {
-    int rowCount = 0;
-    while (!unsampledTables.isEmpty()) {
-      if (rowCount >= SAMPLE_ROWS_PER_TASK) {
-        loop.schedule(0, () -> sampleNextTables(onDone));
-        return;
-      }
-      ShardTable.View table = unsampledTables.removeFirst();
-      ViewGeneration view = session.getImage().views().get(table.getId());
-      if (view != null) {
-        Sample sample = takeSample(table.getRows(), view);
-        samples.put(table.getRows(), sample);
-        rowCount += sample.rowCount;
-      }
+  private void sampleView(ShardTable.View table, RowBlockWriter sampledRows) {
+    ViewGeneration view = session.getImage().views().get(table.getId());
+    if (view != null) {
+      samples.put(table.getRows(), takeSample(table.getRows(), view, sampledRows));
     }
-    onDone.run();
   }
 
   /** A row with a failed expression does not count, so a broken transform cannot be promoted. */
-  private Sample takeSample(RowTable table, ViewGeneration view) {
-    sampledRows.clear();
-    table.sample(loop.getRandom(), SAMPLE_ROWS_PER_SHARD, 0, sampledRows);
+  private Sample takeSample(RowTable table, ViewGeneration view, RowBlockWriter sampledRows) {
+    table.sample(loop.getRandom(), SamplingTasks.getSampleRowCount(table), 0, sampledRows);
     RowLayout layout = RowLayout.of(view.definition(), view.fingerprint());
     long maxStalenessMicros = Staleness.getMaxStalenessMicros(view.definition());
     long clusterTimeMicros = session.getClusterTimeMicros();

@@ -7,6 +7,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
@@ -36,7 +37,11 @@ final class StatusCollector {
     this.sampler = sampler;
   }
 
-  NodeStatus collect(ReplicaSet replicas, List<NodeStatus.RouteUse> routes) {
+  NodeStatus collect(
+      ReplicaSet replicas,
+      Map<Integer, SourceComparison.Result> comparisons,
+      List<NodeStatus.RouteUse> routes) {
+    comparisons.forEach((id, result) -> addSource(NodeStatus.Source.createEmpty(id, result)));
     for (ShardReplica replica : replicas.getAll()) {
       ShardState state = replica.getState();
 
@@ -90,28 +95,22 @@ final class StatusCollector {
   }
 
   private void addSource(ShardTable.Source table, boolean inUse) {
-    SourceGeneration source = image.sources().get(table.getId());
-    if (source == null) {
-      return;
-    }
-    sources.merge(
-        table.getId(),
+    addSource(
         new NodeStatus.Source(
             table.getId(),
             inUse ? table.getRows().getRowCount() : 0,
             inUse ? table.getRows().getByteCount() : 0,
             table.getNewestEventTimeMicros(),
-            List.copyOf(table.getActivity())),
-        (first, second) -> {
-          List<NodeStatus.Interval> activity = new ArrayList<>(first.activity());
-          activity.addAll(second.activity());
-          return new NodeStatus.Source(
-              first.sourceId(),
-              first.rowCount() + second.rowCount(),
-              first.byteCount() + second.byteCount(),
-              Math.max(first.newestEventTimeMicros(), second.newestEventTimeMicros()),
-              NodeStatus.Interval.merge(activity, source.getMaxLagMicros()));
-        });
+            List.copyOf(table.getActivity()),
+            null));
+  }
+
+  private void addSource(NodeStatus.Source report) {
+    SourceGeneration source = image.sources().get(report.sourceId());
+    if (source != null) {
+      sources.merge(
+          source.id(), report, (first, second) -> first.merge(second, source.getMaxLagMicros()));
+    }
   }
 
   private void addView(ShardTable.View table) {

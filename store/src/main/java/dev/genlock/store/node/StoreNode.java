@@ -6,6 +6,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -28,6 +29,7 @@ import dev.genlock.store.table.TableMemory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,7 @@ public final class StoreNode {
   private final Materializer materializer;
   private final ReshardParticipant resharding;
   private final ClientService clients;
+  private final SourceComparator sourceComparator;
   private boolean hasCompiledFirstImage;
 
   /**
@@ -115,6 +118,7 @@ public final class StoreNode {
     resharding =
         new ReshardParticipant(
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
+    sourceComparator = new SourceComparator(session, replicas);
     clients =
         new ClientService(
             host.loop,
@@ -253,15 +257,17 @@ public final class StoreNode {
     public void collectStatus(
         RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
       CoverageSampler sampler = new CoverageSampler(host.loop, session);
-      sampler.sampleViews(
-          replicas,
-          request,
+      SamplingTasks tasks = new SamplingTasks(host.loop);
+      sampler.addSteps(tasks, replicas, request);
+      Map<Integer, SourceComparison.Result> comparisons =
+          sourceComparator.addSteps(tasks, request.comparisons());
+      tasks.runSteps(
           () -> {
             List<NodeStatus.RouteUse> routes =
                 request.includeRoutes() ? clients.listRouteUse(request) : List.of();
             callback.accept(
                 new StatusCollector(session.getImage(), request, sampler)
-                    .collect(replicas, routes));
+                    .collect(replicas, comparisons, routes));
           });
     }
   }

@@ -2,7 +2,6 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.core.row.RowHeader;
 import dev.genlock.store.table.RowPrefetcher;
 import dev.genlock.store.table.RowTable;
 
@@ -44,10 +43,7 @@ final class RowLoader {
         continue;
       }
       if (table instanceof ShardTable.Source source) {
-        source.newestEventTimeMicros =
-            Math.max(
-                source.newestEventTimeMicros,
-                RowHeader.getEventTimeMicros(bytes, rows.getRowOffset()));
+        source.recordRow(rows);
       }
       tables[count] = table;
       hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());

@@ -1,5 +1,7 @@
 package dev.genlock.store.state;
 
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.store.table.RowTable;
 import java.util.ArrayList;
@@ -33,6 +35,8 @@ public abstract sealed class ShardTable {
     final List<View> views = new ArrayList<>();
     final List<Interval> activity = new ArrayList<>();
     long newestEventTimeMicros = Long.MIN_VALUE;
+    private byte[] newestKey = new byte[0];
+    private long newestKeyMicros = Long.MIN_VALUE;
 
     Source(int id, RowTable rows) {
       super(id, rows);
@@ -47,8 +51,28 @@ public abstract sealed class ShardTable {
       return activity;
     }
 
+    /** Returns the newest event time of a row that was not a delete. */
     public long getNewestEventTimeMicros() {
       return newestEventTimeMicros;
+    }
+
+    /** Returns the key of the newest such row that this replica has stored, or an empty array. */
+    public byte[] getNewestKey() {
+      return newestKey.clone();
+    }
+
+    /** Records the row on which {@code rows} is positioned. */
+    void recordRow(RowBlockReader rows) {
+      byte[] bytes = rows.getBuffer();
+      long eventMicros = RowHeader.getEventTimeMicros(bytes, rows.getRowOffset());
+      if (eventMicros > newestKeyMicros && !RowHeader.isTombstone(bytes, rows.getRowOffset())) {
+        newestKeyMicros = eventMicros;
+        newestEventTimeMicros = Math.max(newestEventTimeMicros, eventMicros);
+        if (newestKey.length != rows.getKeyLength()) {
+          newestKey = new byte[rows.getKeyLength()];
+        }
+        System.arraycopy(bytes, rows.getKeyOffset(), newestKey, 0, newestKey.length);
+      }
     }
 
     void recordProgress(long timeMicros, long maxLagMicros) {

@@ -34,8 +34,8 @@ public record Continuity(
     } else {
       describeLateWriters(lags);
     }
-    SourceProgress.Successor successor = progress.successor();
-    if (successor != null) {
+    Successor successor = progress.successor();
+    if (successor != null && !successor.resumed()) {
       lags.add(
           "source %s is lagging: the newer generation %d holds rows dated %s, but %s"
               .formatted(
@@ -44,7 +44,7 @@ public record Continuity(
                   Timestamps.format(successor.newestEventMicros()),
                   progress.newestEventMicros() == NONE
                       ? "it has no rows"
-                      : "its newest is dated " + Timestamps.format(progress.newestEventMicros())));
+                      : "it has not received them"));
     }
     return lags;
   }

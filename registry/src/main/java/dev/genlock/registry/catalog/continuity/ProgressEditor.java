@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.continuity;
 
+import static dev.genlock.protocol.control.SourceComparison.isAhead;
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.core.error.GenlockException;
@@ -8,8 +9,8 @@ import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.AdminRequest.SealLoad;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import dev.genlock.protocol.control.NodeStatus.Interval;
+import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.registry.catalog.continuity.SourceProgress.Arrival;
-import dev.genlock.registry.catalog.continuity.SourceProgress.Successor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns the rules by which pushes, checkpoints and loads change a {@link SourceProgress}. */
 public final class ProgressEditor {
-  /** A generation is behind if a newer one holds rows dated more than this after its newest. */
-  static final long SUCCESSOR_TOLERANCE_MICROS = 5_000_000;
-
   /** A load is current if its data is at most this late, even under a shorter max_lag. */
   private static final long MIN_LOAD_TOLERANCE_MICROS = 30_000_000;
 
@@ -35,11 +33,13 @@ public final class ProgressEditor {
 
   private final long maxLagMicros;
   private final long nowMicros;
+  private final long historyMicros;
   private final List<Gap> reportedGaps;
   private final SortedMap<String, WriterState> writers;
   private boolean complete;
   private List<Interval> covered;
   private long snapshotMicros;
+  private long replacedMicros;
   private long fullLoadMicros;
   private long streamMicros;
   private long newestEventMicros;
@@ -62,6 +62,8 @@ public final class ProgressEditor {
     provenEventTime = progress.provenEventTime();
     lastAsOf = progress.lastAsOf();
     successor = progress.successor();
+    replacedMicros = progress.replacedMicros();
+    historyMicros = progress.historyMicros();
     writers = new TreeMap<>(progress.writers());
   }
 
@@ -78,6 +80,8 @@ public final class ProgressEditor {
         provenEventTime,
         lastAsOf,
         successor,
+        replacedMicros,
+        historyMicros,
         writers);
   }
 
@@ -121,28 +125,60 @@ public final class ProgressEditor {
 
   /** Records the newest event time of a newer generation of the source. */
   public void observeSuccessor(int number, long eventMicros) {
-    if (isBehind(eventMicros)
-        && (successor == null || eventMicros > successor.newestEventMicros())) {
-      successor =
-          new Successor(
-              number, eventMicros, successor == null ? nowMicros : successor.sinceMicros());
+    if (isAhead(eventMicros, newestEventMicros)) {
+      recordMissedRow(number, eventMicros);
+    }
+  }
+
+  /** Records that a newer generation holds a row dated {@code eventMicros} that this one lacks. */
+  public void recordMissedRow(int number, long eventMicros) {
+    if (successor == null || eventMicros > successor.newestEventMicros()) {
+      long sinceMicros = successor == null ? nowMicros : successor.sinceMicros();
+      successor = new Successor(number, eventMicros, sinceMicros, nowMicros, false);
     }
   }
 
   /**
-   * Ends the lag behind a newer generation if this one has caught up. A long lag that heartbeats or
-   * late rows hid from {@code covered} becomes a gap, unless positions vouch for the period.
+   * Judges the lag behind a newer generation again. A later row alone does not end it, because
+   * anyone may have written that row. It ends by a replace load, or when the same keys have caught
+   * up. If the keys cannot be compared, rows that a stream delivers late leave a gap.
    */
-  public void checkSuccessor() {
-    if (successor == null || isBehind(successor.newestEventMicros())) {
+  public void checkSuccessor(Successor.Relation relation, SourceComparison.Result comparison) {
+    if (successor == null || successor.newestEventMicros() <= replacedMicros) {
+      successor = null;
+      return;
+    }
+    boolean sameKeys = relation == Successor.Relation.SAME_KEYS;
+    long reachedMicros = sameKeys ? comparison.matchedMicros() : newestEventMicros;
+    if (isAhead(successor.newestEventMicros(), reachedMicros)
+        || comparison.unconfirmedSinceMicros() <= successor.observedMicros()) {
+      return;
+    }
+    boolean lacksRows =
+        switch (relation) {
+          case SAME_KEYS -> comparison.missedMicros() != NONE || comparison.undecided();
+          case OTHER_KEYS -> isAhead(streamMicros, successor.sinceMicros()) && !hasPositions();
+          case RETIRED -> true;
+        };
+    if (lacksRows) {
+      successor = successor.withResumed();
+    } else {
+      endCaughtUpLag();
+    }
+  }
+
+  /**
+   * Ends the lag behind a newer generation if the newest row has caught up. A long lag that
+   * heartbeats or late rows hid from {@code covered} becomes a gap, unless positions vouch for the
+   * period.
+   */
+  public void endCaughtUpLag() {
+    if (successor == null || isAhead(successor.newestEventMicros(), newestEventMicros)) {
       return;
     }
     long sinceMicros = successor.sinceMicros();
     boolean hidden = !covered.isEmpty() && covered.getLast().startMicros() <= sinceMicros;
-    boolean hasPositions =
-        writers.values().stream()
-            .anyMatch(writer -> writer.open() && !writer.getPositions().isEmpty());
-    if (hidden && !hasPositions && isLate(sinceMicros, streamMicros)) {
+    if (hidden && !hasPositions() && isLate(sinceMicros, streamMicros)) {
       addGap(
           new Gap(
               sinceMicros,
@@ -201,6 +237,9 @@ public final class ProgressEditor {
     long eventMicros =
         load.newestEventTime() == null ? NONE : Timestamps.toMicros(load.newestEventTime());
     boolean first = !complete || covered.isEmpty();
+    if (load.full() && successor != null) {
+      replacedMicros = Math.max(replacedMicros, asOfMicros != NONE ? asOfMicros : eventMicros);
+    }
     boolean advanced;
     long currentAtMicros;
     if (asOfMicros != NONE) {
@@ -290,9 +329,9 @@ public final class ProgressEditor {
     }
   }
 
-  private boolean isBehind(long successorEventMicros) {
-    return successorEventMicros != NONE
-        && successorEventMicros - SUCCESSOR_TOLERANCE_MICROS > newestEventMicros;
+  private boolean hasPositions() {
+    return writers.values().stream()
+        .anyMatch(writer -> writer.open() && !writer.getPositions().isEmpty());
   }
 
   private boolean isLate(long fromMicros, long toMicros) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param provenEventTime the newest event time that came with progress; a load must exceed it
  * @param lastAsOf the newest stated snapshot time; a load that states one must exceed it
  * @param successor set while a newer generation holds rows that this one lacks
+ * @param replacedMicros the event time up to which a replace load has decided the rows
+ * @param historyMicros the event time up to which this generation's initial load may hold keys that
+ *     the older generations never had
  */
 public record SourceProgress(
     boolean complete,
@@ -39,6 +42,8 @@ public record SourceProgress(
     @Nullable Arrival provenEventTime,
     @Nullable Arrival lastAsOf,
     @Nullable Successor successor,
+    long replacedMicros,
+    long historyMicros,
     SortedMap<String, WriterState> writers) {
 
   /** The value of a time that does not exist yet. */
@@ -52,12 +57,9 @@ public record SourceProgress(
     }
   }
 
-  /** A newer generation of the source, ahead of this one since {@code sinceMicros}. */
-  public record Successor(int number, long newestEventMicros, long sinceMicros) {}
-
-  public static SourceProgress create(boolean complete) {
+  public static SourceProgress create(long historyMicros) {
     return new SourceProgress(
-        complete,
+        false,
         List.of(),
         List.of(),
         NONE,
@@ -68,6 +70,8 @@ public record SourceProgress(
         null,
         null,
         null,
+        NONE,
+        historyMicros,
         new TreeMap<>());
   }
 
@@ -87,6 +91,9 @@ public record SourceProgress(
               "writes stopped for longer than max_lag and resumed without positions"));
     }
     gaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
+    if (successor != null && successor.resumed()) {
+      gaps.add(successor.toGap());
+    }
     gaps.sort(Comparator.comparingLong(Gap::endMicros));
     return gaps;
   }

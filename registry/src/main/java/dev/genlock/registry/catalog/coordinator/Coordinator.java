@@ -112,8 +112,7 @@ public final class Coordinator {
               leader.createEmptyEvidence());
       case AdminRequest.SealLoad seal ->
           surveySource(seal.source()).thenCompose(evidence -> execute(call, evidence));
-      case AdminRequest.RetireSource retire ->
-          surveySource(retire.source()).thenCompose(evidence -> execute(call, evidence));
+      case AdminRequest.RetireSource retire -> retireSource(call, retire.source());
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
       case AdminRequest.ReshardKeyspace reshard ->
           leader.awaitBarrier().thenCompose(_ -> startReshard(reshard, call.options()));
@@ -183,14 +182,25 @@ public final class Coordinator {
 
   private CompletableFuture<byte[]> executeRollout(
       AdminEnvelope call, AdminRequest.Rollout request) {
+    ShardSurvey.Scope scope = createScope(request);
     return monitor
-        .surveyWithRetries(createScope(request))
+        .surveyWithRetries(scope)
+        .thenCompose(first -> monitor.awaitRowsInFlight(scope, first))
         .thenCompose(
             evidence ->
                 execute(call, evidence.withRoutes(List.of()))
+                    .exceptionallyCompose(failure -> recordRefusedEvidence(evidence, failure))
                     .thenApply(reply -> AdminCodec.decodeReply(request, reply))
                     .thenApply(new RouteUsage(evidence)::addProcessCounts))
         .thenApply(AdminCodec::encodeReply);
+  }
+
+  /** A refused command changes nothing, but the lag that it found must outlast later writes. */
+  private CompletableFuture<byte[]> recordRefusedEvidence(Evidence evidence, Throwable failure) {
+    return Leader.getCause(failure) instanceof GenlockException refusal
+            && refusal.getCode() == ErrorCode.GENERATION_NOT_MAINTAINED
+        ? monitor.recordEvidence(evidence).thenCompose(_ -> CompletableFuture.failedFuture(refusal))
+        : CompletableFuture.failedFuture(failure);
   }
 
   private ShardSurvey.Scope createScope(AdminRequest.Rollout request) {
@@ -230,6 +240,14 @@ public final class Coordinator {
         .thenCompose(_ -> encodeReply(new EpochReply(leader.host.getImage().epoch())));
   }
 
+  private CompletableFuture<byte[]> retireSource(AdminEnvelope call, String name) {
+    ShardSurvey.Scope scope =
+        ShardSurvey.Scope.ofSources(leader.stateMachine.getState().sources().getUnretiredIds(name));
+    return surveySource(name)
+        .thenCompose(first -> monitor.awaitRowsInFlight(scope, first))
+        .thenCompose(evidence -> execute(call, evidence));
+  }
+
   private CompletableFuture<byte[]> deleteDeployment(AdminEnvelope call, String name) {
     return monitor
         .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(name), List.of()))
@@ -247,6 +265,7 @@ public final class Coordinator {
       AdminEnvelope call, AdminRequest.CollectGarbage request) {
     return monitor
         .survey(EVERYTHING)
+        .thenCompose(first -> monitor.awaitRowsInFlight(EVERYTHING, first))
         .thenCompose(
             evidence -> {
               StatusReporter reporter = new StatusReporter(leader.createEditor(), evidence);

@@ -76,6 +76,34 @@ final class ShardMonitor {
   }
 
   /**
+   * Asks again until each row that a source generation lacks in {@code first} has arrived or is
+   * confirmed as missed. Rows that are found later do not prolong the wait.
+   */
+  CompletableFuture<Evidence> awaitRowsInFlight(ShardSurvey.Scope scope, Evidence first) {
+    long cutoffMicros = leader.host.getClusterTimeMicros() + RETRY_INTERVAL_NANOS / 1000;
+    return first.hasRowsInFlight(Long.MAX_VALUE)
+        ? awaitRowsInFlight(scope, cutoffMicros)
+        : CompletableFuture.completedFuture(first);
+  }
+
+  private CompletableFuture<Evidence> awaitRowsInFlight(
+      ShardSurvey.Scope scope, long cutoffMicros) {
+    return awaitRetryInterval()
+        .thenCompose(_ -> surveyWithRetries(scope))
+        .thenCompose(
+            next ->
+                next.hasRowsInFlight(cutoffMicros)
+                    ? awaitRowsInFlight(scope, cutoffMicros)
+                    : CompletableFuture.completedFuture(next));
+  }
+
+  private CompletableFuture<Boolean> awaitRetryInterval() {
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    leader.host.getLoop().schedule(RETRY_INTERVAL_NANOS, () -> leader.resume(delay, true));
+    return delay;
+  }
+
+  /**
    * Like {@link #surveyWithRetries}. The requests that arrive while a survey of the same keyspaces
    * is running share the next one, because each survey asks every primary.
    */
@@ -157,9 +185,7 @@ final class ShardMonitor {
                   || loop.getNanoTime() - deadlineNanos >= 0) {
                 return CompletableFuture.completedFuture(evidence);
               }
-              CompletableFuture<Boolean> delay = new CompletableFuture<>();
-              loop.schedule(RETRY_INTERVAL_NANOS, () -> leader.resume(delay, true));
-              return delay.thenCompose(_ -> surveyUntil(scope, deadlineNanos));
+              return awaitRetryInterval().thenCompose(_ -> surveyUntil(scope, deadlineNanos));
             });
   }
 

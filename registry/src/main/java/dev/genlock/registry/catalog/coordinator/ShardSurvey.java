@@ -9,7 +9,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
-import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.generation.SuccessorMonitor;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -110,7 +110,8 @@ final class ShardSurvey {
             scope.sampleCoverage(),
             scope.includeRoutes(),
             scope.lastReadDeployments(),
-            scope.openDeployments());
+            scope.openDeployments(),
+            SuccessorMonitor.listComparisons(leader.createEditor(), sources));
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
     }
@@ -193,23 +194,10 @@ final class ShardSurvey {
 
   private static NodeStatus.Source sumSource(
       SourceGeneration source, List<NodeStatus.Source> parts) {
-    long rowCount = 0;
-    long byteCount = 0;
-    long newestEventMicros = SourceProgress.NONE;
-    List<NodeStatus.Interval> activity = new ArrayList<>();
-    for (NodeStatus.Source part : parts) {
-      rowCount += part.rowCount();
-      byteCount += part.byteCount();
-      newestEventMicros = Math.max(newestEventMicros, part.newestEventTimeMicros());
-      activity.addAll(part.activity());
-    }
-    long maxLagMicros = source.getMaxLagMicros();
-    return new NodeStatus.Source(
-        source.id(),
-        rowCount,
-        byteCount,
-        newestEventMicros,
-        NodeStatus.Interval.merge(activity, maxLagMicros));
+    return parts.stream()
+        .reduce(
+            NodeStatus.Source.createEmpty(source.id()),
+            (sum, part) -> sum.merge(part, source.getMaxLagMicros()));
   }
 
   private static NodeStatus.View sumView(ViewGeneration view, List<NodeStatus.View> parts) {

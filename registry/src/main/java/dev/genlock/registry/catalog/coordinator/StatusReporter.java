@@ -260,7 +260,7 @@ final class StatusReporter {
   }
 
   private NodeStatus.Source getSourceReport(int id) {
-    return sourceReports.getOrDefault(id, new NodeStatus.Source(id, 0, 0, NONE, List.of()));
+    return sourceReports.getOrDefault(id, NodeStatus.Source.createEmpty(id));
   }
 
   private NodeStatus.View getViewReport(int id) {

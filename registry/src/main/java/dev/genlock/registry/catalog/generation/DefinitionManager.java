@@ -104,7 +104,10 @@ public final class DefinitionManager {
               getOrCreateKeyspace(definition.entities()),
               List.copyOf(projectionIds),
               new TreeMap<>());
-      editor.progress = editor.progress.plus(source.id(), SourceProgress.create(false));
+      editor.progress =
+          editor.progress.plus(
+              source.id(),
+              SourceProgress.create(SuccessorMonitor.findHistoryMicros(editor, definition)));
     }
     if (!source.equals(editor.image.sources.find(source.id()))) {
       putSource(source, existingId != null);

@@ -45,7 +45,7 @@ public final class SourceManager {
       editor.editProgress(
           report.sourceId(), progress -> progress.observeEventTime(report.newestEventTimeMicros()));
     }
-    known.forEach(report -> compareWithSuccessors(editor, report.sourceId()));
+    known.forEach(report -> SuccessorMonitor.compareWithSuccessors(editor, report));
   }
 
   /** Checks that the keys that a load may add fit in memory, with their view rows. */
@@ -91,7 +91,7 @@ public final class SourceManager {
     List<Boolean> results = new ArrayList<>();
     for (int fedId : getFedIds(source)) {
       editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
-      compareWithSuccessors(editor, fedId);
+      SuccessorMonitor.compareWithSuccessors(editor, evidence.getSource(fedId));
     }
     editor.recordChange(
         "load",
@@ -153,19 +153,5 @@ public final class SourceManager {
     List<Integer> ids = new ArrayList<>(List.of(source.id()));
     ids.addAll(source.projectionIds());
     return ids;
-  }
-
-  private static void compareWithSuccessors(CatalogEditor editor, int sourceId) {
-    editor.editProgress(
-        sourceId,
-        progress -> {
-          for (SourceGeneration successor : editor.getSuccessors(editor.getSource(sourceId))) {
-            if (!successor.projectionIds().contains(sourceId)) {
-              progress.observeSuccessor(
-                  successor.number(), editor.getProgress(successor.id()).newestEventMicros());
-            }
-          }
-          progress.checkSuccessor();
-        });
   }
 }

@@ -29,6 +29,27 @@ public record Evidence(
             .formatted(generationName, Messages.formatList(uncoveredShardIds));
   }
 
+  /** Returns the report of a source generation, which is empty if it is not listed. */
+  public NodeStatus.Source getSource(int sourceId) {
+    return sources.stream()
+        .filter(source -> source.sourceId() == sourceId)
+        .findFirst()
+        .orElseGet(() -> NodeStatus.Source.createEmpty(sourceId));
+  }
+
+  /**
+   * Returns whether a generation that has no confirmed missed row lacks one that was found before
+   * {@code timeMicros} and may still be in flight.
+   */
+  public boolean hasRowsInFlight(long timeMicros) {
+    return sources.stream()
+        .map(NodeStatus.Source::getComparison)
+        .anyMatch(
+            comparison ->
+                comparison.missedMicros() == Long.MIN_VALUE
+                    && comparison.unconfirmedSinceMicros() < timeMicros);
+  }
+
   public Evidence retainSources(List<Integer> sourceIds) {
     return new Evidence(
         gatheredMicros,
