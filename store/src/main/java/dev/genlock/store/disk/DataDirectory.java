@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the names of the data files and the identity file, whose format version covers them all. */
@@ -141,16 +140,12 @@ final class DataDirectory {
   }
 
   private List<Long> listFileNumbers(String suffix) {
-    try (Stream<Path> files = Files.list(path)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(Pattern.compile("[0-9a-f]{16}" + Pattern.quote(suffix)).asMatchPredicate())
-          .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 16))
-          .sorted()
-          .toList();
-    } catch (IOException e) {
-      throw DiskException.forIoError(path, e);
-    }
+    return DurableFiles.listFiles(path).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(Pattern.compile("[0-9a-f]{16}" + Pattern.quote(suffix)).asMatchPredicate())
+        .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 16))
+        .sorted()
+        .toList();
   }
 
   private static String formatChecksum(String text) {

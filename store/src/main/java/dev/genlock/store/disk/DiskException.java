@@ -30,6 +30,11 @@ public final class DiskException extends RuntimeException {
         : new DiskException("I/O error on " + file + ": " + cause, false, cause);
   }
 
+  /** A scratch file is rebuilt at start, so its loss is no corruption. */
+  static DiskException forScratchFile(Path file, Throwable cause) {
+    return new DiskException("I/O error on " + file + ": " + cause, false, cause);
+  }
+
   /** Returns {@code cause} if it is a disk failure already, or else wraps it. */
   static DiskException fromThrowable(Path directory, Throwable cause) {
     return cause instanceof DiskException failure

@@ -34,6 +34,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   private static final long SEGMENT_WEIGHT = 64 << 20;
   private static final long MIN_LOG_WEIGHT = 256 << 20;
   private static final int MAX_ENTRIES_PER_READ = 16_384;
+  private static final String QUARANTINE_PREFIX = "quarantine-";
 
   private final DirectoryLock lock;
   private final DataDirectory directory;
@@ -58,6 +59,12 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   private boolean recovered;
   private long segmentPreambleWeight;
   private long nextCheckpointId;
+
+  /** The position at which the newest purge began. */
+  private long purgePosition;
+
+  /** Set while a purge waits for the log to start at {@link #purgePosition}. */
+  private @Nullable Runnable onPurged;
 
   private DiskStorage(
       DirectoryLock lock,
@@ -116,12 +123,12 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   /**
    * Moves the data of a directory that is not open aside, so that the next {@link #open} starts
-   * empty with a new disk id. Returns the data's new path; it is never deleted automatically.
+   * empty with a new disk id. Returns the data's new path, which only a {@link #purge} deletes.
    */
   public static Path quarantine(Path directory) {
     try (var _ = DirectoryLock.acquire(directory)) {
       for (int number = 1; ; number++) {
-        Path target = directory.resolve("quarantine-" + number);
+        Path target = directory.resolve(QUARANTINE_PREFIX + number);
         if (!Files.exists(target)) {
           DurableFiles.renamePath(directory.resolve(DataDirectory.NAME), target);
           return target;
@@ -226,9 +233,17 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   @Override
   public List<Integer> listShardsToCheckpoint() {
-    return index.listDueShards(minLogWeight).stream()
+    long duePosition = Math.max(purgePosition, index.findLimitPosition(minLogWeight));
+    return index.listShardsBefore(duePosition).stream()
         .filter(shardId -> !pendingCheckpoints.containsKey(shardId))
         .toList();
+  }
+
+  @Override
+  public void purge(Runnable newOnPurged) {
+    purgePosition = index.getEndPosition();
+    onPurged = newOnPurged;
+    startSegment();
   }
 
   @Override
@@ -310,20 +325,58 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   private void deleteUnusedSegments() {
     List<Long> positions = index.removeUnusedSegments();
-    if (positions.isEmpty()) {
-      return;
-    }
     long startPosition = index.getStartPosition();
     // The log grows back to its limit, and by up to two thirds more during the next checkpoints.
     long segmentLimit = index.getWeightLimit(minLogWeight) * 5 / 3 / segmentWeight + 1;
     int spareLimit = (int) Math.max(1, segmentLimit - index.listSegmentPositions().size());
     Runnable deletion =
         () -> {
-          bounds.setStartPosition(startPosition);
-          bounds.sync();
-          positions.forEach(start -> spares.addSegment(start, spareLimit));
+          if (!positions.isEmpty()) {
+            bounds.setStartPosition(startPosition);
+            bounds.sync();
+            positions.forEach(spares::addSegment);
+          }
+          spares.deleteSurplus(spareLimit);
         };
     log.notifyWhenDurable(() -> runInBackground(readThread, deletion));
+    if (onPurged != null && startPosition >= purgePosition) {
+      finishPurge(onPurged);
+      onPurged = null;
+    }
+  }
+
+  /**
+   * Deletes the files that are outside the log. Each step follows the earlier deletions of its
+   * thread. The last step ends the current segment, which may be overwriting a spare.
+   */
+  private void finishPurge(Runnable onFinished) {
+    Runnable endSegment =
+        () -> {
+          startSegment();
+          log.notifyWhenDurable(onFinished);
+        };
+    Runnable deleteFiles =
+        () -> {
+          DurableFiles.syncPath(directory.getPath());
+          deleteQuarantinedData();
+          runCallback(endSegment);
+        };
+    Runnable deleteSpares =
+        () -> {
+          spares.deleteSurplus(0);
+          runCallback(() -> runInBackground(checkpointThread, deleteFiles));
+        };
+    log.notifyWhenDurable(() -> runInBackground(readThread, deleteSpares));
+  }
+
+  private void deleteQuarantinedData() {
+    Path nodeDirectory = directory.getPath().toAbsolutePath().resolveSibling(".");
+    for (Path path : DurableFiles.listFiles(nodeDirectory)) {
+      if (path.getFileName().toString().matches(QUARANTINE_PREFIX + "\\d+")) {
+        DurableFiles.deleteTree(path);
+      }
+    }
+    DurableFiles.syncPath(nodeDirectory);
   }
 
   private void runInBackground(ExecutorService thread, Runnable task) {
@@ -377,7 +430,7 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
     }
   }
 
-  private static ThreadFactory createThreadFactory(String name) {
+  static ThreadFactory createThreadFactory(String name) {
     return Thread.ofPlatform().name("genlock-" + name).daemon().factory();
   }
 

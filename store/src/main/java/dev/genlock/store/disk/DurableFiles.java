@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** File operations that survive a power loss once they return, unless stated otherwise. */
 final class DurableFiles {
@@ -77,6 +79,22 @@ final class DurableFiles {
       Files.deleteIfExists(file);
     } catch (IOException e) {
       throw DiskException.forIoError(file, e);
+    }
+  }
+
+  /** Deletes a directory, if it exists, and all that it holds. Links are not followed. */
+  static void deleteTree(Path path) {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      listFiles(path).forEach(DurableFiles::deleteTree);
+    }
+    deleteFile(path);
+  }
+
+  static List<Path> listFiles(Path directory) {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    } catch (IOException e) {
+      throw DiskException.forIoError(directory, e);
     }
   }
 

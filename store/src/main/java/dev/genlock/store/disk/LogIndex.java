@@ -103,21 +103,25 @@ final class LogIndex {
     return Math.max(minLogWeight, checkpointBytes);
   }
 
-  /** Returns the shards with entries beyond the log's weight limit, the oldest first. */
-  List<Integer> listDueShards(long minLogWeight) {
+  /** Returns the position before which entries are beyond the log's weight limit, or 0. */
+  long findLimitPosition(long minLogWeight) {
     long remainingWeight = getWeightLimit(minLogWeight);
     for (int index = segments.size() - 1; index > 0; index--) {
       remainingWeight -= segments.get(index).weight;
       if (remainingWeight <= 0) {
-        long limitPosition = segments.get(index).startPosition;
-        return shards.entrySet().stream()
-            .filter(entry -> entry.getValue().getFirstPosition() < limitPosition)
-            .sorted(Comparator.comparingLong(entry -> entry.getValue().getFirstPosition()))
-            .map(Map.Entry::getKey)
-            .toList();
+        return segments.get(index).startPosition;
       }
     }
-    return List.of();
+    return 0;
+  }
+
+  /** Returns the shards with entries before {@code position}, the oldest first. */
+  List<Integer> listShardsBefore(long position) {
+    return shards.entrySet().stream()
+        .filter(entry -> entry.getValue().getFirstPosition() < position)
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().getFirstPosition()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static final class Segment {

@@ -51,6 +51,14 @@ public interface ShardDisk {
   List<Integer> listShardsToCheckpoint();
 
   /**
+   * Removes the bytes of every entry appended before this call, of the checkpoints that precede
+   * such an entry, and of all data that was deleted, replaced or quarantined before it. Meanwhile
+   * {@link #listShardsToCheckpoint} returns the shards that have such entries, and the purge ends
+   * only once checkpoints have replaced them. The previous purge must have ended.
+   */
+  void purge(Runnable onPurged);
+
+  /**
    * Deletes a shard, together with any checkpoint in progress or finishing, whose writer must not
    * be used again. A later append at index 1 or a checkpoint starts the shard again.
    */

@@ -18,11 +18,15 @@ final class SpareSegments {
     files = new ConcurrentLinkedQueue<>(directory.listSpareSegments());
   }
 
-  /** Keeps a segment that is no longer part of the log, and deletes spares beyond {@code limit}. */
-  void addSegment(long position, int limit) {
+  /** Keeps a segment that is no longer part of the log. */
+  void addSegment(long position) {
     Path spare = directory.getSpareSegment(position);
     DurableFiles.renamePath(directory.getSegment(position).path(), spare);
     files.add(spare);
+  }
+
+  /** Deletes the spares beyond {@code limit}. */
+  void deleteSurplus(int limit) {
     for (Path surplus; files.size() > limit && (surplus = files.poll()) != null; ) {
       DurableFiles.deleteFile(surplus);
     }

@@ -74,6 +74,10 @@ final class Checkpointer {
     if (!current.scan.isFinished()) {
       long startNanos = context.loop.getNanoTime();
       byte[] chunk = current.scan.readChunk(context.limits.chunkBytes());
+      if (chunk.length == 0 && !current.scan.isFinished()) {
+        context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> writeChunk(current));
+        return;
+      }
       long nextNanos = startNanos + chunk.length * ReplicaContext.TICK_NANOS / bytesPerTick;
       current.writer.write(
           chunk,

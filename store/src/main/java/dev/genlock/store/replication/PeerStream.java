@@ -57,6 +57,7 @@ final class PeerStream {
   private static final class Snapshot {
     final StateScan scan;
     SnapshotChunk chunk;
+    boolean isWaitingForDisk;
 
     Snapshot(StateScan scan, SnapshotChunk chunk) {
       this.scan = scan;
@@ -188,13 +189,27 @@ final class PeerStream {
       return;
     }
     silentTicks = 0;
+    if (!current.isWaitingForDisk) {
+      sendNextChunk(current);
+    }
+  }
+
+  private void sendNextChunk(Snapshot current) {
+    if (snapshot != current) {
+      return;
+    }
     byte[] rows = current.scan.readChunk(context.limits.chunkBytes());
+    current.isWaitingForDisk = rows.length == 0 && !current.scan.isFinished();
+    if (current.isWaitingForDisk) {
+      context.loop.schedule(ReplicaContext.SCAN_RETRY_NANOS, () -> sendNextChunk(current));
+      return;
+    }
     current.chunk =
         new SnapshotChunk(
             state.getShardId(),
             term,
-            ack.snapshotId(),
-            ack.sequence() + 1,
+            current.chunk.snapshotId(),
+            current.chunk.sequence() + 1,
             hasDisk,
             current.scan.isFinished(),
             rows);

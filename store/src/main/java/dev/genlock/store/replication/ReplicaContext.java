@@ -13,6 +13,9 @@ public final class ReplicaContext {
    */
   public static final long TICK_NANOS = 50_000_000;
 
+  /** The delay before a scan that waits for the disk is tried again. */
+  static final long SCAN_RETRY_NANOS = 1_000_000;
+
   private static final int MAX_CONCURRENT_TRANSFERS = 3;
 
   final EventLoop loop;

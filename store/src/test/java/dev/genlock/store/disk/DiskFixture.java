@@ -2,27 +2,21 @@ package dev.genlock.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.testing.TestLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** A recovered {@link DiskStorage} with tiny segments, whose event loop is the test's thread. */
-final class DiskFixture implements EventLoop, ShardDisk.RecoveryVisitor, AutoCloseable {
+final class DiskFixture extends TestLoop implements ShardDisk.RecoveryVisitor, AutoCloseable {
   static final long SEGMENT_WEIGHT = 2000;
   static final long MIN_LOG_WEIGHT = 8000;
 
@@ -32,7 +26,6 @@ final class DiskFixture implements EventLoop, ShardDisk.RecoveryVisitor, AutoClo
   final Map<Integer, List<String>> recovered = new TreeMap<>();
 
   final List<DiskException> failures = new ArrayList<>();
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
   DiskFixture(Path directory) {
     disk = DiskStorage.open(directory, this, failures::add, SEGMENT_WEIGHT, MIN_LOG_WEIGHT);
@@ -85,20 +78,6 @@ final class DiskFixture implements EventLoop, ShardDisk.RecoveryVisitor, AutoClo
     runUntil(done::get);
   }
 
-  void runUntil(BooleanSupplier condition) {
-    while (!condition.getAsBoolean()) {
-      try {
-        Runnable task = tasks.poll(60, TimeUnit.SECONDS);
-        if (task == null) {
-          throw new AssertionError("no callback within the timeout; failures: " + failures);
-        }
-        task.run();
-      } catch (InterruptedException e) {
-        throw new AssertionError(e);
-      }
-    }
-  }
-
   @Override
   public void onCheckpoint(int shardId, long index, byte[] header) {
     addCall(shardId, "checkpoint " + index + " ", header);
@@ -118,31 +97,6 @@ final class DiskFixture implements EventLoop, ShardDisk.RecoveryVisitor, AutoClo
     recovered
         .computeIfAbsent(shardId, _ -> new ArrayList<>())
         .add(prefix + new String(payload, UTF_8));
-  }
-
-  @Override
-  public long getNanoTime() {
-    return System.nanoTime();
-  }
-
-  @Override
-  public long getWallTimeMicros() {
-    return System.currentTimeMillis() * 1000;
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return new SplittableRandom(1);
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    tasks.add(task);
-  }
-
-  @Override
-  public Timer schedule(long delayNanos, Runnable task) {
-    throw new UnsupportedOperationException("DiskStorage uses no timers of the loop");
   }
 
   @Override

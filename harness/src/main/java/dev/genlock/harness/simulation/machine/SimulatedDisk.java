@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,11 @@ public final class SimulatedDisk {
     private final SimulatedLoop loop;
     private final SortedMap<Integer, ArrayDeque<Change>> unsyncedChanges = new TreeMap<>();
     private final Map<Integer, Writer> writers = new HashMap<>();
+
+    /** For each shard that a purge waits for, the last index that must leave its log. */
+    private final Map<Integer, Long> purgeIndexes = new HashMap<>();
+
+    private @Nullable Runnable onPurged;
 
     Handle(SimulatedLoop loop) {
       this.loop = loop;
@@ -176,11 +183,38 @@ public final class SimulatedDisk {
       List<Integer> shardIds = new ArrayList<>();
       shards.forEach(
           (shardId, shard) -> {
-            if (shard.entries.size() > maxLogLength) {
+            if (shard.entries.size() > maxLogLength || purgeIndexes.containsKey(shardId)) {
               shardIds.add(shardId);
             }
           });
       return shardIds;
+    }
+
+    @Override
+    public void purge(Runnable newOnPurged) {
+      Set<Integer> shardIds = new TreeSet<>(shards.keySet());
+      shardIds.addAll(unsyncedChanges.keySet());
+      for (int shardId : shardIds) {
+        purgeIndexes.put(shardId, Long.MAX_VALUE);
+        Runnable recordIndex = () -> purgeIndexes.put(shardId, getShard(shardId).getLastIndex());
+        submitChange(shardId, new Change(recordIndex, () -> {}));
+      }
+      onPurged = newOnPurged;
+      checkPurge();
+    }
+
+    private void checkPurge() {
+      purgeIndexes
+          .entrySet()
+          .removeIf(
+              last ->
+                  last.getValue() < Long.MAX_VALUE
+                      && getShard(last.getKey()).entries.floorKey(last.getValue()) == null);
+      if (onPurged != null && purgeIndexes.isEmpty()) {
+        scheduler.incrementCounter("disk.purged");
+        loop.execute(onPurged);
+        onPurged = null;
+      }
     }
 
     @Override
@@ -203,6 +237,7 @@ public final class SimulatedDisk {
             if (oldest != null) {
               oldest.persist.run();
               loop.execute(oldest.onDurable);
+              checkPurge();
             }
           });
     }
