@@ -1,5 +1,6 @@
 import random
 import struct
+from collections import defaultdict, deque
 from datetime import UTC, datetime, timedelta
 
 import pandas as pd
@@ -84,6 +85,16 @@ def generate_rows(generator, tenant, start_time, created_time):
     return pd.DataFrame(rows, dtype=object)
 
 
+def shuffle_rows(generator, rows):
+    """Keeps only the order of rows that tie, since the later one wins."""
+    identities = list(zip(rows["zone_id"], rows["event_time"], rows["_created_time"], strict=True))
+    indexes = defaultdict(deque)
+    for index, identity in enumerate(identities):
+        indexes[identity].append(index)
+    generator.shuffle(identities)
+    return rows.iloc[[indexes[identity].popleft() for identity in identities]]
+
+
 def convert_to_bits(value):
     """Makes 0.0 differ from -0.0, and NaN equal NaN."""
     if isinstance(value, list):
@@ -114,7 +125,7 @@ def test_training_set_equals_what_serving_returned_bit_for_bit(client, manifest,
         labels.append(pd.DataFrame(entities))
         batches.append(reader.get_vectors(labels[-1]))
 
-    shuffled_history = pd.concat(history).sample(frac=1, random_state=seed)
+    shuffled_history = shuffle_rows(generator, pd.concat(history))
     offline = genlock.build_training_set(
         manifest, pd.concat(labels), {"zone_rows@1": shuffled_history}
     )

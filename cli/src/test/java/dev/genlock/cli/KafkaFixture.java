@@ -9,7 +9,7 @@ import dev.genlock.client.FeatureReader;
 import dev.genlock.client.FeatureVector;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.ingest.kafka.EpochUnit;
+import dev.genlock.core.row.EpochUnit;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

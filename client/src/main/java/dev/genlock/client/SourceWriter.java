@@ -4,6 +4,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
@@ -106,7 +107,10 @@ public final class SourceWriter {
       throw e.withContext("rows[" + block.getRowCount() + "]");
     }
     idleEncoders.add(encoder);
-    byte[] encoded = block.toByteArray();
+    // Default created times are distinct, so only explicit ones can tie.
+    boolean mayTie =
+        rows.stream().anyMatch(row -> row.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
+    byte[] encoded = (mayTie ? RowTies.removeEarlierRows(block) : block).toByteArray();
     dispatcher.validateBlock(encoded, "field " + source.definition().timestampField());
     return encoded;
   }

@@ -82,6 +82,18 @@ public final class ViewTransform {
     return new TransformEvaluator(sourceLayout, outputLayout, programs);
   }
 
+  /** Returns the indexes of the source columns that the feature at {@code featureIndex} reads. */
+  public List<Integer> listSourceColumns(int featureIndex) {
+    return switch (programs.get(featureIndex)) {
+      case FeatureProgram.Copy copy -> List.of(copy.column());
+      case FeatureProgram.Expression expression ->
+          expression.variables().values().stream()
+              .filter(variable -> variable.kind() != Variable.Kind.EVENT_TIME)
+              .map(Variable::column)
+              .toList();
+    };
+  }
+
   public RowLayout getSourceLayout() {
     return sourceLayout;
   }

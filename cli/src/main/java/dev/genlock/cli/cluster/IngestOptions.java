@@ -2,7 +2,7 @@ package dev.genlock.cli.cluster;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.ingest.kafka.EpochUnit;
+import dev.genlock.core.row.EpochUnit;
 import dev.genlock.ingest.kafka.IngestSettings;
 import java.io.IOException;
 import java.io.Reader;

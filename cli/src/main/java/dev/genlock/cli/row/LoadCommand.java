@@ -1,5 +1,6 @@
 package dev.genlock.cli.row;
 
+import dev.genlock.cli.command.DataFileOptions;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
@@ -14,9 +15,7 @@ import dev.genlock.ingest.load.LoadProgress;
 import dev.genlock.ingest.load.LoadRequest;
 import dev.genlock.ingest.load.LoadResult;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,6 +31,7 @@ import picocli.CommandLine.Parameters;
 public final class LoadCommand implements Callable<Integer> {
   @Mixin private GatewayOptions gatewayOptions;
   @Mixin private Output output;
+  @Mixin private DataFileOptions fileOptions;
 
   @Parameters(index = "0", paramLabel = "SOURCE@N", description = "The source generation.")
   private String source;
@@ -74,12 +74,6 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Orders a key's rows that have the same event time. Default: _created_time.")
   private @Nullable String createdTimeColumn;
 
-  @Option(
-      names = "--null-value",
-      paramLabel = "TEXT",
-      description = "A CSV cell that means null, such as NA. May be repeated.")
-  private List<String> nullTexts = new ArrayList<>();
-
   @Override
   public Integer call() {
     GenerationName generation = GenerationName.parse(source);
@@ -90,7 +84,7 @@ public final class LoadCommand implements Callable<Integer> {
             expectedRowCount,
             parseAsOf(),
             createdTimeColumn,
-            Set.copyOf(nullTexts));
+            fileOptions.toFileOptions());
     LoadResult result;
     try (GenlockClient client = gatewayOptions.connectToStores();
         LoadProgressBar bar = new LoadProgressBar()) {

@@ -3,6 +3,7 @@ package dev.genlock.cli.training;
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.cli.command.DataFileOptions;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
@@ -18,7 +19,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
         "Join entity rows with the features that serving would have returned at each row's time.")
 public final class TrainingSetCommand implements Callable<Integer> {
   @Mixin private Output output;
+  @Mixin private DataFileOptions fileOptions;
 
   @Option(
       names = "--manifest",
@@ -74,12 +75,6 @@ public final class TrainingSetCommand implements Callable<Integer> {
       description = "When each history row was written. Default: _created_time, if present.")
   private List<String> createdTimeColumns = new ArrayList<>();
 
-  @Option(
-      names = "--null-value",
-      paramLabel = "TEXT",
-      description = "A CSV cell that means null, such as NA. May be repeated.")
-  private List<String> nullTexts = new ArrayList<>();
-
   @Override
   public Integer call() {
     String stem =
@@ -92,7 +87,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
                 entityPattern,
                 timeColumn,
                 parseHistories(),
-                Set.copyOf(nullTexts),
+                fileOptions.toFileOptions(),
                 outputFile,
                 manifestCopy));
     result.warnings().forEach(warning -> output.printMessage("warning: " + warning));

@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -42,10 +47,26 @@ public final class JsonCodec {
           .addModule(
               new SimpleModule()
                   .addSerializer(Duration.class, new DurationSerializer())
-                  .addDeserializer(Duration.class, new DurationDeserializer()))
+                  .addDeserializer(Duration.class, new DurationDeserializer())
+                  .addDeserializer(Number.class, new NumberDeserializer()))
           .build();
 
+  private static final ObjectReader DATA_READER =
+      MAPPER.readerFor(Object.class).with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+  private static final ObjectWriter DATA_WRITER =
+      MAPPER.writer().without(JsonWriteFeature.WRITE_NAN_AS_STRINGS);
+
   private JsonCodec() {}
+
+  /** Returns a reader of maps, lists and scalars that also accepts NaN, as Python writes it. */
+  public static ObjectReader getDataReader() {
+    return DATA_READER;
+  }
+
+  /** Returns the text that {@link #getDataReader} reads as {@code value}. */
+  public static String writeData(Object value) {
+    return DATA_WRITER.writeValueAsString(value);
+  }
 
   public static JsonMapper getMapper() {
     return MAPPER;
@@ -122,6 +143,20 @@ public final class JsonCodec {
       return "a string";
     }
     return Iterable.class.isAssignableFrom(type) || type.isArray() ? "an array" : "an object";
+  }
+
+  /** Parses the numbers of untyped values, such as those of rows and keys. */
+  private static final class NumberDeserializer extends ValueDeserializer<Number> {
+    @Override
+    public Number deserialize(JsonParser parser, DeserializationContext context) {
+      if (parser.hasToken(JsonToken.VALUE_NUMBER_INT) && !parser.getString().equals("-0")) {
+        return parser.getNumberValue();
+      }
+      Number number = NumberText.parseNumber(parser.getString());
+      return number != null
+          ? number
+          : context.reportInputMismatch(Double.class, "invalid number %s", parser.getString());
+    }
   }
 
   private static final class DurationSerializer extends ValueSerializer<Duration> {

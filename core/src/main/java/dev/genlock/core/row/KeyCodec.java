@@ -1,13 +1,11 @@
 package dev.genlock.core.row;
 
-import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -148,28 +146,10 @@ public final class KeyCodec {
       throw invalidArgument("key " + fields.get(index) + " is missing or null");
     }
     try {
-      if (entities.get(index).type() == ValueType.INT64) {
-        return encodeInt64(
-            value instanceof String text ? parseInt64(text) : ValueCoercion.toLong(value));
-      }
-      if (value instanceof CharSequence
-          || value instanceof BigInteger
-          || ValueCoercion.isIntegerType(value)) {
-        return Utf8.encode(value.toString());
-      }
-      throw invalidArgument(formatValue(value) + " is not a valid string");
+      Object part = ValueText.convertValue(entities.get(index).type(), value);
+      return part instanceof Long integer ? encodeInt64(integer) : Utf8.encode((String) part);
     } catch (GenlockException e) {
       throw e.withContext("key " + fields.get(index));
-    }
-  }
-
-  private static long parseInt64(String text) {
-    String digits = text.strip();
-    try {
-      return Long.parseLong(
-          digits.endsWith(".0") ? digits.substring(0, digits.length() - 2) : digits);
-    } catch (NumberFormatException e) {
-      throw invalidArgument(formatValue(text) + " is not a valid int64");
     }
   }
 

@@ -8,6 +8,7 @@ import dev.genlock.core.error.GenlockException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -21,8 +22,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rules that convert loosely typed values, from JSON or Java callers, to a declared type.
- * Conversions that would lose an integer's value or guess a unit are rejected.
+ * The rules that convert a value of any interface to a declared type. A number becomes the nearest
+ * float64 and then the nearest float32, and a time is rounded down to microseconds. Every other
+ * conversion is exact or refused.
  */
 public final class ValueCoercion {
   private static final double MAX_EXACT_DOUBLE = 0x1p53;
@@ -73,6 +75,9 @@ public final class ValueCoercion {
   static boolean toBoolean(@Nullable Object value) {
     if (value instanceof Boolean flag) {
       return flag;
+    } else if (value instanceof Number number
+        && (number.doubleValue() == 0 || number.doubleValue() == 1)) {
+      return toLong(number, ValueType.BOOL) == 1;
     }
     throw createTypeError(value, ValueType.BOOL);
   }
@@ -103,6 +108,10 @@ public final class ValueCoercion {
       double real = number.doubleValue();
       if (real == Math.rint(real) && Math.abs(real) < limit) {
         return (long) real;
+      } else if (Double.isFinite(real) && Math.abs(real) >= limit) {
+        throw invalidArgument(
+            "%s is not a valid %s, because a floating-point number of this size may have lost digits"
+                .formatted(formatValue(value), type));
       }
     }
     throw createTypeError(value, type);
@@ -143,6 +152,8 @@ public final class ValueCoercion {
   private static String toText(@Nullable Object value) {
     if (value instanceof CharSequence text) {
       return text.toString();
+    } else if (value instanceof byte[] bytes && Utf8.isValid(bytes, 0, bytes.length)) {
+      return new String(bytes, StandardCharsets.UTF_8);
     }
     throw createTypeError(value, ValueType.STRING);
   }

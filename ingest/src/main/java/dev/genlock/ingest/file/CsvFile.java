@@ -1,164 +1,162 @@
 package dev.genlock.ingest.file;
 
+import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
-import static java.util.stream.Collectors.joining;
 
 import dev.genlock.core.error.GenlockException;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A CSV file. DuckDB splits it into text cells and infers nothing, so {@code 007} stays text. Cells
- * are stripped of surrounding spaces, an empty cell is null, and a row of empty cells is skipped.
+ * A CSV file. Cells are stripped of surrounding spaces, an empty cell is null, and a row of empty
+ * cells is skipped. A line that is a valid row is never taken for a title or for part of a cell.
  */
 final class CsvFile implements FilePart {
-  private final DuckDatabase database;
   private final TextFile file;
-  private final FieldMatcher matcher;
-  private final Set<String> nullTexts;
+  private final List<Field> fields;
+  private final FieldConverter converter;
   private final CsvHeader header;
-  private final String fileArguments;
-  private final long expectedRecordCount;
   private final int[] columnsByField;
 
-  CsvFile(DuckDatabase database, TextFile file, FieldMatcher matcher, Set<String> nullTexts) {
-    this.database = database;
+  CsvFile(TextFile file, FieldMatcher matcher, FieldConverter converter) {
     this.file = file;
-    this.matcher = matcher;
-    this.nullTexts = nullTexts;
-    header = CsvHeader.findHeader(file, matcher);
+    this.converter = converter;
+    fields = matcher.getFields();
+    header = CsvHeader.findHeader(file, matcher, converter.options());
     columnsByField = matcher.matchColumns(file.path(), header.columnNames());
-    fileArguments = file.prepareArguments(database);
-    // DuckDB silently drops everything after a quote that is never closed.
-    RecordCounter counter = new RecordCounter(Long.MAX_VALUE);
-    file.findLine(counter);
-    expectedRecordCount = Long.MAX_VALUE - counter.remainingRecords;
-    if (counter.insideQuotes) {
-      throw invalidArgument(
-          "%s, line %d: a quote is never closed".formatted(file.path(), counter.recordLineNumber));
+    List<String> titleLines = header.titleLines();
+    for (int index = 0; index < titleLines.size(); index++) {
+      if (isRow(CsvHeader.splitRecord(titleLines.get(index), header.format()))) {
+        throw invalidArgument(
+            "%s, line %d is a row, but the header is below it, on line %d"
+                .formatted(file.path(), index + 1, titleLines.size() + 1));
+      }
     }
   }
 
   @Override
-  public Set<String> readRows(RowConsumer consumer) {
-    @Nullable Object[] values = new Object[columnsByField.length];
-    long[] recordCount = {0};
-    try {
-      database.runQuery(
-          createQuery(),
-          expectedRecordCount,
-          row -> {
-            recordCount[0]++;
-            if (readValues(row, values)) {
-              consumer.acceptRow(values);
-            }
-          });
-    } catch (SQLException e) {
-      throw DuckDatabase.createFileError(file.path(), e);
+  public Path getPath() {
+    return file.path();
+  }
+
+  @Override
+  public Collection<String> readRows(RowConsumer consumer) {
+    @Nullable Object[] values = new Object[fields.size()];
+    int titleLineCount = header.titleLines().size();
+    long lineNumber = titleLineCount + 1L;
+    try (TextFile.RecordReader reader = file.openReader();
+        CSVParser parser = header.format().parse(skipLines(reader, titleLineCount))) {
+      Iterator<CSVRecord> records = parser.iterator();
+      for (boolean isHeader = true; records.hasNext(); isHeader = false) {
+        String[] cells = records.next().values();
+        long lastLineNumber = titleLineCount + parser.getCurrentLineNumber();
+        if (lastLineNumber > lineNumber && converter.options().quoting() == null) {
+          checkNoQuotedRow(cells, isHeader, lastLineNumber);
+        }
+        if (!isHeader && !isEmpty(cells)) {
+          convertCells(cells, values);
+          consumer.acceptRow(values);
+        }
+        lineNumber = lastLineNumber + 1;
+        reader.startRecord();
+      }
+    } catch (IOException e) {
+      throw file.createReadError(e);
+    } catch (UncheckedIOException e) {
+      throw e.getCause() instanceof CSVException cause
+          ? createQuoteError(cause).withContext(file.path() + ", line " + lineNumber)
+          : file.createReadError(Objects.requireNonNull(e.getCause()));
     } catch (GenlockException e) {
-      throw DataFiles.isInputError(e)
-          ? e.withContext(
-              file.path() + ", line " + file.findLine(new RecordCounter(recordCount[0])))
-          : e;
+      throw FilePart.locateError(e, file.path() + ", line " + lineNumber);
     }
-    Set<String> ignoredNames = matcher.listUnmatchedColumns(header.columnNames());
-    ignoredNames.remove("");
-    return ignoredNames;
+    return header.columnNames().stream().filter(name -> !name.isEmpty()).toList();
   }
 
-  private String createQuery() {
-    // No cell can equal the null string, so NULL means that the row ended before the column.
-    return """
-        SELECT * FROM read_csv(%s, auto_detect = false, header = false, skip = %d, delim = %s,
-            quote = '"', escape = '"', nullstr = chr(1) || 'absent', null_padding = true,
-            parallel = false, max_line_size = %d, columns = {%s})
-        """
-        .formatted(
-            fileArguments,
-            header.lineNumber(),
-            DuckDatabase.quoteText(String.valueOf(header.separator())),
-            DataFiles.MAX_RECORD_BYTES,
-            IntStream.rangeClosed(0, header.columnNames().size())
-                .mapToObj(column -> "c" + column + ": 'VARCHAR'")
-                .collect(joining(", ")));
+  private static BufferedReader skipLines(TextFile.RecordReader input, int lineCount)
+      throws IOException {
+    BufferedReader reader = new BufferedReader(input);
+    for (int index = 0; index < lineCount; index++) {
+      reader.readLine();
+    }
+    return reader;
   }
 
-  /** Returns false for an empty row. */
-  private boolean readValues(ResultSet row, @Nullable Object[] values) throws SQLException {
+  private void convertCells(String[] cells, @Nullable Object[] values) {
     int columnCount = header.columnNames().size();
-    if (isEmpty(row, columnCount)) {
-      return false;
-    }
-    boolean tooLong = row.getString(columnCount + 1) != null;
-    if (tooLong || row.getString(columnCount) == null) {
+    if (cells.length != columnCount) {
       throw invalidArgument(
           "the row that starts with %s has %s cells than the %d of the header"
               .formatted(
-                  GenlockException.formatValue(row.getString(1)),
-                  tooLong ? "more" : "fewer",
+                  formatValue(cells[0]),
+                  cells.length > columnCount ? "more" : "fewer",
                   columnCount));
     }
-    List<Field> fields = matcher.getFields();
     for (int field = 0; field < values.length; field++) {
       int column = columnsByField[field];
-      String text = column < 0 ? "" : row.getString(column + 1).strip();
-      boolean isNull = text.isEmpty() || nullTexts.contains(text);
-      values[field] = isNull ? null : FieldValues.convertValue(fields.get(field), text);
+      values[field] = column < 0 ? null : converter.convertCell(fields.get(field), cells[column]);
     }
-    return true;
   }
 
-  private static boolean isEmpty(ResultSet row, int columnCount) throws SQLException {
-    for (int column = 0; column <= columnCount; column++) {
-      String text = row.getString(column + 1);
-      if (text != null && !text.isBlank()) {
-        return false;
-      }
+  /** Two stray quotes in a file without quoting make one cell of the lines between them. */
+  private void checkNoQuotedRow(String[] cells, boolean isHeader, long lastLineNumber) {
+    String separator = header.format().getDelimiterString();
+    Pattern splitter = Pattern.compile(separator, Pattern.LITERAL);
+    long rowCount =
+        String.join(separator, cells)
+            .lines()
+            .filter(line -> isRow(List.of(splitter.split(line, -1))))
+            .count();
+    if (rowCount > (isHeader ? 0 : 1)) {
+      throw invalidArgument(
+          ("a quote opens a cell that ends on line %d, but these lines are also %d rows without"
+                  + " quoting; pass --quoting none to read the rows, or --quoting standard to read"
+                  + " one cell")
+              .formatted(lastLineNumber, rowCount));
     }
-    return true;
   }
 
-  /** Accepts the line on which a record starts. DuckDB yields no record for an empty line. */
-  private final class RecordCounter implements Predicate<String> {
-    private long lineNumber;
-    private long recordLineNumber;
-    private long remainingRecords;
-    private boolean insideQuotes;
-
-    RecordCounter(long recordNumber) {
-      remainingRecords = recordNumber;
-    }
-
-    @Override
-    public boolean test(String line) {
-      if (++lineNumber <= header.lineNumber()) {
-        return false;
-      }
-      if (!insideQuotes && !line.isEmpty()) {
-        recordLineNumber = lineNumber;
-        if (--remainingRecords == 0) {
-          return true;
+  /** Returns whether {@code cells} have a valid value in each key and time column. */
+  private boolean isRow(List<String> cells) {
+    try {
+      for (int field = 0; field < fields.size(); field++) {
+        int column = columnsByField[field];
+        if (fields.get(field).kind() == Field.Kind.IDENTITY
+            && (column >= cells.size()
+                || converter.convertCell(fields.get(field), cells.get(column)) == null)) {
+          return false;
         }
       }
-      if (line.indexOf('"') < 0) {
-        return false;
-      }
-      boolean quoteAllowed = true;
-      for (int index = 0; index < line.length(); index++) {
-        char character = line.charAt(index);
-        if (character == '"' && (insideQuotes || quoteAllowed)) {
-          insideQuotes = !insideQuotes;
-          quoteAllowed = true;
-        } else if (character != ' ') {
-          quoteAllowed = character == header.separator();
-        }
-      }
+      return cells.size() >= header.columnNames().size();
+    } catch (GenlockException e) {
       return false;
     }
+  }
+
+  private static boolean isEmpty(String[] cells) {
+    for (String cell : cells) {
+      if (!cell.isBlank()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static GenlockException createQuoteError(CSVException cause) {
+    boolean unclosed = String.valueOf(cause.getMessage()).contains("EOF");
+    return invalidArgument(
+        (unclosed ? "a quote is never closed" : "text follows the closing quote of a cell")
+            + "; write a quote inside quotes as \"\", not with the backslash escape \\\" (in Spark,"
+            + " set the option escape to \"), or pass --quoting none if the file quotes no cell");
   }
 }

@@ -1,55 +1,78 @@
 package dev.genlock.ingest.file;
 
 import dev.genlock.core.error.GenlockException;
-import java.util.ArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 
 /**
  * The header of a CSV file: of the first lines, under any separator, the one that names the most
  * fields. The expected names make this certain where sniffing a sample would guess.
  *
- * @param lineNumber counted from 1; earlier lines, such as a title, are skipped
+ * @param titleLines the lines above the header
  */
-record CsvHeader(int lineNumber, char separator, List<String> columnNames) {
+record CsvHeader(List<String> titleLines, CSVFormat format, List<String> columnNames) {
   private static final int MAX_LINE_NUMBER = 100;
-  private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
-  static CsvHeader findHeader(TextFile file, FieldMatcher matcher) {
-    String start = file.readStart();
-    if (start.isBlank()) {
-      throw GenlockException.invalidArgument(file.path() + " is empty; expected a header line");
-    }
-    if (start.lines().findFirst().orElseThrow().contains("\0")) {
+  static CsvHeader findHeader(TextFile file, FieldMatcher matcher, FileOptions options) {
+    List<String> lines = file.readStart().lines().limit(MAX_LINE_NUMBER).toList();
+    if (lines.getFirst().contains("\0")) {
       throw GenlockException.invalidArgument(
           file.path() + " is not UTF-8 text; expected CSV, JSON Lines or Parquet");
     }
-    List<String> lines = start.lines().limit(MAX_LINE_NUMBER).toList();
-    long requiredCount = matcher.getFields().stream().filter(Field::required).count();
-    CsvHeader best = new CsvHeader(1, ',', splitLine(lines.getFirst(), ','));
-    long bestCount = 0;
-    for (int index = 0; index < lines.size() && bestCount < requiredCount; index++) {
-      for (char separator : SEPARATORS) {
-        List<String> names = splitLine(lines.get(index), separator);
-        long count = names.stream().filter(name -> matcher.findField(name) >= 0).count();
-        if (count > bestCount) {
-          best = new CsvHeader(index + 1, separator, names);
-          bestCount = count;
+    long requiredCount = matcher.getFields().stream().filter(Field::isRequired).count();
+    List<CSVFormat> formats =
+        SEPARATORS.stream().map(separator -> createFormat(separator, options)).toList();
+    CsvHeader best = parseHeader(lines, 0, formats.getFirst());
+    for (int index = 0;
+        index < lines.size() && best.countRequiredFields(matcher) < requiredCount;
+        index++) {
+      for (CSVFormat format : formats) {
+        CsvHeader header = parseHeader(lines, index, format);
+        if (header.countRequiredFields(matcher) > best.countRequiredFields(matcher)) {
+          best = header;
         }
       }
     }
     return best;
   }
 
-  private static List<String> splitLine(String line, char separator) {
-    String other = "[^" + separator + "]*+";
-    Matcher cell =
-        Pattern.compile(" *+\"((?:[^\"]++|\"\")*+)\"" + other + "|" + other).matcher(line);
-    List<String> names = new ArrayList<>();
-    for (int start = 0; start <= line.length() && cell.find(start); start = cell.end() + 1) {
-      names.add((cell.group(1) == null ? cell.group() : cell.group(1)).strip());
+  /** Returns the cells of the first record of {@code text}, even if its quotes do not match. */
+  static List<String> splitRecord(String text, CSVFormat format) {
+    CSVFormat lenient = format.builder().setLenientEof(true).setTrailingData(true).get();
+    try (CSVParser parser = CSVParser.parse(text, lenient)) {
+      return parser.stream().findFirst().map(CSVRecord::toList).orElse(List.of()).stream()
+          .map(String::strip)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return names;
+  }
+
+  private static CsvHeader parseHeader(List<String> lines, int index, CSVFormat format) {
+    // A quoted name may continue on the next lines.
+    List<String> names = splitRecord(String.join("\n", lines.subList(index, lines.size())), format);
+    return new CsvHeader(List.copyOf(lines.subList(0, index)), format, names);
+  }
+
+  private long countRequiredFields(FieldMatcher matcher) {
+    return columnNames.stream()
+        .mapToInt(matcher::findField)
+        .filter(field -> field >= 0 && matcher.getFields().get(field).isRequired())
+        .distinct()
+        .count();
+  }
+
+  private static CSVFormat createFormat(char separator, FileOptions options) {
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(separator)
+        .setQuote(options.quoting() == FileOptions.Quoting.NONE ? null : Character.valueOf('"'))
+        .setIgnoreSurroundingSpaces(true)
+        .get();
   }
 }

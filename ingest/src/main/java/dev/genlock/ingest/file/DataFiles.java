@@ -2,12 +2,9 @@ package dev.genlock.ingest.file;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
-import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,156 +12,102 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.regex.Pattern;
 
-/** The entry point of this package: finds local data files and opens them as typed rows. */
-public final class DataFiles {
-  /** The limit for one CSV record or JSON object. */
-  static final int MAX_RECORD_BYTES = 16 << 20;
+/**
+ * The entry point of this package: the local data files that some patterns name.
+ *
+ * @param paths each file once, in the order of the patterns, and within a pattern by path
+ */
+public record DataFiles(List<Path> paths, List<String> warnings) {
+  private static final int MAX_LISTED_PATH_COUNT = 10;
 
-  private DataFiles() {}
+  /** The names that Spark, Hadoop, Flink, Dask and Hive give to the output of one task. */
+  private static final Pattern TASK_OUTPUT_NAME =
+      Pattern.compile("part[-_.].*|.*\\.part(\\..*)?|\\d{6}_\\d+(\\..*)?");
 
   /**
-   * Returns the files that {@code patterns} name, each once. A pattern is a file, a glob, or a
-   * directory, which stands for the files below it. Globs and directories skip names that start
-   * with a dot or an underscore, such as {@code _SUCCESS} and {@code _temporary}.
+   * Finds the files. A pattern is a file, a glob, or a directory, which stands for the files below
+   * it. Globs and directories skip names that start with a dot or an underscore, with a warning.
    *
-   * @throws GenlockException if a pattern matches no file
+   * @throws GenlockException if a pattern matches no file, or anything that cannot be read as rows
    */
-  public static List<Path> findFiles(DuckDatabase database, List<String> patterns) {
+  public static DataFiles findFiles(List<String> patterns) {
     Map<Path, Path> filesByRealPath = new LinkedHashMap<>();
+    Set<Path> skippedPaths = new LinkedHashSet<>();
+    TableFormats tableFormats = new TableFormats();
     for (String pattern : patterns) {
       try {
-        for (Path file : expandPattern(database, pattern)) {
+        for (Path file : FileFinder.findFiles(pattern, skippedPaths)) {
+          tableFormats.checkFile(file);
           filesByRealPath.putIfAbsent(file.toRealPath(), file);
         }
-      } catch (IOException | SQLException e) {
+      } catch (IOException e) {
         throw invalidArgument(pattern + " cannot be listed: " + e);
       }
     }
-    return List.copyOf(filesByRealPath.values());
+    skippedPaths.removeAll(filesByRealPath.values());
+    List<String> warnings =
+        skippedPaths.isEmpty()
+            ? List.of()
+            : List.of(
+                "skipped %d files or directories whose names start with . or _: %s"
+                    .formatted(
+                        skippedPaths.size(),
+                        skippedPaths.stream().limit(MAX_LISTED_PATH_COUNT).toList()));
+    return new DataFiles(List.copyOf(filesByRealPath.values()), warnings);
   }
 
-  /**
-   * Checks the file's columns and returns its parts in order. The format follows from the
-   * extension, or else from the first bytes.
-   *
-   * @param nullTexts the CSV cells that mean null, besides an empty one
-   */
-  public static List<FilePart> openFile(
-      DuckDatabase database, Path file, List<Field> fields, Set<String> nullTexts) {
+  /** Checks the files' columns. A format follows from the extension, or else the first bytes. */
+  public FileRows openRows(DuckDatabase database, List<Field> fields, FileOptions options) {
     FieldMatcher matcher = new FieldMatcher(fields);
-    TextFile text = new TextFile(file);
-    String start = text.readStart();
-    String name = getLowerCaseName(file).replaceFirst("\\.gz$", "");
-    if (start.isEmpty()) {
-      throw invalidArgument(file + " is empty");
+    FieldConverter converter = new FieldConverter(options);
+    List<FilePart> parts = new ArrayList<>();
+    for (Path file : paths) {
+      matcher.checkPartitionNames(file);
+      TextFile text = new TextFile(file);
+      String start = text.readStart().stripLeading();
+      String name = getUncompressedName(file);
+      if (isParquet(file)) {
+        parts.addAll(new ParquetFile(database, file, matcher, converter).listParts());
+      } else if (text.isBlank()) {
+        // A task without rows writes an empty file. Elsewhere, one is usually a failed export.
+        if (!isTaskOutput(file)) {
+          throw invalidArgument(file + " is empty");
+        }
+      } else if (name.matches(".*\\.(jsonl?|ndjson)")
+          || (!isCsvName(name) && start.startsWith("{"))) {
+        parts.add(new JsonFile(text, matcher, converter));
+      } else {
+        parts.add(new CsvFile(text, matcher, converter));
+      }
     }
-    boolean csv = isCsvName(name);
-    if (isParquet(file)) {
-      return new ParquetFile(database, file, matcher).listParts();
+    if (parts.isEmpty()) {
+      throw invalidArgument(paths.getFirst() + " is empty, as is every other file");
     }
-    if (name.matches(".*\\.(jsonl?|ndjson)") || (!csv && start.stripLeading().startsWith("{"))) {
-      return List.of(new JsonFile(database, text, matcher));
-    }
-    return List.of(new CsvFile(database, text, matcher, nullTexts));
+    return new FileRows(parts, matcher);
   }
 
-  /** Returns whether {@link #openFile} reads {@code file} as Parquet. */
+  /** Returns whether {@link #openRows} reads {@code file} as Parquet. */
   public static boolean isParquet(Path file) {
-    String name = getLowerCaseName(file).replaceFirst("\\.gz$", "");
+    String name = getUncompressedName(file);
     return name.endsWith(".parquet")
         || (!isCsvName(name) && new TextFile(file).readStart().startsWith("PAR1"));
   }
 
-  private static boolean isCsvName(String name) {
-    return name.matches(".*\\.(csv|tsv)");
-  }
-
-  /**
-   * Reads {@code parts} in parallel, and returns the names of the columns that match no field. Of
-   * several errors, it throws the first in file order.
-   *
-   * @param stopped set after an error, so that {@code readPart} can throw instead of finishing
-   */
-  public static Set<String> readParts(
-      List<FilePart> parts, AtomicBoolean stopped, Function<FilePart, Set<String>> readPart) {
-    Set<String> unmatchedColumns = new LinkedHashSet<>();
-    try (ExecutorService workers = Executors.newFixedThreadPool(DuckDatabase.getThreadCount())) {
-      List<Future<Set<String>>> results =
-          parts.stream().map(part -> workers.submit(() -> readPart.apply(part))).toList();
-      try {
-        for (Future<Set<String>> result : results) {
-          unmatchedColumns.addAll(result.get());
-        }
-      } finally {
-        stopped.set(true);
-        results.forEach(result -> result.cancel(false));
-      }
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof GenlockException known
-          ? known
-          : new GenlockException(ErrorCode.INTERNAL, "reading failed: " + e.getCause(), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new GenlockException(ErrorCode.UNAVAILABLE, "reading was interrupted", e);
-    }
-    return unmatchedColumns;
+  static boolean isTaskOutput(Path file) {
+    return TASK_OUTPUT_NAME.matcher(getLowerCaseName(file)).matches();
   }
 
   static String getLowerCaseName(Path file) {
     return String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
   }
 
-  /** Returns whether a row caused {@code error}, so that its position belongs in the message. */
-  static boolean isInputError(GenlockException error) {
-    return error.getCode() == ErrorCode.INVALID_ARGUMENT
-        || error.getCode() == ErrorCode.LIMIT_EXCEEDED;
+  private static String getUncompressedName(Path file) {
+    return getLowerCaseName(file).replaceFirst("\\.gz$", "");
   }
 
-  private static List<Path> expandPattern(DuckDatabase database, String pattern)
-      throws SQLException {
-    Path path = Path.of(pattern);
-    if (Files.isRegularFile(path)) {
-      return List.of(path);
-    }
-    boolean directory = Files.isDirectory(path);
-    if (!directory && Files.exists(path)) {
-      throw invalidArgument(pattern + " is not a regular file; a pipe cannot be read twice");
-    }
-    Path absolutePath = path.toAbsolutePath();
-    String glob =
-        directory
-            ? DuckDatabase.quotePath(path) + " || '/**'"
-            : DuckDatabase.quoteText(absolutePath.toString());
-    List<Path> files = new ArrayList<>();
-    database.runQuery(
-        "SELECT file FROM glob(" + glob + ") ORDER BY file",
-        row -> files.add(Path.of(row.getString(1))));
-    files.removeIf(file -> isHidden(file, absolutePath) || !Files.isRegularFile(file));
-    if (files.isEmpty()) {
-      throw invalidArgument(pattern + ": no such file");
-    }
-    return files;
-  }
-
-  /** Returns whether a name that {@code pattern} did not spell out is hidden. */
-  private static boolean isHidden(Path file, Path pattern) {
-    for (int index = 0; index < file.getNameCount(); index++) {
-      boolean explicit = index < pattern.getNameCount() && isHiddenName(pattern.getName(index));
-      if (!explicit && isHiddenName(file.getName(index))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean isHiddenName(Path name) {
-    return name.toString().startsWith(".") || name.toString().startsWith("_");
+  private static boolean isCsvName(String name) {
+    return name.matches(".*\\.(csv|tsv)");
   }
 }

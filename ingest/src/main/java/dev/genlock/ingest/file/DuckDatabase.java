@@ -55,9 +55,19 @@ public final class DuckDatabase implements AutoCloseable {
     return root.duplicate();
   }
 
+  /** Runs statements that read no user's file and have no result. */
+  public void executeStatement(String sql) {
+    try (DuckDBConnection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw createInternalError(e);
+    }
+  }
+
   /** Gives each row of {@code sql} to {@code visitor}. The query must be repeatable. */
   public void runQuery(String sql, ResultVisitor visitor) throws SQLException {
-    runQuery(sql, FilePart.UNKNOWN_ROW_COUNT, visitor);
+    runQuery(sql, FileRows.UNKNOWN_ROW_COUNT, visitor);
   }
 
   /**
@@ -97,7 +107,7 @@ public final class DuckDatabase implements AutoCloseable {
 
   /** Returns a new file that only this user can read, and that {@link #close} deletes. */
   Path createTemporaryFile() throws IOException {
-    Path file = Files.createTempFile("genlock-", ".txt");
+    Path file = Files.createTempFile("genlock-", ".parquet");
     file.toFile().deleteOnExit();
     temporaryFiles.add(file.toFile());
     return file;

@@ -2,19 +2,23 @@ package dev.genlock.ingest.file;
 
 import dev.genlock.core.definition.ValueType;
 
-/**
- * A column to read from a file.
- *
- * @param required whether a file without the column is refused; its values may be null either way
- * @param untyped whether a value of any type is accepted, and converted to its JSON text
- */
-public record Field(String name, ValueType type, boolean required, boolean untyped) {
-  public Field(String name, ValueType type, boolean required) {
-    this(name, type, required, false);
+/** A column to read from a file. */
+public record Field(String name, ValueType type, Kind kind) {
+  public enum Kind {
+    /** A key or the event time, which every row has. */
+    IDENTITY,
+    /** A file without the column is refused, but its values may be null. */
+    REQUIRED,
+    OPTIONAL,
+    /** An optional column without a declared type. Its values are {@link UntypedValue}s. */
+    UNTYPED
   }
 
-  /** Returns an optional string field for a column whose type is not declared. */
   public static Field createUntyped(String name) {
-    return new Field(name, ValueType.STRING, false, true);
+    return new Field(name, ValueType.STRING, Kind.UNTYPED);
+  }
+
+  boolean isRequired() {
+    return kind == Kind.IDENTITY || kind == Kind.REQUIRED;
   }
 }

@@ -4,7 +4,6 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 
 /**
  * Matches a file's column names to fields: exactly, or else ignoring letter case and surrounding
@@ -62,17 +60,39 @@ final class FieldMatcher {
         columns[field] = column;
       }
     }
-    checkRequiredFields(file, field -> columns[field] >= 0, columnNames);
+    checkRequiredFields(file, columnNames);
     return columns;
   }
 
-  void checkRequiredFields(Path file, IntPredicate isPresent, Collection<String> columnNames) {
-    List<String> missingNames = new ArrayList<>();
-    for (int field = 0; field < fields.size(); field++) {
-      if (fields.get(field).required() && !isPresent.test(field)) {
-        missingNames.add(fields.get(field).name());
+  List<String> listMissingFields(Collection<String> columnNames) {
+    Set<Field> missing = new LinkedHashSet<>(fields);
+    columnNames.stream()
+        .mapToInt(this::findField)
+        .filter(field -> field >= 0)
+        .forEach(field -> missing.remove(fields.get(field)));
+    return missing.stream().filter(Field::isRequired).map(Field::name).toList();
+  }
+
+  /**
+   * Refuses a file in a partition such as {@code _delete=true}. Its value is not read, and the
+   * column would pass for absent.
+   */
+  void checkPartitionNames(Path file) {
+    for (int index = 0; index < file.getNameCount() - 1; index++) {
+      String[] partition = file.getName(index).toString().split("=", 2);
+      int field = partition.length == 2 ? findField(partition[0]) : -1;
+      if (field >= 0
+          && partition[0].startsWith("_")
+          && fields.get(field).kind() == Field.Kind.OPTIONAL) {
+        throw invalidArgument(
+            "%s: directory names are not read as columns; write %s into the files"
+                .formatted(file, partition[0]));
       }
     }
+  }
+
+  void checkRequiredFields(Path file, Collection<String> columnNames) {
+    List<String> missingNames = listMissingFields(columnNames);
     if (!missingNames.isEmpty()) {
       throw invalidArgument(
           "%s has no column %s; its columns are %s"

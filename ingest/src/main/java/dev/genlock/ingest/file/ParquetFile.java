@@ -3,68 +3,87 @@ package dev.genlock.ingest.file;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.file.ParquetFooter.Column;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, divided at row groups into parts that are read in parallel. */
 final class ParquetFile {
   private static final long MIN_PART_ROW_COUNT = 500_000;
+  private static final long INFINITE_TIME = Long.MAX_VALUE;
   private static final String ROW_NUMBER_COLUMN = "file_row_number";
 
   private final DuckDatabase database;
   private final Path path;
-  private final FieldMatcher matcher;
+  private final List<Field> fields;
+  private final FieldConverter converter;
+  private final ParquetFooter footer;
   private final String table;
-  private final List<String> columnNames = new ArrayList<>();
+  private final List<String> columnNames;
   private final StringJoiner selectList = new StringJoiner(", ");
-  private final boolean[] temporalFields;
+  private final List<UnaryOperator<Object>> scalarDecoders = new ArrayList<>();
 
-  ParquetFile(DuckDatabase database, Path path, FieldMatcher matcher) {
+  ParquetFile(DuckDatabase database, Path path, FieldMatcher matcher, FieldConverter converter) {
     this.database = database;
     this.path = path;
-    this.matcher = matcher;
-    table = "read_parquet(" + DuckDatabase.quotePath(path) + ", hive_partitioning = false)";
-    List<String> columnTypes = new ArrayList<>();
+    this.converter = converter;
+    fields = matcher.getFields();
+    footer = new ParquetFooter(path);
+    List<Column> columns = footer.getColumns();
+    columnNames = columns.stream().map(Column::name).toList();
+    int[] columnsByField = matcher.matchColumns(path, columnNames);
+    List<Column> selected =
+        Arrays.stream(columnsByField).filter(index -> index >= 0).mapToObj(columns::get).toList();
+    selected.forEach(this::checkNotDuration);
+    table =
+        "read_parquet(%s, hive_partitioning = false)"
+            .formatted(DuckDatabase.quotePath(footer.prepareExactFile(database, selected)));
+    List<String> sqlNames = new ArrayList<>();
+    List<String> sqlTypes = new ArrayList<>();
     runQuery(
         "DESCRIBE FROM " + table,
-        FilePart.UNKNOWN_ROW_COUNT,
+        columns.size(),
         row -> {
-          columnNames.add(row.getString(1));
-          columnTypes.add(row.getString(2));
+          sqlNames.add(DuckDatabase.quoteIdentifier(row.getString(1)));
+          sqlTypes.add(row.getString(2));
         });
-    int[] columns = matcher.matchColumns(path, columnNames);
-    temporalFields = new boolean[columns.length];
-    for (int field = 0; field < columns.length; field++) {
-      int column = columns[field];
-      String type = column < 0 ? "" : columnTypes.get(column);
-      temporalFields[field] = type.startsWith("TIMESTAMP") || type.startsWith("DATE");
-      selectList.add(
-          column < 0 ? "NULL" : selectColumn(columnNames.get(column), type, temporalFields[field]));
+    for (int index : columnsByField) {
+      selectList.add(index < 0 ? "NULL" : selectColumn(sqlNames.get(index), sqlTypes.get(index)));
+      scalarDecoders.add(
+          index < 0 ? value -> value : createDecoder(columns.get(index), sqlTypes.get(index)));
+    }
+  }
+
+  private void checkNotDuration(Column column) {
+    if (footer.isDuration(column)) {
+      throw invalidArgument(
+          ("%s: column %s is a duration or period, whose stored integers depend on the writer's"
+                  + " unit; convert it to a number, as with pandas's total_seconds()")
+              .formatted(path, GenlockException.formatValue(column.name())));
     }
   }
 
   List<FilePart> listParts() {
-    List<Long> groupSizes = new ArrayList<>();
-    runQuery(
-        "SELECT any_value(row_group_num_rows) FROM parquet_metadata(%s) GROUP BY row_group_id ORDER BY row_group_id"
-            .formatted(DuckDatabase.quotePath(path)),
-        FilePart.UNKNOWN_ROW_COUNT,
-        row -> groupSizes.add(row.getLong(1)));
     // A real column of this name hides DuckDB's virtual one.
     boolean divisible = columnNames.stream().noneMatch(ROW_NUMBER_COLUMN::equalsIgnoreCase);
     List<FilePart> parts = new ArrayList<>();
     long firstRow = 0;
     long endRow = 0;
-    for (long groupSize : groupSizes) {
+    for (long groupSize : footer.listRowGroupSizes()) {
       if (divisible && endRow - firstRow >= MIN_PART_ROW_COUNT) {
         parts.add(new RowRange(firstRow, endRow, true));
         firstRow = endRow;
@@ -75,31 +94,49 @@ final class ParquetFile {
     return parts;
   }
 
-  /** Selects times as microseconds, because the JDBC types depend on the JVM's time zone. */
-  private static String selectColumn(String name, String type, boolean temporal) {
-    String column = DuckDatabase.quoteIdentifier(name);
-    String micros =
-        "CASE WHEN NOT isfinite(%1$s) THEN " + Long.MAX_VALUE + " ELSE epoch_us(%1$s) END";
-    if (temporal) {
-      return type.endsWith("]")
-          ? "list_transform(" + column + ", lambda x: " + micros.formatted("x") + ")"
-          : micros.formatted(column);
+  /** Selects times as integers, because the JDBC types depend on the JVM's time zone. */
+  private static String selectColumn(String column, String type) {
+    String scalar = "%s";
+    if (isTemporal(type)) {
+      scalar =
+          "CASE WHEN isfinite(%1$s) THEN "
+              + (type.startsWith("TIMESTAMP_NS") ? "epoch_ns" : "epoch_us")
+              + "(%1$s) WHEN %1$s IS NOT NULL THEN "
+              + INFINITE_TIME
+              + " END";
+    } else if (type.startsWith("UUID") || type.startsWith("JSON")) {
+      scalar = "%s::VARCHAR";
     }
-    return type.equals("UUID") || type.equals("JSON") ? column + "::VARCHAR" : column;
+    return type.endsWith("]") && !scalar.equals("%s")
+        ? "list_transform(%s, lambda x: %s)".formatted(column, scalar.formatted("x"))
+        : scalar.formatted(column);
   }
 
-  private static @Nullable Object unwrapValue(@Nullable Object value, boolean temporal)
-      throws SQLException {
-    if (temporal && value instanceof Long micros) {
-      return Timestamps.toInstant(micros);
-    } else if (value instanceof Number || value instanceof String) {
-      return value;
+  private static boolean isTemporal(String type) {
+    return type.startsWith("TIMESTAMP") || type.startsWith("DATE");
+  }
+
+  private static UnaryOperator<Object> createDecoder(Column column, String type) {
+    if (column.isWideDecimal() && type.startsWith("BLOB")) {
+      return value -> new BigDecimal(new BigInteger((byte[]) value), column.leaf().getScale());
+    } else if (isTemporal(type)) {
+      ChronoUnit unit = type.startsWith("TIMESTAMP_NS") ? ChronoUnit.NANOS : ChronoUnit.MICROS;
+      return value ->
+          (Long) value == INFINITE_TIME ? Instant.MAX : Instant.EPOCH.plus((Long) value, unit);
+    }
+    return value -> value;
+  }
+
+  private static @Nullable Object unwrapValue(
+      @Nullable Object value, UnaryOperator<Object> scalarDecoder) throws SQLException {
+    if (value instanceof Number || value instanceof String) {
+      return scalarDecoder.apply(value);
     } else if (value instanceof Blob blob) {
-      return blob.getBytes(1, (int) blob.length());
+      return scalarDecoder.apply(blob.getBytes(1, (int) blob.length()));
     } else if (value instanceof Array array) {
       List<@Nullable Object> elements = new ArrayList<>();
       for (Object element : (Object[]) array.getArray()) {
-        elements.add(unwrapValue(element, temporal));
+        elements.add(unwrapValue(element, scalarDecoder));
       }
       return elements;
     }
@@ -126,15 +163,20 @@ final class ParquetFile {
     }
 
     @Override
+    public Path getPath() {
+      return path;
+    }
+
+    @Override
     public long getDeclaredRowCount() {
       return endRow - firstRow;
     }
 
     @Override
-    public Set<String> readRows(RowConsumer consumer) {
+    public Collection<String> readRows(RowConsumer consumer) {
       String filter =
           " WHERE %1$s >= %2$d AND %1$s < %3$d".formatted(ROW_NUMBER_COLUMN, firstRow, endRow);
-      @Nullable Object[] values = new Object[temporalFields.length];
+      @Nullable Object[] values = new Object[fields.size()];
       long[] rowNumber = {firstRow};
       runQuery(
           "SELECT " + selectList + " FROM " + table + (filtered ? filter : ""),
@@ -145,7 +187,7 @@ final class ParquetFile {
               readValues(row, values);
               consumer.acceptRow(values);
             } catch (GenlockException e) {
-              throw DataFiles.isInputError(e) ? e.withContext(path + ", row " + rowNumber[0]) : e;
+              throw FilePart.locateError(e, path + ", row " + rowNumber[0]);
             }
           });
       if (rowNumber[0] != endRow) {
@@ -153,14 +195,13 @@ final class ParquetFile {
             "%s is damaged: its rows end at %d, but its metadata says %d"
                 .formatted(path, rowNumber[0], endRow));
       }
-      return matcher.listUnmatchedColumns(columnNames);
+      return columnNames;
     }
 
     private void readValues(ResultSet row, @Nullable Object[] values) throws SQLException {
-      List<Field> fields = matcher.getFields();
       for (int field = 0; field < values.length; field++) {
-        Object value = unwrapValue(row.getObject(field + 1), temporalFields[field]);
-        values[field] = FieldValues.convertValue(fields.get(field), value);
+        Object value = unwrapValue(row.getObject(field + 1), scalarDecoders.get(field));
+        values[field] = converter.convertValue(fields.get(field), value);
       }
     }
   }

@@ -2,7 +2,7 @@ package dev.genlock.ingest.file;
 
 import org.jspecify.annotations.Nullable;
 
-/** Receives the rows of a {@link FilePart} in file order. */
+/** Receives the rows of one part of a file, in order. */
 @FunctionalInterface
 public interface RowConsumer {
   /**
@@ -10,4 +10,7 @@ public interface RowConsumer {
    * The array is reused. An invalid-input exception gets the file and line added to its message.
    */
   void acceptRow(@Nullable Object[] values);
+
+  /** Is called after the part's last row. */
+  default void finishPart() {}
 }

@@ -1,116 +1,120 @@
 package dev.genlock.ingest.file;
 
+import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.error.GenlockException;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.Writer;
+import java.io.Reader;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.BOMInputStream;
 
-/**
- * Direct access to a text file, for what DuckDB does not report: its first lines and line numbers.
- */
+/** The characters of a UTF-8 file, which may be gzipped and may have a byte order mark. */
 record TextFile(Path path) {
   private static final int MAX_START_BYTES = 1 << 20;
-  private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
+  private static final int BUFFER_BYTES = 1 << 16;
 
-  private boolean isCompressed() {
-    return DataFiles.getLowerCaseName(path).endsWith(".gz");
-  }
+  /** The limit for one CSV record or JSON object, in characters. */
+  private static final int MAX_RECORD_LENGTH = 16 << 20;
 
-  /**
-   * Returns the arguments that make a DuckDB function read this file. DuckDB refuses mixed line
-   * ends and, in JSON, a byte order mark, so such a file is read from a copy without them.
-   */
-  String prepareArguments(DuckDatabase database) {
-    String format = "%s, hive_partitioning = false, compression = '%s'";
-    try {
-      if (isReadableInPlace()) {
-        return format.formatted(
-            DuckDatabase.quotePath(path), isCompressed() ? "gzip" : "uncompressed");
-      }
-      Path copy = database.createTemporaryFile();
-      // ISO 8859-1 maps each byte to itself, so invalid UTF-8 is still found later.
-      try (var reader = new BufferedReader(new InputStreamReader(openStream(), ISO_8859_1));
-          Writer writer = Files.newBufferedWriter(copy, ISO_8859_1)) {
-        for (String line; (line = reader.readLine()) != null; ) {
-          writer.append(line.startsWith(BYTE_ORDER_MARK) ? line.substring(3) : line).append('\n');
-        }
-      }
-      return format.formatted(DuckDatabase.quotePath(copy), "uncompressed");
-    } catch (IOException e) {
-      throw createReadError(e);
-    }
-  }
-
-  /** Returns up to 1 MiB of text, without a byte order mark. */
+  /** Returns up to 1 MiB of text. Invalid bytes are replaced. */
   String readStart() {
     try (InputStream input = openStream()) {
-      return new String(input.readNBytes(MAX_START_BYTES), UTF_8).replaceFirst("^\\uFEFF", "");
+      return new String(input.readNBytes(MAX_START_BYTES), UTF_8);
     } catch (IOException e) {
       throw createReadError(e);
     }
   }
 
-  /** Returns the number of the first line that {@code isMatch} accepts, or -1. */
-  long findLine(Predicate<String> isMatch) {
-    try (BufferedReader reader = new BufferedReader(new InputStreamReader(openStream(), UTF_8))) {
-      long lineNumber = 1;
+  boolean isBlank() {
+    try (Reader reader = new BufferedReader(new InputStreamReader(openStream(), UTF_8))) {
+      int character = reader.read();
+      while (Character.isWhitespace(character)) {
+        character = reader.read();
+      }
+      return character < 0;
+    } catch (IOException e) {
+      throw createReadError(e);
+    }
+  }
+
+  RecordReader openReader() throws IOException {
+    return new RecordReader(new InputStreamReader(openStream(), UTF_8.newDecoder()));
+  }
+
+  GenlockException createReadError(IOException cause) {
+    if (cause instanceof CharacterCodingException) {
+      return invalidArgument(
+          "%s, line %d is not UTF-8 text; save the file as UTF-8"
+              .formatted(path, findInvalidLine()));
+    }
+    return invalidArgument(path + " cannot be read: " + cause);
+  }
+
+  /** A reader decodes ahead of its parser, so its failure does not locate the invalid bytes. */
+  private long findInvalidLine() {
+    long lineNumber = 1;
+    try (var reader = new BufferedReader(new InputStreamReader(openStream(), ISO_8859_1))) {
       for (String line; (line = reader.readLine()) != null; lineNumber++) {
-        if (isMatch.test(line)) {
-          return lineNumber;
-        }
+        UTF_8.newDecoder().decode(ByteBuffer.wrap(line.getBytes(ISO_8859_1)));
       }
-      return -1;
+      return lineNumber;
     } catch (IOException e) {
-      throw createReadError(e);
-    }
-  }
-
-  /** Reads the whole file, which also verifies gzip: DuckDB accepts a truncated stream. */
-  private boolean isReadableInPlace() throws IOException {
-    long returnCount = 0;
-    long lineFeedCount = 0;
-    long pairCount = 0;
-    byte previous = 0;
-    try (InputStream input = openStream()) {
-      byte[] buffer = new byte[1 << 16];
-      for (int length; (length = input.read(buffer)) >= 0; ) {
-        for (int index = 0; index < length; index++) {
-          if (buffer[index] == '\r') {
-            returnCount++;
-          } else if (buffer[index] == '\n') {
-            lineFeedCount++;
-            pairCount += previous == '\r' ? 1 : 0;
-          }
-          previous = buffer[index];
-        }
-      }
-    }
-    boolean uniform = returnCount == 0 || (returnCount == pairCount && lineFeedCount == pairCount);
-    try (InputStream input = openStream()) {
-      return uniform && !new String(input.readNBytes(4), UTF_8).matches("\uFEFF[\\[{\\s]");
+      return lineNumber;
     }
   }
 
   private InputStream openStream() throws IOException {
-    InputStream input = Files.newInputStream(path);
+    InputStream input = new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES);
     try {
-      return isCompressed() ? new GZIPInputStream(input, 1 << 16) : input;
+      // The JDK's GZIPInputStream takes a damaged header of a later member for the file's end.
+      boolean compressed = DataFiles.getLowerCaseName(path).endsWith(".gz");
+      return BOMInputStream.builder()
+          .setInputStream(compressed ? new GzipCompressorInputStream(input, true) : input)
+          .get();
     } catch (IOException e) {
       input.close();
       throw e;
     }
   }
 
-  private GenlockException createReadError(IOException cause) {
-    return GenlockException.invalidArgument(path + " cannot be read: " + cause);
+  /** Bounds what a parser buffers for one record, such as after a quote that is never closed. */
+  static final class RecordReader extends Reader {
+    private final Reader input;
+    private long recordLength;
+
+    private RecordReader(Reader input) {
+      this.input = input;
+    }
+
+    void startRecord() {
+      recordLength = 0;
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      if (recordLength > MAX_RECORD_LENGTH + BUFFER_BYTES) {
+        throw GenlockException.limitExceeded(
+            "the record has more than %d characters, or a quote is never closed"
+                .formatted(MAX_RECORD_LENGTH));
+      }
+      int count = input.read(buffer, offset, length);
+      recordLength += count;
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      input.close();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.genlock.ingest.kafka;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.EpochUnit;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

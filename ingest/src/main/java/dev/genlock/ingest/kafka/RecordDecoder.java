@@ -10,6 +10,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
@@ -80,7 +81,7 @@ final class RecordDecoder {
       try {
         Object value = fields.get(name);
         if (value != null) {
-          fields.put(name, convertEpochTimes(value));
+          fields.put(name, EpochUnit.convertNumbers(epochUnit, value));
         }
       } catch (GenlockException error) {
         throw error.withContext("field " + name);
@@ -152,18 +153,5 @@ final class RecordDecoder {
     fields.put(source.definition().timestampField(), Instant.ofEpochMilli(record.timestamp()));
     fields.put(SourceRowEncoder.DELETE_FIELD, true);
     return fields;
-  }
-
-  private Object convertEpochTimes(Object value) {
-    if (value instanceof List<?> elements && !elements.contains(null)) {
-      return elements.stream().map(this::convertEpochTimes).toList();
-    } else if (value instanceof Number number) {
-      if (epochUnit == null) {
-        throw invalidArgument(
-            formatValue(number) + " is a timestamp of unknown unit; set --epoch-unit");
-      }
-      return epochUnit.toInstant(number);
-    }
-    return value;
   }
 }

@@ -67,6 +67,11 @@ final class BlockEncoder implements RowConsumer {
     appendRow(key, writer.writeTombstone(eventTimeMicros, createdTimeMicros));
   }
 
+  @Override
+  public void finishPart() {
+    flush();
+  }
+
   void flush() {
     if (block.getRowCount() > 0) {
       blockConsumer.accept(block);

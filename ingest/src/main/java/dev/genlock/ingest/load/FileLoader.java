@@ -6,29 +6,21 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.Timestamps;
-import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
-import dev.genlock.ingest.file.FilePart;
 import dev.genlock.ingest.load.LoadProgress.Phase;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.SealLoadReply;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * Runs one load: validates every row, writes them, deletes what a replace supersedes, and seals.
  *
- * <p>The files are read twice, so that nothing is written before all is valid and nothing is held
- * in memory. Writes commute, so a load that fails later can simply be run again.
+ * <p>Writes commute, so a load that fails later can simply be run again.
  */
 public final class FileLoader {
   private final DuckDatabase database;
@@ -38,8 +30,7 @@ public final class FileLoader {
   private final SourceGeneration source;
   private final SourceFields fields;
   private final long loadTimeMicros;
-  private final List<FilePart> parts = new ArrayList<>();
-  private final Set<String> ignoredColumns = new LinkedHashSet<>();
+  private final LoadInput input;
   private final List<String> warnings = new ArrayList<>();
 
   private FileLoader(
@@ -49,8 +40,10 @@ public final class FileLoader {
     this.request = request;
     this.progress = progress;
     source = target.getSource();
-    fields = new SourceFields(source.definition(), request.createdTimeColumn());
+    fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     loadTimeMicros = target.getClusterTimeMicros();
+    input = new LoadInput(database, source, request, loadTimeMicros);
+    warnings.addAll(input.getWarnings());
   }
 
   /**
@@ -70,10 +63,6 @@ public final class FileLoader {
   private LoadResult runLoad() throws SQLException {
     if (request.asOf() != null) {
       BlockEncoder.checkNotFuture("--as-of", Timestamps.toMicros(request.asOf()), loadTimeMicros);
-    }
-    List<Path> files = DataFiles.findFiles(database, request.patterns());
-    for (Path file : files) {
-      parts.addAll(DataFiles.openFile(database, file, fields.getFields(), request.nullTexts()));
     }
     RowStatistics validated = validateRows();
     target.checkCapacity(validated.estimateKeyCount(), validated.estimateByteCount());
@@ -106,20 +95,16 @@ public final class FileLoader {
                 request.mode() == LoadMode.REPLACE));
     warnings.addAll(seal.warnings());
     return new LoadResult(
-        files.size(),
+        input.getFileCount(),
         savedRowCount,
         deletedRowCount,
-        List.copyOf(ignoredColumns),
+        input.getIgnoredColumns(),
         seal.epoch(),
         List.copyOf(warnings));
   }
 
   private RowStatistics validateRows() {
-    boolean countKnown = parts.stream().allMatch(part -> part.getDeclaredRowCount() >= 0);
-    progress.onPhaseStarted(
-        Phase.VALIDATE,
-        countKnown ? parts.stream().mapToLong(FilePart::getDeclaredRowCount).sum() : -1);
-    RowStatistics statistics = readParts(block -> progress.onRowsProcessed(block.getRowCount()));
+    RowStatistics statistics = input.validateRows(progress);
     long rowCount = statistics.getRowCount();
     Long expectedRowCount = request.expectedRowCount();
     if (expectedRowCount != null && expectedRowCount != rowCount) {
@@ -142,14 +127,10 @@ public final class FileLoader {
   }
 
   private long writeRows(RowStatistics validated, Consumer<RowBlockWriter> observer) {
-    progress.onPhaseStarted(Phase.WRITE, validated.getRowCount());
+    progress.onPhaseStarted(Phase.WRITE, validated.getRowCount() - input.getTiedRowCount());
     BlockUploader uploader = new BlockUploader(target, progress);
-    RowStatistics written = readParts(observer.andThen(uploader::uploadBlock));
-    long savedRowCount = uploader.awaitSavedRows();
-    if (!written.hasSameRows(validated)) {
-      throw invalidArgument("the files changed during the load");
-    }
-    return savedRowCount;
+    input.readBlocks(observer.andThen(uploader::uploadBlock));
+    return uploader.awaitSavedRows() + input.getTiedRowCount();
   }
 
   /**
@@ -184,28 +165,5 @@ public final class FileLoader {
               .formatted(keptRowCount.get(), Timestamps.format(snapshotMicros)));
     }
     return uploader.awaitSavedRows();
-  }
-
-  /** Encodes all parts in parallel. Of several errors, it throws the first in file order. */
-  private RowStatistics readParts(Consumer<RowBlockWriter> blockConsumer) {
-    RowStatistics statistics = new RowStatistics();
-    AtomicBoolean stopped = new AtomicBoolean();
-    Consumer<RowBlockWriter> onBlock =
-        block -> {
-          if (stopped.get()) {
-            throw new CancellationException();
-          }
-          statistics.addBlock(block);
-          blockConsumer.accept(block);
-        };
-    ignoredColumns.addAll(DataFiles.readParts(parts, stopped, part -> readPart(part, onBlock)));
-    return statistics;
-  }
-
-  private Set<String> readPart(FilePart part, Consumer<RowBlockWriter> onBlock) {
-    BlockEncoder encoder = new BlockEncoder(source, fields, loadTimeMicros, onBlock);
-    Set<String> unmatchedColumns = part.readRows(encoder);
-    encoder.flush();
-    return unmatchedColumns;
   }
 }

@@ -1,8 +1,8 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.ingest.file.FileOptions;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param asOf the time of the snapshot, or null for the newest event time in the files
  * @param createdTimeColumn the column that orders rows with equal event times, or null for {@code
  *     _created_time} where a file has it
- * @param nullTexts the CSV cells that mean null, besides an empty one
  */
 public record LoadRequest(
     List<String> patterns,
@@ -21,9 +20,10 @@ public record LoadRequest(
     @Nullable Long expectedRowCount,
     @Nullable Instant asOf,
     @Nullable String createdTimeColumn,
-    Set<String> nullTexts) {
+    FileOptions fileOptions) {
   /** Returns a merge with no other options. */
   public static LoadRequest forPatterns(String... patterns) {
-    return new LoadRequest(List.of(patterns), LoadMode.MERGE, null, null, null, Set.of());
+    return new LoadRequest(
+        List.of(patterns), LoadMode.MERGE, null, null, null, FileOptions.DEFAULT);
   }
 }

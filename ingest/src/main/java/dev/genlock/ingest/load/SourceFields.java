@@ -2,6 +2,7 @@ package dev.genlock.ingest.load;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
@@ -9,9 +10,11 @@ import dev.genlock.core.row.RowWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.Field;
+import dev.genlock.ingest.file.Field.Kind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,25 +26,40 @@ public final class SourceFields {
   private final int keyCount;
   private final int createdTimeIndex;
 
-  /** Uses {@code _created_time}, if a file has it, when {@code createdTimeColumn} is null. */
-  public SourceFields(SourceDefinition source, @Nullable String createdTimeColumn) {
+  /**
+   * Uses {@code _created_time}, if a file has it, when {@code createdTimeColumn} is null.
+   *
+   * @param isRequired whether every file must have the source column with this index
+   */
+  public SourceFields(
+      SourceDefinition source, @Nullable String createdTimeColumn, IntPredicate isRequired) {
     keyCount = source.entities().size();
-    source.entities().forEach(entity -> fields.add(new Field(entity.key(), entity.type(), true)));
-    fields.add(new Field(source.timestampField(), ValueType.TIMESTAMP, true));
-    source.columns().forEach(column -> fields.add(new Field(column.name(), column.type(), true)));
+    source
+        .entities()
+        .forEach(entity -> fields.add(new Field(entity.key(), entity.type(), Kind.IDENTITY)));
+    fields.add(new Field(source.timestampField(), ValueType.TIMESTAMP, Kind.IDENTITY));
+    for (int index = 0; index < source.columns().size(); index++) {
+      ColumnDefinition column = source.columns().get(index);
+      boolean required = isRequired.test(index) || column.name().equals(createdTimeColumn);
+      fields.add(new Field(column.name(), column.type(), required ? Kind.REQUIRED : Kind.OPTIONAL));
+    }
     String name =
         createdTimeColumn == null ? SourceRowEncoder.CREATED_TIME_FIELD : createdTimeColumn;
     int index = fields.stream().map(Field::name).toList().indexOf(name);
     if (index < 0) {
       index = fields.size();
-      fields.add(new Field(name, ValueType.TIMESTAMP, createdTimeColumn != null));
+      fields.add(
+          new Field(
+              name,
+              ValueType.TIMESTAMP,
+              createdTimeColumn == null ? Kind.OPTIONAL : Kind.REQUIRED));
     } else if (fields.get(index).type() != ValueType.TIMESTAMP) {
       throw invalidArgument(
           "created time column %s has type %s; expected timestamp"
               .formatted(name, fields.get(index).type()));
     }
     createdTimeIndex = index;
-    fields.add(new Field(SourceRowEncoder.DELETE_FIELD, ValueType.BOOL, false));
+    fields.add(new Field(SourceRowEncoder.DELETE_FIELD, ValueType.BOOL, Kind.OPTIONAL));
   }
 
   public List<Field> getFields() {

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.ingest.file.FileOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FileLoaderTest extends LoadFixture {
@@ -120,7 +120,8 @@ class FileLoaderTest extends LoadFixture {
             2,2020-01-02,,2020-01-02,true
             """);
     loadFiles(
-        target, new LoadRequest(List.of(file), LoadMode.MERGE, null, null, "created", Set.of()));
+        target,
+        new LoadRequest(List.of(file), LoadMode.MERGE, null, null, "created", FileOptions.DEFAULT));
     assertThat(listValues()).containsExactly("1=1");
   }
 
@@ -131,13 +132,15 @@ class FileLoaderTest extends LoadFixture {
   private LoadResult replaceRows(Instant asOf, String... lines) {
     return loadFiles(
         target,
-        new LoadRequest(List.of(writeRows(lines)), LoadMode.REPLACE, null, asOf, null, Set.of()));
+        new LoadRequest(
+            List.of(writeRows(lines)), LoadMode.REPLACE, null, asOf, null, FileOptions.DEFAULT));
   }
 
   private LoadResult loadExpecting(long rowCount, String... lines) {
     return loadFiles(
         target,
-        new LoadRequest(List.of(writeRows(lines)), LoadMode.MERGE, rowCount, null, null, Set.of()));
+        new LoadRequest(
+            List.of(writeRows(lines)), LoadMode.MERGE, rowCount, null, null, FileOptions.DEFAULT));
   }
 
   private List<String> listValues() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.ingest.file.FileOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Creates input files and loads them. */
@@ -43,6 +46,11 @@ abstract class LoadFixture {
     return loadFiles(target, LoadRequest.forPatterns(patterns));
   }
 
+  static LoadResult loadFiles(MemoryLoadTarget target, String file, FileOptions options) {
+    return loadFiles(
+        target, new LoadRequest(List.of(file), LoadMode.MERGE, null, null, null, options));
+  }
+
   static LoadResult loadFiles(MemoryLoadTarget target, LoadRequest request) {
     return FileLoader.loadFiles(target, request, LoadProgress.NONE);
   }
@@ -53,8 +61,8 @@ abstract class LoadFixture {
         .isInstanceOfSatisfying(
             GenlockException.class,
             e -> assertThat(e.getCode()).isIn(ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED))
-        .hasMessageContaining(file)
-        .hasMessageContainingAll(details);
+        .hasMessageContainingAll(
+            Stream.concat(Stream.of(file), Stream.of(details)).toArray(String[]::new));
     assertThat(target.getKeyCount()).isZero();
     assertThat(target.seals).isEmpty();
   }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.ingest.file.FileOptions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -84,7 +85,7 @@ class TextFormatsTest extends LoadFixture {
         "x,2020-01-01,5d,1,n | column score: \"5d\"",
         "x,2020-01-01,1e999,1,n | outside the range",
         "x,01/02/2020,1,1,n | column time: \"01/02/2020\"",
-        "x,1585699200,1,1,n | column time: \"1585699200\"",
+        "x,1585699200,1,1,n | column time: 1585699200 is a timestamp of unknown unit",
         "x,2027-01-02,1,1,n | in the future",
         "Total,,1,1, | event time is missing",
         ",2020-01-01,1,1,n | key id is missing",
@@ -114,7 +115,7 @@ class TextFormatsTest extends LoadFixture {
     String text =
         CSV.replace('é', 'e') + "x,2020-01-01,1,1,n\n".repeat(200_000) + "é,2020-01-01,1,1,n";
     Path file = Files.writeString(directory.resolve("a.csv"), text, ISO_8859_1);
-    assertRefused(target, file.toString(), "200004", "utf-8");
+    assertRefused(target, file.toString(), "200004", "UTF-8");
   }
 
   @Test
@@ -122,7 +123,7 @@ class TextFormatsTest extends LoadFixture {
     assertRefused(
         target, Files.writeString(directory.resolve("a.csv"), CSV, UTF_16).toString(), "UTF-8");
     assertRefused(
-        target, Files.writeString(directory.resolve("b.csv"), CSV, ISO_8859_1).toString(), "utf-8");
+        target, Files.writeString(directory.resolve("b.csv"), CSV, ISO_8859_1).toString(), "UTF-8");
   }
 
   @Test
@@ -153,8 +154,7 @@ class TextFormatsTest extends LoadFixture {
   void declaredNullValueIsNull() {
     String file = writeText("a.csv", CSV.replace("-0.5,", "-0.5,NA"));
     assertRefused(target, file, "\"NA\"");
-    loadFiles(
-        target, new LoadRequest(List.of(file), LoadMode.MERGE, null, null, null, Set.of("NA")));
+    loadFiles(target, file, new FileOptions(Set.of("NA"), null, null));
     assertThat(target.formatRows()).isEqualTo(EXPECTED_ROWS);
   }
 

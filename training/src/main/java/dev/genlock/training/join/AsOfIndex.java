@@ -1,7 +1,7 @@
 package dev.genlock.training.join;
 
 import dev.genlock.core.row.KeyHash;
-import dev.genlock.core.row.RowOrder;
+import dev.genlock.core.row.RowHeader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,13 +11,13 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds, for each (key, time) lookup, the greatest source row in {@link RowOrder} that was visible
- * at that time, in one unordered pass over the history and with memory for the lookups only.
+ * Finds, for each (key, time) lookup, the newest source row that was visible at that time, in one
+ * unordered pass over the history and with memory for the lookups only.
  *
  * <p>Each key owns a range of slots, sorted by time. A history row is offered to the first slot
  * that can see it, which keeps the greatest offer. {@link #finish} takes the running maximum over
- * each range. SQL's ASOF JOIN cannot do this: rows are ordered by event time but become visible in
- * another order.
+ * each range. Rows rank by event time, created time and position in the files. SQL's ASOF JOIN
+ * cannot do this: rows are ordered by event time but become visible in another order.
  */
 final class AsOfIndex {
   private record Key(byte[] bytes) {
@@ -32,11 +32,13 @@ final class AsOfIndex {
     }
   }
 
+  private record Row(byte[] bytes, long position) {}
+
   private final Map<Key, Integer> keyIds = new HashMap<>();
   private final int[] firstSlotByKeyId;
   private final long[] slotTimes;
   private final int[] slotByLookup;
-  private final AtomicReferenceArray<byte @Nullable []> rows;
+  private final AtomicReferenceArray<@Nullable Row> rows;
 
   AsOfIndex(int lookupCount, IntFunction<byte[]> getKey, IntToLongFunction getTimeMicros) {
     int[] keyIdByLookup = new int[lookupCount];
@@ -78,13 +80,13 @@ final class AsOfIndex {
   }
 
   /** Offers the first {@code length} bytes of {@code row}, and copies them if kept. Thread-safe. */
-  void offerRow(byte[] key, long visibleFromMicros, byte[] row, int length) {
+  void offerRow(byte[] key, long visibleFromMicros, long position, byte[] row, int length) {
     Integer keyId = keyIds.get(new Key(key));
     int slot = keyId == null ? -1 : findSlot(keyId, visibleFromMicros);
     while (slot >= 0) {
-      byte[] current = rows.get(slot);
-      if (!isGreater(row, length, current)
-          || rows.compareAndSet(slot, current, Arrays.copyOf(row, length))) {
+      Row current = rows.get(slot);
+      if (!isGreater(row, position, current)
+          || rows.compareAndSet(slot, current, new Row(Arrays.copyOf(row, length), position))) {
         return;
       }
     }
@@ -94,19 +96,32 @@ final class AsOfIndex {
   void finish() {
     for (int keyId = 0; keyId < keyIds.size(); keyId++) {
       for (int slot = firstSlotByKeyId[keyId] + 1; slot < firstSlotByKeyId[keyId + 1]; slot++) {
-        byte[] previous = rows.get(slot - 1);
-        if (previous != null && isGreater(previous, previous.length, rows.get(slot))) {
+        Row previous = rows.get(slot - 1);
+        if (previous != null && isGreater(previous.bytes(), previous.position(), rows.get(slot))) {
           rows.setPlain(slot, previous);
         }
       }
     }
   }
 
-  private static boolean isGreater(byte[] row, int length, byte @Nullable [] other) {
-    return other == null || RowOrder.compare(row, 0, length, other, 0, other.length) > 0;
+  private static boolean isGreater(byte[] row, long position, @Nullable Row other) {
+    if (other == null) {
+      return true;
+    }
+    int order =
+        Long.compare(
+            RowHeader.getEventTimeMicros(row, 0), RowHeader.getEventTimeMicros(other.bytes(), 0));
+    if (order == 0) {
+      order =
+          Long.compare(
+              RowHeader.getCreatedTimeMicros(row, 0),
+              RowHeader.getCreatedTimeMicros(other.bytes(), 0));
+    }
+    return order == 0 ? position > other.position() : order > 0;
   }
 
   byte @Nullable [] findRow(int lookup) {
-    return rows.get(slotByLookup[lookup]);
+    Row row = rows.get(slotByLookup[lookup]);
+    return row == null ? null : row.bytes();
   }
 }

@@ -11,9 +11,8 @@ import dev.genlock.core.row.ValueCoercion;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.Field;
-import dev.genlock.ingest.file.FilePart;
+import dev.genlock.ingest.file.FileOptions;
 import dev.genlock.ingest.file.RowConsumer;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,7 +30,7 @@ final class EntityRows {
   /** Covers a row's boxed keys, its entries in an {@link AsOfIndex} and a short source row. */
   private static final int HEAP_BYTES_PER_LOOKUP = 300;
 
-  private final List<Path> files;
+  private final DataFiles files;
   private final List<Field> fields = new ArrayList<>();
   private final List<@Nullable Object[]> rows = new ArrayList<>();
   private final Set<String> otherColumns = new LinkedHashSet<>();
@@ -52,12 +51,12 @@ final class EntityRows {
     if (keyTypes.containsKey(request.timeColumn())) {
       throw invalidArgument("time column " + request.timeColumn() + " is a key of the manifest");
     }
-    keyTypes.forEach((name, type) -> fields.add(new Field(name, type, true)));
-    fields.add(new Field(request.timeColumn(), ValueType.TIMESTAMP, true));
-    files = DataFiles.findFiles(database, List.of(request.entityPattern()));
+    keyTypes.forEach((name, type) -> fields.add(new Field(name, type, Field.Kind.IDENTITY)));
+    fields.add(new Field(request.timeColumn(), ValueType.TIMESTAMP, Field.Kind.IDENTITY));
+    files = DataFiles.findFiles(List.of(request.entityPattern()));
     readFiles(
         database,
-        request.nullTexts(),
+        request.fileOptions(),
         bindingsByKey.values().stream()
             .map(binding -> createKeyEncoder(binding.getEntities(), binding.keyFields()))
             .toList(),
@@ -67,7 +66,7 @@ final class EntityRows {
 
   private void readFiles(
       DuckDatabase database,
-      Set<String> nullTexts,
+      FileOptions options,
       List<IntFunction<byte[]>> keyEncoders,
       long maxRowCount) {
     RowConsumer addRow =
@@ -86,14 +85,10 @@ final class EntityRows {
             byte[] _ = encoder.apply(rows.size() - 1);
           }
         };
-    for (Path file : files) {
-      for (FilePart part : DataFiles.openFile(database, file, fields, nullTexts)) {
-        otherColumns.addAll(part.readRows(addRow));
-      }
-    }
+    otherColumns.addAll(files.openRows(database, fields, options).readInOrder(addRow));
   }
 
-  List<Path> getFiles() {
+  DataFiles getFiles() {
     return files;
   }
 

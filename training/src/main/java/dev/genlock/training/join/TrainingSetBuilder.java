@@ -13,7 +13,6 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
-import dev.genlock.ingest.file.FilePart;
 import dev.genlock.ingest.load.SourceFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,13 +22,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.duckdb.DuckDBConnection;
@@ -43,6 +41,7 @@ public final class TrainingSetBuilder {
   private final TrainingSetRequest request;
   private final Manifest manifest;
   private final List<ViewColumns> views = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
   private final LongAdder historyRowCount = new LongAdder();
 
   private TrainingSetBuilder(DuckDatabase database, TrainingSetRequest request) {
@@ -75,10 +74,9 @@ public final class TrainingSetBuilder {
     int lookupsPerRow = sources.stream().mapToInt(s -> listKeyFields(s).size()).max().orElse(1);
     EntityRows entities = new EntityRows(database, request, lookupsPerRow);
     List<Selection> selections = new ArrayList<>(List.of(entities.writeTable(database)));
-    List<String> warnings = new ArrayList<>();
+    warnings.addAll(entities.getFiles().warnings());
     if (!entities.getOtherColumns().isEmpty()) {
-      selections.add(
-          LabelColumns.createSelection(database, entities, request.nullTexts(), warnings));
+      selections.add(LabelColumns.createSelection(database, entities, request, warnings));
     }
     String query = createQuery(selections);
     for (SourceUse source : sources) {
@@ -100,7 +98,7 @@ public final class TrainingSetBuilder {
   private void checkOutputs(List<SourceUse> sources) throws IOException {
     List<String> patterns = new ArrayList<>(List.of(request.entityPattern()));
     sources.forEach(source -> patterns.addAll(source.history().patterns()));
-    List<Path> usedFiles = new ArrayList<>(DataFiles.findFiles(database, patterns));
+    List<Path> usedFiles = new ArrayList<>(DataFiles.findFiles(patterns).paths());
     for (Path output : List.of(request.outputFile(), request.manifestFile())) {
       if (Files.isDirectory(output) || !Files.isDirectory(output.resolveSibling("."))) {
         throw invalidArgument("output " + output + " is not a file in an existing directory");
@@ -150,30 +148,35 @@ public final class TrainingSetBuilder {
   }
 
   private void readHistory(SourceUse source, AsOfIndex index) {
+    BitSet usedColumns = new BitSet();
+    source.bindingIndexes().forEach(view -> usedColumns.or(views.get(view).getSourceColumns()));
     SourceFields fields =
-        new SourceFields(source.definition(), source.history().createdTimeColumn());
-    List<FilePart> parts = new ArrayList<>();
-    for (Path file : DataFiles.findFiles(database, source.history().patterns())) {
-      parts.addAll(DataFiles.openFile(database, file, fields.getFields(), request.nullTexts()));
-    }
+        new SourceFields(
+            source.definition(), source.history().createdTimeColumn(), usedColumns::get);
+    DataFiles files = DataFiles.findFiles(source.history().patterns());
+    warnings.addAll(files.warnings());
     KeyCodec keyCodec = KeyCodec.of(source.definition().entities());
     RowLayout layout = RowLayout.of(source.definition());
-    DataFiles.readParts(
-        parts,
-        new AtomicBoolean(),
-        part -> {
-          RowWriter writer = new RowWriter(layout);
-          return part.readRows(
-              values -> {
+    files
+        .openRows(database, fields.getFields(), request.fileOptions())
+        .readInParallel(
+            firstPosition -> {
+              RowWriter writer = new RowWriter(layout);
+              long[] position = {firstPosition};
+              return values -> {
                 byte[] key = keyCodec.encodeParts(Arrays.copyOf(values, fields.getKeyCount()));
                 long eventMicros = fields.getEventTimeMicros(values);
                 long createdMicros = fields.getCreatedTimeMicros(values, eventMicros);
                 int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
                 index.offerRow(
-                    key, Math.max(eventMicros, createdMicros), writer.getBuffer(), length);
+                    key,
+                    Math.max(eventMicros, createdMicros),
+                    position[0]++,
+                    writer.getBuffer(),
+                    length);
                 historyRowCount.increment();
-              });
-        });
+              };
+            });
     index.finish();
   }
 
@@ -202,7 +205,7 @@ public final class TrainingSetBuilder {
   }
 
   private String createFormatOptions() {
-    if (request.outputFile().toString().toLowerCase(Locale.ROOT).endsWith(".csv")) {
+    if (request.isCsvOutput()) {
       return "FORMAT csv, HEADER";
     }
     // DuckDB's dictionary encoding would store 0.0 and -0.0 as one value.

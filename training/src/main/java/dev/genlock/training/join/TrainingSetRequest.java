@@ -2,10 +2,11 @@ package dev.genlock.training.join;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.ingest.file.FileOptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entityPattern a file, directory or glob of entity rows
  * @param timeColumn the column of the entity rows that holds the time to read at
- * @param nullTexts the CSV cells that mean null, besides an empty one
  */
 public record TrainingSetRequest(
     Manifest manifest,
     String entityPattern,
     String timeColumn,
     Map<GenerationName, History> histories,
-    Set<String> nullTexts,
+    FileOptions fileOptions,
     Path outputFile,
     Path manifestFile) {
   /**
@@ -29,4 +29,8 @@ public record TrainingSetRequest(
    * @param createdTimeColumn null for {@code _created_time}, if the files have it
    */
   public record History(List<String> patterns, @Nullable String createdTimeColumn) {}
+
+  boolean isCsvOutput() {
+    return outputFile.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
+  }
 }

@@ -15,6 +15,7 @@ import dev.genlock.transform.ViewTransform;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,15 @@ final class ViewColumns {
       values[2 * index + 1] = status.ordinal();
       statusCounts[index][status.ordinal()]++;
     }
+  }
+
+  /** Returns the indexes of the source columns that the selected features read. */
+  BitSet getSourceColumns() {
+    BitSet sourceColumns = new BitSet();
+    for (int column : columns) {
+      transform.listSourceColumns(column).forEach(sourceColumns::set);
+    }
+    return sourceColumns;
   }
 
   String getTable() {

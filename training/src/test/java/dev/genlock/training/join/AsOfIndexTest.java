@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowHeader;
-import dev.genlock.core.row.RowOrder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class AsOfIndexTest {
-  private record Row(int key, long visibleFromMicros, byte[] bytes) {}
+  private record Row(int key, long visibleFromMicros, long position, byte[] bytes) {}
 
   @Property(seed = "7", tries = 200)
   void findsTheGreatestVisibleRowOfEveryLookup(@ForAll long seed) {
@@ -25,7 +25,9 @@ class AsOfIndexTest {
       byte[] bytes = new byte[RowHeader.SOURCE_HEADER_SIZE];
       LittleEndian.putLong(bytes, RowHeader.EVENT_TIME_OFFSET, random.nextInt(20));
       LittleEndian.putInt(bytes, RowHeader.TAG_OFFSET, random.nextInt());
-      history.add(new Row(random.nextInt(6), random.nextInt(22), bytes));
+      bytes[RowHeader.FLAGS_OFFSET] = RowHeader.SOURCE_FLAG;
+      LittleEndian.putLong(bytes, RowHeader.CREATED_TIME_OFFSET, random.nextInt(2));
+      history.add(new Row(random.nextInt(6), random.nextInt(22), history.size(), bytes));
     }
 
     AsOfIndex index =
@@ -37,6 +39,7 @@ class AsOfIndexTest {
                 index.offerRow(
                     KeyCodec.encodeInt64(row.key),
                     row.visibleFromMicros,
+                    row.position,
                     row.bytes,
                     row.bytes.length));
     index.finish();
@@ -47,8 +50,11 @@ class AsOfIndexTest {
       byte[] expected =
           history.stream()
               .filter(row -> row.key == key && row.visibleFromMicros <= time)
+              .max(
+                  Comparator.<Row>comparingLong(row -> RowHeader.getEventTimeMicros(row.bytes, 0))
+                      .thenComparingLong(row -> RowHeader.getCreatedTimeMicros(row.bytes, 0))
+                      .thenComparingLong(Row::position))
               .map(Row::bytes)
-              .max((a, b) -> RowOrder.compare(a, 0, a.length, b, 0, b.length))
               .orElse(null);
       assertThat(index.findRow(lookup)).isEqualTo(expected);
     }

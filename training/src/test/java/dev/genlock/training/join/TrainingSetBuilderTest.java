@@ -14,6 +14,7 @@ import dev.genlock.core.manifest.ManifestBuilder;
 import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.ingest.file.DuckDatabase;
+import dev.genlock.ingest.file.FileOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -182,7 +182,7 @@ class TrainingSetBuilderTest {
             Map.of(
                 new GenerationName("stats", 1),
                 new TrainingSetRequest.History(List.of(history.toString()), null)),
-            Set.of(),
+            FileOptions.DEFAULT,
             directory.resolve(outputFileName),
             directory.resolve("output.json")));
   }

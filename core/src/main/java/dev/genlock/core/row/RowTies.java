@@ -1,0 +1,58 @@
+package dev.genlock.core.row;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/**
+ * Rows tie if they have the same key, event time and created time. {@link RowOrder} would choose
+ * among them by their bytes, so a writer that knows their order sends only the last.
+ */
+public final class RowTies {
+  private RowTies() {}
+
+  /** Returns bytes that are equal for two source rows of a table exactly if they tie. */
+  public static byte[] encodeIdentity(RowBlockReader row) {
+    byte[] block = row.getBuffer();
+    return ByteBuffer.allocate(2 * Long.BYTES + row.getKeyLength())
+        .putLong(RowHeader.getEventTimeMicros(block, row.getRowOffset()))
+        .putLong(RowHeader.getCreatedTimeMicros(block, row.getRowOffset()))
+        .put(block, row.getKeyOffset(), row.getKeyLength())
+        .array();
+  }
+
+  /** Returns the rows of {@code block}, all of one table, that tie with no later row of it. */
+  public static RowBlockWriter removeEarlierRows(RowBlockWriter block) {
+    Map<ByteBuffer, Integer> lastIndexes = new HashMap<>();
+    boolean[] tied = new boolean[block.getRowCount()];
+    RowBlockReader row = new RowBlockReader(block.getBuffer(), 0, block.size());
+    for (int index = 0; row.next(); index++) {
+      Integer earlierIndex = lastIndexes.put(ByteBuffer.wrap(encodeIdentity(row)), index);
+      if (earlierIndex != null) {
+        tied[earlierIndex] = true;
+      }
+    }
+    return lastIndexes.size() == tied.length ? block : removeRows(block, index -> tied[index]);
+  }
+
+  /** Returns a copy of {@code block} without the rows whose indexes {@code isRemoved} accepts. */
+  public static RowBlockWriter removeRows(RowBlockWriter block, IntPredicate isRemoved) {
+    RowBlockWriter result = new RowBlockWriter(block.size());
+    byte[] bytes = block.getBuffer();
+    RowBlockReader row = new RowBlockReader(bytes, 0, block.size());
+    for (int index = 0; row.next(); index++) {
+      if (!isRemoved.test(index)) {
+        result.append(
+            row.getTableId(),
+            bytes,
+            row.getKeyOffset(),
+            row.getKeyLength(),
+            bytes,
+            row.getRowOffset(),
+            row.getRowLength());
+      }
+    }
+    return result;
+  }
+}

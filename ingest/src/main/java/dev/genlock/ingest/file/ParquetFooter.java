@@ -1,0 +1,207 @@
+package dev.genlock.ingest.file;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.genlock.core.json.JsonCodec;
+import dev.genlock.core.row.LittleEndian;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The metadata of a Parquet file, for what DuckDB changes or omits. DuckDB renames a column that
+ * differs from another only in letter case, reads a decimal of over 38 digits as a float, rounds
+ * UTC nanoseconds towards 1970, and reads a duration as an integer without its unit.
+ */
+@SuppressWarnings("NullAway") // Thrift declares even the required fields of a message nullable.
+final class ParquetFooter {
+  private static final int MAX_EXACT_DECIMAL_PRECISION = 38;
+  private static final String MAGIC = "PAR1";
+  private static final int TRAILER_BYTES = 8;
+
+  /**
+   * A top-level column.
+   *
+   * @param leaf its last primitive element, which for a list is the type of the elements
+   * @param leafIndex the index of that element's chunk in a row group
+   */
+  record Column(String name, SchemaElement leaf, int leafIndex) {
+    boolean isWideDecimal() {
+      return (leaf.getConverted_type() == ConvertedType.DECIMAL
+              || (leaf.isSetLogicalType() && leaf.getLogicalType().isSetDECIMAL()))
+          && leaf.getPrecision() > MAX_EXACT_DECIMAL_PRECISION;
+    }
+  }
+
+  private final Path path;
+  private final FileMetaData metadata;
+  private final List<Column> columns = new ArrayList<>();
+  private final Set<String> durationNames = new HashSet<>();
+
+  ParquetFooter(Path path) {
+    this.path = path;
+    try {
+      metadata = readMetadata(path);
+      Iterator<SchemaElement> elements = metadata.getSchemaIterator();
+      int columnCount = elements.next().getNum_children();
+      int leafCount = 0;
+      while (columns.size() < columnCount) {
+        SchemaElement root = elements.next();
+        SchemaElement leaf = root;
+        leafCount += root.getNum_children() == 0 ? 1 : 0;
+        for (int remaining = root.getNum_children(); remaining > 0; remaining--) {
+          leaf = elements.next();
+          remaining += leaf.getNum_children();
+          leafCount += leaf.getNum_children() == 0 ? 1 : 0;
+        }
+        columns.add(new Column(root.getName(), leaf, leafCount - 1));
+      }
+      Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())
+          .forEach(this::findDurations);
+    } catch (IOException | RuntimeException e) {
+      throw invalidArgument(path + " cannot be read as Parquet: " + e);
+    }
+  }
+
+  List<Column> getColumns() {
+    return columns;
+  }
+
+  List<Long> listRowGroupSizes() {
+    return metadata.getRow_groups().stream().map(RowGroup::getNum_rows).toList();
+  }
+
+  /** Returns whether the writer's own schema says that the column's integers have a time unit. */
+  boolean isDuration(Column column) {
+    return durationNames.contains(column.name());
+  }
+
+  /**
+   * Returns a file from which DuckDB reads {@code selected} without rounding. That is this file, or
+   * a copy in which wide decimals are plain bytes, and nanoseconds have no time zone.
+   */
+  Path prepareExactFile(DuckDatabase database, List<Column> selected) {
+    FileMetaData edited = metadata.deepCopy();
+    List<SchemaElement> leaves =
+        edited.getSchema().stream().skip(1).filter(leaf -> leaf.getNum_children() == 0).toList();
+    for (Column column : selected) {
+      SchemaElement leaf = leaves.get(column.leafIndex());
+      if (column.isWideDecimal()) {
+        leaf.unsetConverted_type();
+        leaf.unsetLogicalType();
+      } else if (hasUtcNanoseconds(leaf) && mayBeNegative(column)) {
+        leaf.getLogicalType().getTIMESTAMP().setIsAdjustedToUTC(false);
+      }
+    }
+    if (edited.getSchema().equals(metadata.getSchema())) {
+      return path;
+    }
+    try {
+      ByteArrayOutputStream footer = new ByteArrayOutputStream();
+      Util.writeFileMetaData(edited, footer);
+      byte[] length = new byte[Integer.BYTES];
+      LittleEndian.putInt(length, 0, footer.size());
+      footer.write(length);
+      footer.write(MAGIC.getBytes(US_ASCII));
+      Path copy = database.createTemporaryFile();
+      try (var output = Files.newOutputStream(copy)) {
+        Files.copy(path, output);
+        footer.writeTo(output);
+      }
+      return copy;
+    } catch (IOException e) {
+      throw invalidArgument(path + " cannot be copied to java.io.tmpdir: " + e);
+    }
+  }
+
+  private static boolean hasUtcNanoseconds(SchemaElement leaf) {
+    return leaf.isSetLogicalType()
+        && leaf.getLogicalType().isSetTIMESTAMP()
+        && leaf.getLogicalType().getTIMESTAMP().getUnit().isSetNANOS()
+        && leaf.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC();
+  }
+
+  private boolean mayBeNegative(Column column) {
+    for (RowGroup group : metadata.getRow_groups()) {
+      Statistics statistics =
+          group.getColumns().get(column.leafIndex()).getMeta_data().getStatistics();
+      if (statistics == null
+          || !statistics.isSetMin_value()
+          || LittleEndian.getLong(statistics.getMin_value(), 0) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void findDurations(KeyValue entry) {
+    if (entry.getKey().equals("ARROW:schema")) {
+      ByteBuffer message =
+          ByteBuffer.wrap(Base64.getMimeDecoder().decode(entry.getValue()))
+              .order(ByteOrder.LITTLE_ENDIAN);
+      // The message follows its length and, since Arrow 0.15, a marker of -1 before that.
+      message.position(message.getInt(0) == -1 ? 2 * Integer.BYTES : Integer.BYTES);
+      Schema schema = (Schema) Message.getRootAsMessage(message).header(new Schema());
+      for (int index = 0; index < schema.fieldsLength(); index++) {
+        if (isArrowDuration(schema.fields(index))) {
+          durationNames.add(schema.fields(index).name());
+        }
+      }
+    } else if (entry.getKey().equals("org.apache.spark.sql.parquet.row.metadata")) {
+      for (JsonNode field : JsonCodec.getMapper().readTree(entry.getValue()).path("fields")) {
+        if (field.path("type").toString().contains("\"interval ")) {
+          durationNames.add(field.path("name").asString());
+        }
+      }
+    }
+  }
+
+  private static boolean isArrowDuration(org.apache.arrow.flatbuf.Field field) {
+    for (int index = 0; index < field.customMetadataLength(); index++) {
+      if ("pandas.period".equals(field.customMetadata(index).value())) {
+        return true;
+      }
+    }
+    return field.typeType() == Type.Duration
+        || (field.childrenLength() == 1 && isArrowDuration(field.children(0)));
+  }
+
+  private static FileMetaData readMetadata(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      long trailerOffset = Math.max(0, channel.size() - TRAILER_BYTES);
+      byte[] trailer = Channels.newInputStream(channel.position(trailerOffset)).readAllBytes();
+      if (trailer.length != TRAILER_BYTES || !new String(trailer, US_ASCII).endsWith(MAGIC)) {
+        throw new IOException("it does not end with the magic bytes PAR1, so it may be truncated");
+      }
+      int length = LittleEndian.getInt(trailer, 0);
+      byte[] footer =
+          Channels.newInputStream(channel.position(trailerOffset - length)).readNBytes(length);
+      return Util.readFileMetaData(new ByteArrayInputStream(footer));
+    }
+  }
+}

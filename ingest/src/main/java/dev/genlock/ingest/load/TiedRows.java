@@ -1,0 +1,99 @@
+package dev.genlock.ingest.load;
+
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTies;
+import dev.genlock.ingest.file.DuckDatabase;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
+
+/**
+ * Finds the rows of a load that {@linkplain RowTies tie} with a later row. The first pass adds all
+ * rows to a DuckDB table, which can spill to disk. The result takes at most a bit per row.
+ */
+final class TiedRows {
+  private static final int PAGE_BITS = 16;
+
+  private final DuckDatabase database;
+  private final Map<Long, BitSet> positionsByPage = new HashMap<>();
+  private long rowCount;
+
+  TiedRows(DuckDatabase database) {
+    this.database = database;
+    database.executeStatement(
+        "CREATE TABLE row_times (key BLOB, event BIGINT, created BIGINT, position BIGINT)");
+  }
+
+  /** Adds a block whose first row has {@code firstPosition}. Thread-safe. */
+  void addRows(RowBlockWriter block, long firstPosition) {
+    byte[] bytes = block.getBuffer();
+    long position = firstPosition;
+    // An appender belongs to the thread that created it.
+    try (DuckDBConnection connection = database.openConnection();
+        DuckDBAppender appender = connection.createAppender("row_times")) {
+      for (var row = new RowBlockReader(bytes, 0, block.size()); row.next(); position++) {
+        appender
+            .beginRow()
+            .append(Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getRowOffset()))
+            .append(RowHeader.getEventTimeMicros(bytes, row.getRowOffset()))
+            .append(RowHeader.getCreatedTimeMicros(bytes, row.getRowOffset()))
+            .append(position)
+            .endRow();
+      }
+      appender.flush();
+    } catch (SQLException e) {
+      throw DuckDatabase.createInternalError(e);
+    }
+  }
+
+  /** Must be called once, after the last {@link #addRows}. */
+  void findTies() {
+    database.executeStatement(
+        """
+        CREATE TABLE last_rows AS
+        SELECT key, event, created, max(position) AS last_position FROM row_times
+        GROUP BY key, event, created HAVING count(*) > 1""");
+    try {
+      database.runQuery(
+          "SELECT position FROM row_times JOIN last_rows USING (key, event, created)"
+              + " WHERE position < last_position",
+          row -> addPosition(row.getLong(1)));
+    } catch (SQLException e) {
+      throw DuckDatabase.createInternalError(e);
+    }
+    database.executeStatement("DROP TABLE row_times; DROP TABLE last_rows");
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the rows of {@code block} that tie with no later row. Thread-safe. */
+  RowBlockWriter removeTiedRows(RowBlockWriter block, long firstPosition) {
+    return rowCount == 0
+        ? block
+        : RowTies.removeRows(block, index -> isTied(firstPosition + index));
+  }
+
+  private void addPosition(long position) {
+    positionsByPage
+        .computeIfAbsent(position >>> PAGE_BITS, _ -> new BitSet())
+        .set(getPageOffset(position));
+    rowCount++;
+  }
+
+  private boolean isTied(long position) {
+    BitSet page = positionsByPage.get(position >>> PAGE_BITS);
+    return page != null && page.get(getPageOffset(position));
+  }
+
+  private static int getPageOffset(long position) {
+    return (int) position & ((1 << PAGE_BITS) - 1);
+  }
+}
