@@ -18,6 +18,7 @@ checks they took three times that.
 **Chosen: closures over primitives for arithmetic, comparisons and conditionals**, built from CEL's checked syntax tree. A second implementation could
 disagree with the first, so the closures handle only evaluations that succeed, and pass a row with an overflow, a zero divisor or a null read back to
 CEL. `PrimitiveCompilerTest` compares the two on 1,000 random expressions with boundary values. Generating bytecode was not tried.
+They have since stopped passing rows back; see [expression-cost.md](expression-cost.md).
 
 **Mixed comparisons.** The third case first stayed at about 1,700 ns, because `x < 3` compares a double with an int and still ran in CEL. CEL's source
 showed that it orders such operands with `Double.compare`, so `NaN > 5` and `-0.0 < 0` were true. The int is now converted first, which fixes

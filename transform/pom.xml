@@ -27,4 +27,16 @@
       <artifactId>cel</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The smallest heap of a store node, and references of its collector's size. -->
+          <argLine>-Xmx128m -XX:-UseCompressedOops --sun-misc-unsafe-memory-access=allow</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

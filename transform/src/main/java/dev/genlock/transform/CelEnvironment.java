@@ -29,14 +29,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The CEL dialect of feature expressions. Options and extension versions are explicit, and the
+ * The CEL environment of feature expressions. Options and extension versions are explicit, and the
  * added functions use {@link StrictMath}, because a generation's values must be the same on every
  * node and after every upgrade. No function reads a clock or a random source.
  */
 final class CelEnvironment {
   static final int MAX_LOOP_ITERATIONS = 10_000;
   private static final int MAX_NESTING_DEPTH = 100;
-  private static final int MAX_REGEX_PROGRAM_SIZE = 1000;
   private static final int MATH_EXTENSION_VERSION = 2;
 
   private static final CelOptions OPTIONS =
@@ -47,9 +46,8 @@ final class CelEnvironment {
           .errorOnIntWrap(true)
           .maxParseRecursionDepth(MAX_NESTING_DEPTH)
           .comprehensionMaxIterations(MAX_LOOP_ITERATIONS)
-          .maxRegexProgramSize(MAX_REGEX_PROGRAM_SIZE)
           .build();
-  private static final CelMathExtensions MATH = CelExtensions.math(MATH_EXTENSION_VERSION);
+  static final CelMathExtensions MATH = CelExtensions.math(MATH_EXTENSION_VERSION);
   // replace, join and format are left out: their output can be far larger than their input.
   private static final CelStringExtensions STRINGS =
       CelExtensions.strings(
@@ -74,7 +72,7 @@ final class CelEnvironment {
           .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
           .addLibraries(MATH)
           .build();
-  static final CelRuntime RUNTIME =
+  private static final CelRuntime LIBRARY_RUNTIME =
       CelRuntimeFactory.plannerRuntimeBuilder()
           .setOptions(OPTIONS)
           .addLibraries(MATH, STRINGS)
@@ -83,6 +81,12 @@ final class CelEnvironment {
               CelFunctionBinding.from("math.log1p", Double.class, StrictMath::log1p),
               CelFunctionBinding.from("math.exp", Double.class, StrictMath::exp),
               CelFunctionBinding.from("math.pow", Double.class, Double.class, StrictMath::pow))
+          .build();
+
+  static final CelRuntime RUNTIME =
+      LIBRARY_RUNTIME
+          .toRuntimeBuilder()
+          .addFunctionBindings(Corrections.createBindings(LIBRARY_RUNTIME))
           .build();
 
   private CelEnvironment() {}

@@ -19,12 +19,15 @@ import dev.cel.common.types.ListType;
 import dev.cel.common.types.SimpleType;
 import dev.cel.runtime.CelEvaluationException;
 import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowLayout;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Type-checks one feature against its source and plans its evaluation. */
 final class FeatureCompiler {
@@ -32,10 +35,44 @@ final class FeatureCompiler {
 
   static FeatureProgram compile(
       SourceDefinition source, RowLayout layout, FeatureDefinition feature) {
+    CheckedExpression expression =
+        check(source, feature, feature.getEffectiveDialect(), Integer.MAX_VALUE);
+    if (expression == null) {
+      return new FeatureProgram.Copy(source.findColumnIndex(feature.toCanonicalExpression()));
+    }
+    PrimitiveCompiler.FeatureWriter writer =
+        PrimitiveCompiler.compile(expression.ast(), expression.variables(), layout, feature.type());
+    return writer == null
+        ? compileForInterpreter(expression)
+        : new FeatureProgram.Primitive(
+            writer, expression.variables(), expression.requiredColumns(), expression.nodeCount());
+  }
+
+  static FeatureProgram compileForInterpreter(CheckedExpression expression) {
+    try {
+      return new FeatureProgram.Interpreted(
+          CelEnvironment.RUNTIME.createProgram(expression.ast()),
+          CostPlan.create(expression.ast()),
+          expression.variables(),
+          expression.requiredColumns());
+    } catch (CelEvaluationException e) {
+      throw invalidArgument(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * Type-checks {@code feature} in {@code dialect}, or returns null if it copies a column.
+   *
+   * @param maxEmptyLiteralCount each [] or {} adds a type variable, which can double the size of
+   *     the types that the checker builds
+   */
+  static @Nullable CheckedExpression check(
+      SourceDefinition source, FeatureDefinition feature, int dialect, int maxEmptyLiteralCount) {
+    Dialects.checkSupported(dialect);
     String text = feature.toCanonicalExpression();
     int column = source.findColumnIndex(text);
     if (column >= 0 && source.columns().get(column).type() == feature.type()) {
-      return new FeatureProgram.Copy(column);
+      return null;
     }
     String original = feature.expression();
     if (original == null && column < 0 && !text.equals(source.timestampField())) {
@@ -43,33 +80,52 @@ final class FeatureCompiler {
           "it has no expression and no column of that name; " + describeColumns(source));
     }
     try {
-      return compileExpression(source, layout, original == null ? text : original, feature.type());
+      return checkExpression(
+          source,
+          original == null ? text : original,
+          feature.type(),
+          dialect,
+          maxEmptyLiteralCount);
     } catch (GenlockException e) {
       throw original == null ? e : e.withContext("expression " + formatValue(original));
     }
   }
 
-  private static FeatureProgram compileExpression(
-      SourceDefinition source, RowLayout layout, String text, ValueType type) {
+  private static CheckedExpression checkExpression(
+      SourceDefinition source, String text, ValueType type, int dialect, int maxEmptyLiteralCount) {
     try {
       CelMutableAst parsed = CelMutableAst.fromCelAst(CelEnvironment.PARSER.parse(text).getAst());
       NullRewriter rewriter = new NullRewriter(source, parsed.expr());
-      CelAbstractSyntaxTree ast = checkTypes(parsed.toParsedAst(true), rewriter.getVariables());
+      Map<String, Variable> variables = rewriter.getVariables();
+      CelAbstractSyntaxTree unchecked = parsed.toParsedAst(true);
+      // A loop that doubles a value also doubles its type, so the checker must not see one.
+      LoopRules.check(unchecked);
+      List<CelExpr> nodes = CallSite.streamNodes(unchecked.getExpr()).toList();
+      if (nodes.stream().filter(FeatureCompiler::isEmptyLiteral).count() > maxEmptyLiteralCount) {
+        throw GenlockException.limitExceeded(
+            "it has more than " + maxEmptyLiteralCount + " empty lists and maps");
+      }
+      CelAbstractSyntaxTree ast = checkTypes(unchecked, variables);
       if (ComparisonRewriter.rewrite(parsed, ast)) {
-        ast = checkTypes(parsed.toParsedAst(true), rewriter.getVariables());
+        ast = checkTypes(parsed.toParsedAst(true), variables);
       }
       checkResultType(ast, ast.getExpr(), type);
       LoopRules.check(ast);
-      return new FeatureProgram.Expression(
-          CelEnvironment.RUNTIME.createProgram(ast),
-          rewriter.getVariables(),
+      Corrections.Result corrected = Corrections.bindCalls(ast, dialect);
+      return new CheckedExpression(
+          corrected.ast(),
+          variables,
           rewriter.getRequiredColumns(),
-          PrimitiveCompiler.compile(ast, rewriter.getVariables(), layout, type));
+          corrected.dialect(),
+          nodes.size());
     } catch (CelValidationException e) {
       throw invalidArgument(describeIssue(source, e.getErrors().getFirst()));
-    } catch (CelEvaluationException e) {
-      throw invalidArgument(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static boolean isEmptyLiteral(CelExpr expr) {
+    return (expr.getKind() == Kind.LIST && expr.list().elements().isEmpty())
+        || (expr.getKind() == Kind.MAP && expr.map().entries().isEmpty());
   }
 
   private static CelAbstractSyntaxTree checkTypes(

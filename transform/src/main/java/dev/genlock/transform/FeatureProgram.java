@@ -1,25 +1,30 @@
 package dev.genlock.transform;
 
-import dev.cel.runtime.Program;
+import dev.cel.runtime.CelRuntime;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** How one feature is computed from a source row. Implementations are immutable. */
+/**
+ * How one feature is computed from a source row. Implementations are immutable. If one of an
+ * expression's {@code requiredColumns} is null, so is the feature.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and iterated for every row.
 sealed interface FeatureProgram {
   /** The feature is a source column of the same type. */
   record Copy(int column) implements FeatureProgram {}
 
-  /**
-   * The feature is a CEL expression.
-   *
-   * @param requiredColumns if one of them is null, so is the feature
-   * @param primitiveForm a faster equivalent of {@code program}, or null if there is none
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared, and iterated for every row.
-  record Expression(
-      Program program,
+  /** The feature is arithmetic over fixed-width columns, which needs no interpreter. */
+  record Primitive(
+      PrimitiveCompiler.FeatureWriter writer,
       Map<String, Variable> variables,
       int[] requiredColumns,
-      PrimitiveCompiler.@Nullable FeatureWriter primitiveForm)
+      int nodeCount)
+      implements FeatureProgram {}
+
+  /** The CEL runtime evaluates the feature. */
+  record Interpreted(
+      CelRuntime.Program program,
+      CostPlan costPlan,
+      Map<String, Variable> variables,
+      int[] requiredColumns)
       implements FeatureProgram {}
 }

@@ -20,6 +20,7 @@ final class LoopRules {
 
   private LoopRules() {}
 
+  /** Concatenation is recognized only if {@code ast} is type-checked. */
   static void check(CelAbstractSyntaxTree ast) {
     CelNavigableAst.fromAst(ast)
         .getRoot()
@@ -45,7 +46,7 @@ final class LoopRules {
         }
         return;
       }
-      if (!FIXED_SIZE_KINDS.contains(ast.getTypeOrThrow(expr.id()).kind())) {
+      if (ast.isChecked() && !FIXED_SIZE_KINDS.contains(ast.getTypeOrThrow(expr.id()).kind())) {
         throw createError("concatenate values");
       }
     } else if (expr.getKind() == Kind.COMPREHENSION) {

@@ -17,14 +17,23 @@ import org.jspecify.annotations.Nullable;
  * Compiles the arithmetic, comparisons and conditionals of a type-checked expression to closures
  * over primitives, which read the row directly and allocate nothing.
  *
- * <p>The closures cover only evaluations that succeed. On a null read, an overflow or a division by
- * zero they throw {@link ArithmeticException}, and the CEL runtime evaluates that row instead, so
- * CEL alone defines those cases. See journal/transform-evaluation.md.
+ * <p>On a null read, an overflow or a division by zero they throw {@link ArithmeticException},
+ * which && and || absorb as CEL does. See journal/transform-evaluation.md.
  */
 final class PrimitiveCompiler {
   /** Computes one feature and sets it in {@code writer}, or leaves it null. */
   interface FeatureWriter {
     void write(byte[] row, int offset, RowWriter writer, int feature);
+  }
+
+  /** The expression needs the value of a null column. */
+  static final class NullReadException extends ArithmeticException {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
   }
 
   private interface DoubleNode {
@@ -44,8 +53,6 @@ final class PrimitiveCompiler {
       return condition.evaluate(row, offset) ? ifTrue : ifFalse;
     }
   }
-
-  private static final double MAX_CONVERTIBLE_DOUBLE = 0x1p62;
 
   private final CelAbstractSyntaxTree ast;
   private final Map<String, Variable> variables;
@@ -223,9 +230,30 @@ final class PrimitiveCompiler {
     }
     BooleanNode b = compileBoolean(getArgument(expr, 1));
     return switch (function) {
-      case "_&&_" -> (row, offset) -> a.evaluate(row, offset) && b.evaluate(row, offset);
-      case "_||_" -> (row, offset) -> a.evaluate(row, offset) || b.evaluate(row, offset);
+      case "_&&_" -> combineLogically(a, b, false);
+      case "_||_" -> combineLogically(a, b, true);
       default -> throw new UnsupportedOperationException();
+    };
+  }
+
+  /** Either operand gives {@code decisiveValue} even if the other fails; else the first failure. */
+  private static BooleanNode combineLogically(BooleanNode a, BooleanNode b, boolean decisiveValue) {
+    return (row, offset) -> {
+      try {
+        if (a.evaluate(row, offset) == decisiveValue) {
+          return decisiveValue;
+        }
+      } catch (ArithmeticException first) {
+        try {
+          if (b.evaluate(row, offset) == decisiveValue) {
+            return decisiveValue;
+          }
+        } catch (ArithmeticException second) {
+          throw first;
+        }
+        throw first;
+      }
+      return b.evaluate(row, offset);
     };
   }
 
@@ -256,7 +284,7 @@ final class PrimitiveCompiler {
   /** Returns {@code column} if it is not null. */
   private int requireValue(byte[] row, int offset, int column) {
     if (layout.isNull(row, offset, column)) {
-      throw new ArithmeticException("the column is null");
+      throw new NullReadException();
     }
     return column;
   }
@@ -269,10 +297,10 @@ final class PrimitiveCompiler {
   }
 
   private static long truncateToLong(double value) {
-    if (Math.abs(value) < MAX_CONVERTIBLE_DOUBLE) {
+    if (Math.abs(value) < 0x1p63) {
       return (long) value;
     }
-    throw new ArithmeticException("the value may be outside the range of int64");
+    throw new ArithmeticException("the value is outside the range of int64");
   }
 
   private Variable getVariable(CelExpr identifier) {

@@ -19,14 +19,18 @@ import java.util.Optional;
 final class RowResolver implements CelVariableResolver {
   static final int MAX_READ_BYTES = 4 * RowLayout.MAX_ROW_SIZE;
 
+  private static final byte[] NO_ROW = new byte[0];
+
   private final RowLayout layout;
+  private final CostMeter meter;
   private Map<String, Variable> variables = Map.of();
-  private byte[] row = new byte[0];
+  private byte[] row = NO_ROW;
   private int offset;
   private long readBytes;
   private boolean readNull;
 
-  RowResolver(RowLayout layout) {
+  RowResolver(RowLayout layout, CostMeter meter) {
+    this.meter = meter;
     this.layout = layout;
   }
 
@@ -36,6 +40,11 @@ final class RowResolver implements CelVariableResolver {
     this.offset = offset;
     readBytes = 0;
     readNull = false;
+  }
+
+  /** Drops the reference to the row's array, which can be a whole block. */
+  void releaseRow() {
+    row = NO_ROW;
   }
 
   /** Returns whether the program has asked for the value of a null column since the last reset. */
@@ -68,10 +77,12 @@ final class RowResolver implements CelVariableResolver {
       return Optional.empty();
     }
     if (!layout.getType(column).isFixedWidth()) {
-      readBytes += layout.getVariableLength(row, offset, column);
+      int length = layout.getVariableLength(row, offset, column);
+      readBytes += length;
       if (readBytes > MAX_READ_BYTES) {
         return Optional.empty();
       }
+      meter.chargeRead(length);
     }
     return Optional.of(toCelValue(Objects.requireNonNull(layout.getValue(row, offset, column))));
   }

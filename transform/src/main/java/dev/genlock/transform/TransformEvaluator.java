@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * Computes generation rows from source rows into a reused buffer. Not thread-safe.
  *
  * <p>The output depends on the source row alone. A feature whose expression fails, or whose result
- * does not fit its type or the row size limit, gets the error marker; the others are unaffected.
+ * does not fit its type or the row size limit, or that exceeds a limit of {@link CostMeter}, gets
+ * the error marker; the others are unaffected.
  */
 public final class TransformEvaluator {
   private final RowLayout sourceLayout;
@@ -30,6 +31,7 @@ public final class TransformEvaluator {
   private final int[] remainingFeatures;
 
   private final RowWriter writer;
+  private final CostMeter meter = new CostMeter();
   private final RowResolver resolver;
   private long errorCount;
 
@@ -49,7 +51,7 @@ public final class TransformEvaluator {
     remainingFeatures =
         IntStream.range(0, programs.size()).filter(i -> !copiedColumns.containsKey(i)).toArray();
     writer = new RowWriter(outputLayout);
-    resolver = new RowResolver(sourceLayout);
+    resolver = new RowResolver(sourceLayout, meter);
   }
 
   /**
@@ -66,13 +68,16 @@ public final class TransformEvaluator {
       return writer.writeTombstone(eventTimeMicros, 0);
     }
     writer.begin(eventTimeMicros, 0);
+    meter.beginRow();
     copier.copyColumns(sourceRow, offset, writer);
     for (int feature : remainingFeatures) {
       try {
-        if (programs[feature] instanceof FeatureProgram.Copy copy) {
-          writer.copyColumn(feature, sourceLayout, sourceRow, offset, copy.column());
-        } else if (programs[feature] instanceof FeatureProgram.Expression expression) {
-          evaluate(feature, expression, sourceRow, offset);
+        switch (programs[feature]) {
+          case FeatureProgram.Copy copy ->
+              writer.copyColumn(feature, sourceLayout, sourceRow, offset, copy.column());
+          case FeatureProgram.Primitive primitive -> compute(feature, primitive, sourceRow, offset);
+          case FeatureProgram.Interpreted interpreted ->
+              interpret(feature, interpreted, sourceRow, offset);
         }
       } catch (GenlockException e) {
         markError(feature);
@@ -91,34 +96,41 @@ public final class TransformEvaluator {
     return errorCount;
   }
 
-  private void evaluate(int feature, FeatureProgram.Expression expression, byte[] row, int offset) {
+  private void compute(int feature, FeatureProgram.Primitive expression, byte[] row, int offset) {
     if (hasNull(expression.requiredColumns(), row, offset)) {
       return;
     }
-    PrimitiveCompiler.FeatureWriter primitiveForm = expression.primitiveForm();
-    if (primitiveForm == null) {
-      interpret(feature, expression, row, offset);
-      return;
-    }
     try {
-      primitiveForm.write(row, offset, writer, feature);
+      expression.writer().write(row, offset, writer, feature);
     } catch (ArithmeticException e) {
-      interpret(feature, expression, row, offset);
+      if (!(e instanceof PrimitiveCompiler.NullReadException)) {
+        markError(feature);
+      }
     }
   }
 
   private void interpret(
-      int feature, FeatureProgram.Expression expression, byte[] row, int offset) {
+      int feature, FeatureProgram.Interpreted expression, byte[] row, int offset) {
+    if (hasNull(expression.requiredColumns(), row, offset)) {
+      return;
+    }
     resolver.reset(expression.variables(), row, offset);
+    meter.beginFeature(expression.costPlan());
     Object result;
     try {
-      result = expression.program().eval(resolver);
+      result = expression.program().trace(resolver, meter);
+    } catch (CostMeter.LimitExceededError e) {
+      markError(feature);
+      return;
     } catch (CelEvaluationException e) {
       // An expression can pass over a null column with && or ||, and then fail for another reason.
       if (!resolver.hasReadNull() || e.getErrorCode() != CelErrorCode.ATTRIBUTE_NOT_FOUND) {
         markError(feature);
       }
       return;
+    } finally {
+      meter.endFeature();
+      resolver.releaseRow();
     }
     if (!(result instanceof NullValue)) {
       writer.setValue(feature, fromCelValue(result));

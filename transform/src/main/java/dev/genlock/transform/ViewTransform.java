@@ -13,6 +13,9 @@ import java.util.List;
 
 /** The compiled features of one view generation. Immutable and thread-safe. */
 public final class ViewTransform {
+  /** A row that fails at every node of this many still takes only milliseconds. */
+  private static final int MAX_BOUNDED_NODE_COUNT = 8192;
+
   private final RowLayout sourceLayout;
   private final RowLayout outputLayout;
   private final List<FeatureProgram> programs;
@@ -23,16 +26,17 @@ public final class ViewTransform {
     this.sourceLayout = sourceLayout;
     this.outputLayout = outputLayout;
     this.programs = programs;
-    boundedCost =
+    int nodeCount =
         programs.stream()
-            .noneMatch(
-                program ->
-                    program instanceof FeatureProgram.Expression expression
-                        && expression.primitiveForm() == null);
+            .mapToInt(program -> program instanceof FeatureProgram.Primitive p ? p.nodeCount() : 0)
+            .sum();
+    boundedCost =
+        nodeCount <= MAX_BOUNDED_NODE_COUNT
+            && programs.stream().noneMatch(FeatureProgram.Interpreted.class::isInstance);
   }
 
   /**
-   * Type-checks and compiles every feature of {@code view}.
+   * Compiles every feature of the generation {@code view}, in its stored dialect.
    *
    * @throws GenlockException with INVALID_ARGUMENT, naming the first invalid feature
    */
@@ -67,8 +71,9 @@ public final class ViewTransform {
   }
 
   /**
-   * Returns whether every feature is a column copy or primitive arithmetic, so that the time for
-   * one row is linear in the size of the view and the bytes copied, whatever the row's values.
+   * Returns whether the view has only column copies and a few thousand primitive operations, so
+   * that the time for one row is linear in its size and the bytes copied, whatever the row's
+   * values.
    */
   public boolean hasBoundedCost() {
     return boundedCost;

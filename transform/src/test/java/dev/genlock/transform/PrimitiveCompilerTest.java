@@ -1,9 +1,10 @@
 package dev.genlock.transform;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
@@ -13,6 +14,7 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -61,11 +63,11 @@ class PrimitiveCompilerTest {
               "f",
               type,
               "%s ? %s : null".formatted(choose(List.of("true", generateBoolean(1))), text));
-      var fast = (FeatureProgram.Expression) FeatureCompiler.compile(SOURCE, layout, feature);
-      assertNotNull(fast.primitiveForm(), text);
-      var reference =
-          new FeatureProgram.Expression(
-              fast.program(), fast.variables(), fast.requiredColumns(), null);
+      FeatureProgram fast = FeatureCompiler.compile(SOURCE, layout, feature);
+      assertInstanceOf(FeatureProgram.Primitive.class, fast, text);
+      FeatureProgram reference =
+          FeatureCompiler.compileForInterpreter(
+              Objects.requireNonNull(FeatureCompiler.check(SOURCE, feature, Dialects.LATEST, 0)));
       RowLayout output =
           RowLayout.of(new ViewDefinition("v", SOURCE, List.of(feature), null, null, null));
       for (int j = 0; j < 40; j++) {

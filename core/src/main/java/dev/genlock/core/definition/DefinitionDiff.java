@@ -76,6 +76,7 @@ public final class DefinitionDiff {
           oldField.expression(),
           newField.expression(),
           !oldField.toCanonicalExpression().equals(newField.toCanonicalExpression()));
+      compareDialects(field + ".dialect", oldField, newField);
       compareValues(field + ".description", oldField.description(), newField.description(), false);
     }
     for (FeatureDefinition newField : after) {
@@ -88,6 +89,21 @@ public final class DefinitionDiff {
         oldFields.keySet().stream().filter(newFields::containsKey).toList().toString(),
         newFields.keySet().stream().filter(oldFields::containsKey).toList().toString(),
         true);
+  }
+
+  private void compareDialects(String field, FeatureDefinition before, FeatureDefinition after) {
+    int oldDialect = before.getEffectiveDialect();
+    int newDialect = after.getEffectiveDialect();
+    // With another expression, the dialect is a consequence and not a change of its own.
+    if (oldDialect != newDialect
+        && before.toCanonicalExpression().equals(after.toCanonicalExpression())) {
+      compareValues(
+          field,
+          Integer.toString(oldDialect),
+          "%d (this expression can give other values in it; set \"dialect: %d\" to keep them)"
+              .formatted(newDialect, oldDialect),
+          true);
+    }
   }
 
   private void compareValues(
@@ -106,7 +122,7 @@ public final class DefinitionDiff {
   /** A column compares like a feature without an expression. */
   private static List<FeatureDefinition> convertColumns(SourceDefinition source) {
     return source.columns().stream()
-        .map(c -> new FeatureDefinition(c.name(), c.type(), c.unit(), null, c.description()))
+        .map(c -> new FeatureDefinition(c.name(), c.type(), c.unit(), null, c.description(), null))
         .toList();
   }
 

@@ -47,7 +47,7 @@ public final class DefinitionParser {
   private static final List<String> VIEW_KEYS =
       List.of("name", "source", "max_staleness", "features", "description", "owner");
   private static final List<String> FEATURE_KEYS =
-      List.of("name", "type", "unit", "expression", "description");
+      List.of("name", "type", "unit", "expression", "dialect", "description");
 
   private DefinitionParser() {}
 
@@ -179,8 +179,10 @@ public final class DefinitionParser {
     String unit = feature.findText("unit");
     String expression = feature.findText("expression");
     String description = feature.findText("description");
+    Integer dialect =
+        feature.hasValue("dialect") ? feature.parseText("dialect", Dialects::parse) : null;
     return feature.construct(
-        () -> new FeatureDefinition(name, type, unit, expression, description));
+        () -> new FeatureDefinition(name, type, unit, expression, description, dialect));
   }
 
   private static @Nullable Duration parseDuration(YamlMapping mapping, String key) {

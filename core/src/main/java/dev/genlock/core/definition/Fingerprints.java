@@ -33,6 +33,9 @@ public final class Fingerprints {
       form.add(feature.name()).add(feature.type().getTypeName()).add(feature.unit());
       form.add(feature.toCanonicalExpression());
     }
+    if (view.features().stream().anyMatch(f -> f.getEffectiveDialect() != Dialects.FIRST)) {
+      view.features().forEach(feature -> form.add(feature.getEffectiveDialect()));
+    }
     return form.computeHash();
   }
 

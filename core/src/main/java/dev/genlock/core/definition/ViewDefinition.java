@@ -32,6 +32,10 @@ public record ViewDefinition(
     Names.checkFields("view " + name, features.stream().map(FeatureDefinition::name).toList());
   }
 
+  public ViewDefinition withFeatures(List<FeatureDefinition> newFeatures) {
+    return new ViewDefinition(name, source, newFeatures, maxStaleness, description, owner);
+  }
+
   /** Returns the index of the feature named {@code featureName}, or -1. */
   public int findFeatureIndex(String featureName) {
     for (int i = 0; i < features.size(); i++) {

@@ -4,6 +4,7 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.CanonicalForm;
+import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.error.GenlockException;
@@ -87,6 +88,10 @@ final class ManifestRules {
     Set<String> fingerprints = new HashSet<>();
     for (AcceptedGeneration generation : binding.generations()) {
       String name = binding.view() + "@" + generation.number();
+      generation
+          .definition()
+          .features()
+          .forEach(f -> Dialects.checkSupported(f.getEffectiveDialect()));
       if (!generation.definition().name().equals(binding.view())
           || !Fingerprints.compute(generation.definition()).equals(generation.fingerprint())) {
         throw invalidArgument(
@@ -124,6 +129,8 @@ final class ManifestRules {
             expected.toCanonicalExpression(),
             actual.toCanonicalExpression());
         checkEqual(
+            prefix + "dialect", expected.getEffectiveDialect(), actual.getEffectiveDialect());
+        checkEqual(
             prefix + "source", computeSourceFingerprint(trained), computeSourceFingerprint(other));
       }
     }
@@ -134,7 +141,7 @@ final class ManifestRules {
   }
 
   private static void checkEqual(
-      String description, @Nullable String expected, @Nullable String actual) {
+      String description, @Nullable Object expected, @Nullable Object actual) {
     if (!Objects.equals(expected, actual)) {
       throw invalidArgument(
           "%s (%s and %s); set allow_differences if the model accepts both"

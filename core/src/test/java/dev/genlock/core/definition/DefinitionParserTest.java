@@ -20,7 +20,8 @@ class DefinitionParserTest {
   void parsesEveryField() {
     assertEquals(Duration.ofHours(2), VIEW.maxStaleness());
     assertEquals(
-        new FeatureDefinition("prep_time", ValueType.FLOAT64, "min", "prep_seconds / 60.0", null),
+        new FeatureDefinition(
+            "prep_time", ValueType.FLOAT64, "min", "prep_seconds / 60.0", null, null),
         VIEW.features().get(0));
     assertEquals(
         new SourceDefinition(

@@ -5,6 +5,7 @@ import static dev.genlock.core.definition.TestDefinitions.assertRejected;
 import static dev.genlock.core.definition.TestDefinitions.editView;
 import static dev.genlock.core.definition.TestDefinitions.parseView;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import dev.genlock.core.definition.ViewDefinition;
@@ -22,14 +23,24 @@ import tools.jackson.databind.json.JsonMapper;
 class ManifestTest {
   private static final Map<Integer, ViewDefinition> GENERATIONS =
       Map.of(
-          1, parseView(YAML),
-          2, editView("2h", "never"),
-          3, editView("unit: min", "unit: h"),
-          4, editView("prep_time, type: float64", "prep_time, type: float32"),
-          5, editView("60.0", "61.0"),
-          6, editView("initial_load: none", "revision: r2"),
-          7, editView("type: int64", "type: string"),
-          8, parseView(YAML));
+          1,
+          parseView(YAML),
+          2,
+          editView("2h", "never"),
+          3,
+          editView("unit: min", "unit: h"),
+          4,
+          editView("prep_time, type: float64", "prep_time, type: float32"),
+          5,
+          editView("60.0", "61.0"),
+          6,
+          editView("initial_load: none", "revision: r2"),
+          7,
+          editView("type: int64", "type: string"),
+          8,
+          parseView(YAML),
+          10,
+          editView("unit: min", "unit: min, dialect: 2"));
 
   @Test
   void idIsGoldenAndIndependentOfGenerationNumbers() {
@@ -63,7 +74,7 @@ class ManifestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, unit", "5, expression", "6, source"})
+  @CsvSource({"3, unit", "5, expression", "6, source", "10, dialect"})
   void differingGenerationsNeedTheOverride(int number, String difference) {
     String reference = "restaurant_prep@1," + number + ":prep_time";
     assertRejected("in " + difference, () -> build(reference));
@@ -105,6 +116,17 @@ class ManifestTest {
     assertEquals(manifest, Manifest.read(path));
     JsonMapper mapper = new JsonMapper();
     assertEquals(manifest, mapper.readValue(mapper.writeValueAsString(manifest), Manifest.class));
+  }
+
+  @Test
+  void fileNamesOnlyLaterDialectsAndAnUnknownOneIsRefused() {
+    assertFalse(build("restaurant_prep@1:*").toJson().contains("dialect"));
+    Manifest manifest = build("restaurant_prep@10:*");
+    assertEquals("74710a23781507010944faeb9ba01eba", manifest.id());
+    assertEquals(manifest, Manifest.fromJson(manifest.toJson()));
+    assertRejected(
+        "dialect 3 is unknown",
+        () -> Manifest.fromJson(manifest.toJson().replace("\"dialect\" : 2", "\"dialect\" : 3")));
   }
 
   @Test

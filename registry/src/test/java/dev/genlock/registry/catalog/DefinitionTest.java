@@ -35,6 +35,7 @@ import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class DefinitionTest extends CatalogFixture {
@@ -59,6 +60,33 @@ class DefinitionTest extends CatalogFixture {
     assertThat(reverted.views().getFirst().generation()).isEqualTo(1);
     assertThat(reverted.views().getFirst().state()).isEqualTo(READY);
     assertThat(findView("prep", 1).backfillEpoch()).isLessThan(changed.epoch());
+  }
+
+  @Test
+  void newDialectMakesAGenerationOnlyIfValuesCanDifferAndThePlanSaysWhy() {
+    String unaffected = formatPrep(60);
+    String affected =
+        SOURCE + formatView("capped", 1, "2h").replace("seconds / 1.0", "math.least(seconds, 9.0)");
+    UnaryOperator<String> pinFirstDialect =
+        text -> text.replace("expression:", "dialect: 1, expression:");
+    applyAndBackfill(pinFirstDialect.apply(unaffected));
+    applyAndBackfill(pinFirstDialect.apply(affected));
+
+    assertThat(apply(unaffected).views().getFirst().created()).isFalse();
+    DefinitionsReply.View planned =
+        call(new Plan(createApply(affected).files())).views().getFirst();
+    assertThat(planned.generation()).isEqualTo(2);
+    assertThat(planned.changes())
+        .singleElement()
+        .asString()
+        .contains("features.time.dialect: 1 -> 2", "other values", "dialect: 1");
+    apply(affected);
+    assertThat(findView("capped", 2).definition().features().getFirst().dialect()).isEqualTo(2);
+    assertThat(apply(pinFirstDialect.apply(affected)).views().getFirst().generation()).isEqualTo(1);
+    assertRefused(
+            INVALID_ARGUMENT,
+            createApply(affected.replace("expression:", "dialect: 3, expression:")))
+        .contains("features.yaml", "dialect \"3\" is unknown");
   }
 
   @Test

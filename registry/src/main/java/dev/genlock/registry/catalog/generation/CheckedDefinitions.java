@@ -14,12 +14,11 @@ import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.ViewBody;
-import dev.genlock.transform.ViewTransform;
+import dev.genlock.transform.ViewChecker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Definitions whose names are resolved and whose expressions are type-checked. */
@@ -33,6 +32,8 @@ public record CheckedDefinitions(
           ViewBody.of(view), Fingerprints.compute(view), Fingerprints.compute(view.source()));
     }
   }
+
+  private record ViewResult(View view, Optional<Refusal> refusal) {}
 
   private static final int MAX_FILE_COUNT = 10_000;
 
@@ -49,30 +50,27 @@ public record CheckedDefinitions(
     ResolvedDefinitions resolved = document.resolve(new Lookup(editor));
     Map<String, String> locations = new HashMap<>();
     document.views().forEach(view -> locations.putIfAbsent(view.name(), view.location()));
-    List<View> views = resolved.views().stream().map(View::of).toList();
-    Messages.throwIfRefused(
-        IntStream.range(0, views.size())
-            .parallel()
-            .filter(
-                i ->
-                    !editor
-                        .views
-                        .unretiredIdsByFingerprint()
-                        .containsKey(views.get(i).fingerprint()))
-            .mapToObj(i -> checkExpressions(resolved.views().get(i), locations))
-            .flatMap(Optional::stream)
-            .toList());
-    return new CheckedDefinitions(resolved.entities(), resolved.sources(), views);
+    List<ViewResult> results =
+        resolved.views().parallelStream().map(view -> checkView(editor, view, locations)).toList();
+    Messages.throwIfRefused(results.stream().flatMap(result -> result.refusal().stream()).toList());
+    return new CheckedDefinitions(
+        resolved.entities(), resolved.sources(), results.stream().map(ViewResult::view).toList());
   }
 
-  private static Optional<Refusal> checkExpressions(
-      ViewDefinition view, Map<String, String> locations) {
+  private static ViewResult checkView(
+      CatalogEditor editor, ViewDefinition declared, Map<String, String> locations) {
     try {
-      ViewTransform.compile(view);
-      return Optional.empty();
+      return new ViewResult(View.of(ViewChecker.check(declared)), Optional.empty());
     } catch (GenlockException e) {
-      return Optional.of(
-          new Refusal(e.getCode(), locations.get(view.name()) + ": " + e.getMessage()));
+      // A generation that was admitted before a limit existed can still be applied unchanged.
+      View view = View.of(declared);
+      return new ViewResult(
+          view,
+          editor.views.unretiredIdsByFingerprint().containsKey(view.fingerprint())
+              ? Optional.empty()
+              : Optional.of(
+                  new Refusal(
+                      e.getCode(), locations.get(declared.name()) + ": " + e.getMessage())));
     }
   }
 

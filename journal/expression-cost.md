@@ -1,0 +1,29 @@
+# Bounding the cost of expressions
+
+The problem: one 40 KB column value, used as a pattern, overflowed the stack of two store nodes. Reading the libraries showed more of the kind:
+
+| Input | Effect |
+|---|---|
+| `((a{1000}){1000}){1000}` | RE2/J builds 10^9 instructions before their number can be checked |
+| `(?i)` with U+1C80 to U+1C88, also within a range | RE2/J's case folding never ends. Folding every code point found exactly these nine. |
+| `contains`, `indexOf` or `split` of two long columns; `duration` of long text | Quadratic time |
+| `split('')` of 1 MB; `map` to a long literal | 56 MB; 150 MB and more |
+| Errors that `\|\|` absorbs, in a loop | Microseconds each, 3 million times |
+| `[1].map(x, {x: x})`, repeated | The type checker doubles a type at each step, before the loop rules ran |
+| 2,048 features of 2,000 nodes | 4 million nodes to check and to hold |
+
+A timeout was rejected, because replicas and training sets would disagree. A static bound was rejected, because at 1 MiB per column it refuses ordinary
+expressions. The runtime's listener sees every node's value, so `CostMeter` counts steps and live bytes from those.
+
+- **One limit per feature** would allow 2,048 times that for a row. **Equal shares** would fail one heavy feature among many trivial ones. So features
+  draw on the row's steps in order, and each has a small guaranteed amount.
+- **Cumulative bytes** would fail `v[0] + v[1] + ...` on an embedding, so a value's bytes are released when its parent has run.
+- **Decoding each column once** was rejected: the library finds a list equal to itself, so `v == v` would change for a list with NaN.
+- **Compiled patterns** were held by each program, without a bound. They are now in one cache of bounded weight.
+
+The limits also apply to dialect 1, so a row that took an earlier version about a second or more can now be `TRANSFORM_ERROR`.
+
+The primitive closures used to hand every failing row to the interpreter. They now absorb errors themselves, so arithmetic holds no CEL program,
+and its cost does not depend on the row.
+
+On a shared machine with 128 MiB of heap, the slowest case of `CostLimitTest`, the absorbed errors, took 1.4 s including compilation.

@@ -1,0 +1,202 @@
+package dev.genlock.transform;
+
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.values.CelByteString;
+import dev.cel.common.values.ErrorValue;
+import dev.cel.runtime.CelEvaluationListener;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the time and memory of the interpreted features of one row. Not thread-safe.
+ *
+ * <p>The CEL runtime reports the value of each node. A value is charged for its size, which covers
+ * the linear function that consumes it; a costlier function is charged before it runs, when its
+ * last operand is reported. Charges depend on the expressions and values alone, so every node and
+ * every training set stops at the same point. They are part of a generation's values: lowering a
+ * limit or raising a charge changes results. A step is roughly a nanosecond.
+ */
+final class CostMeter implements CelEvaluationListener {
+  static final long MAX_ROW_STEPS = 1 << 28;
+
+  /** What each feature may use after earlier features have exhausted {@link #MAX_ROW_STEPS}. */
+  static final long MIN_FEATURE_STEPS = 1 << 17;
+
+  static final long MAX_LIVE_BYTES = 16 << 20;
+
+  private static final int NODE_STEPS = 64;
+  private static final int ERROR_STEPS = 8192;
+  private static final int TIME_ZONE_STEPS = 4096;
+  private static final int MATCH_STEPS_PER_INSTRUCTION = 4;
+  private static final int MAX_REUSED_PATTERN_COUNT = 4;
+  private static final int REFERENCE_BYTES = 8;
+  private static final int NUMBER_BYTES = 24;
+  private static final int OBJECT_BYTES = 48;
+
+  /** An {@link Error}, because CEL lets && and || absorb every {@link Exception}. */
+  static final class LimitExceededError extends Error {
+    private static final long serialVersionUID = 1;
+
+    private LimitExceededError() {
+      super("the expression exceeds its cost limit", null, false, false);
+    }
+  }
+
+  /** The patterns whose compilation the current feature has paid for; a loop reuses them. */
+  private final Map<String, Long> patternSizes = new HashMap<>();
+
+  private CostPlan plan = CostPlan.EMPTY;
+
+  /** By node id: the value, and its size, until the parent node has consumed it. */
+  private @Nullable Object[] values = new Object[0];
+
+  private long[] valueBytes = new long[0];
+  private long remainingSteps;
+  private long liveBytes;
+
+  void beginRow() {
+    remainingSteps = MAX_ROW_STEPS;
+  }
+
+  void beginFeature(CostPlan plan) {
+    this.plan = plan;
+    if (values.length < plan.getIdLimit()) {
+      values = new Object[plan.getIdLimit()];
+      valueBytes = new long[plan.getIdLimit()];
+    }
+    remainingSteps = Math.max(remainingSteps, MIN_FEATURE_STEPS);
+    liveBytes = 0;
+  }
+
+  void endFeature() {
+    patternSizes.clear();
+    Arrays.fill(values, 0, plan.getIdLimit(), null);
+    Arrays.fill(valueBytes, 0, plan.getIdLimit(), 0);
+  }
+
+  /** Charges for decoding a column of {@code byteCount} bytes. */
+  void chargeRead(int byteCount) {
+    chargeSteps(byteCount);
+  }
+
+  @Override
+  public void callback(CelExpr expr, Object value) {
+    int id = (int) expr.id();
+    CostPlan.Node node = plan.getNode(id);
+    int[] children = node.children();
+    if (node.kind() == CostPlan.Kind.LOGICAL
+        && (values[children[0]] == null || value instanceof ErrorValue)) {
+      chargeSteps(ERROR_STEPS);
+    } else if (node.kind() == CostPlan.Kind.APPEND) {
+      // The element stays in the loop's result, so its bytes are not released.
+      valueBytes[children[1]] = 0;
+    }
+    for (int child : children) {
+      storeValue(child, null, 0);
+    }
+    long size = node.kind().isAccumulator() ? 0 : measureBytes(value);
+    storeValue(id, value, size);
+    // The value exists already, so it is charged even if that exhausts the steps.
+    remainingSteps -= NODE_STEPS + size / 2;
+    chargeSteps(0);
+    checkMemory(0);
+    if (node.consumer() != null) {
+      chargeCall(node.consumer(), value);
+    }
+  }
+
+  private void chargeCall(CostPlan.Call call, Object lastOperand) {
+    int[] operands = call.operands();
+    if (call.function() == CostPlan.Function.TIME_ZONE) {
+      chargeSteps(TIME_ZONE_STEPS);
+    } else if (call.function() == CostPlan.Function.DURATION) {
+      // The parser copies the remaining text after each unit.
+      chargeSteps(lastOperand instanceof String text ? Math.powExact((long) text.length(), 2) : 0);
+    } else if (values[operands[0]] instanceof String text
+        && values[operands[1]] instanceof String operand) {
+      if (call.function() == CostPlan.Function.MATCH) {
+        chargeMatch(text, operand);
+        return;
+      }
+      chargeSteps((long) Math.max(0, text.length() - operand.length()) * operand.length());
+      if (call.function() == CostPlan.Function.SPLIT) {
+        long partCount = countParts(text, operand);
+        if (lastOperand instanceof Long limit && limit >= 0) {
+          partCount = Math.min(partCount, limit);
+        }
+        checkMemory(partCount * (REFERENCE_BYTES + OBJECT_BYTES));
+      }
+    }
+  }
+
+  private void chargeMatch(String text, String regex) {
+    Long size = patternSizes.get(regex);
+    if (size == null) {
+      RegexScanner scanner = new RegexScanner(regex);
+      if (!scanner.isSafeToCompile()) {
+        chargeSteps((long) regex.length() * NODE_STEPS);
+        return;
+      }
+      chargeSteps(scanner.getCompileSteps());
+      size = Math.min(scanner.getSize(), Regexes.MAX_PROGRAM_SIZE);
+      if (patternSizes.size() < MAX_REUSED_PATTERN_COUNT) {
+        patternSizes.put(regex, size);
+      }
+    }
+    chargeSteps(size * (text.length() + 1) * MATCH_STEPS_PER_INSTRUCTION);
+  }
+
+  private static long countParts(String text, String separator) {
+    if (separator.isEmpty()) {
+      return text.length();
+    }
+    long partCount = 1;
+    for (int index = text.indexOf(separator); index >= 0; partCount++) {
+      index = text.indexOf(separator, index + separator.length());
+    }
+    return partCount;
+  }
+
+  private void storeValue(int id, @Nullable Object value, long size) {
+    liveBytes += size - valueBytes[id];
+    values[id] = value;
+    valueBytes[id] = size;
+  }
+
+  private void chargeSteps(long stepCount) {
+    // Work that is refused is not done, so later features keep the steps.
+    if (stepCount > remainingSteps) {
+      throw new LimitExceededError();
+    }
+    remainingSteps -= stepCount;
+  }
+
+  private void checkMemory(long additionalBytes) {
+    if (liveBytes + additionalBytes > MAX_LIVE_BYTES) {
+      throw new LimitExceededError();
+    }
+  }
+
+  private static long measureBytes(Object value) {
+    return switch (value) {
+      case Boolean _ -> 0;
+      case String text -> OBJECT_BYTES + 2L * text.length();
+      case CelByteString bytes -> OBJECT_BYTES + (long) bytes.size();
+      case List<?> list -> measureElements(list);
+      case Map<?, ?> map -> measureElements(map.keySet()) + measureElements(map.values());
+      default -> NUMBER_BYTES;
+    };
+  }
+
+  private static long measureElements(Iterable<?> elements) {
+    long size = OBJECT_BYTES;
+    for (Object element : elements) {
+      size += REFERENCE_BYTES + measureBytes(Objects.requireNonNull(element));
+    }
+    return size;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.genlock.transform;
+
+import static dev.genlock.transform.TransformFixture.SOURCE;
+import static dev.genlock.transform.TransformFixture.VALUES;
+import static dev.genlock.transform.TransformFixture.createView;
+import static dev.genlock.transform.TransformFixture.evaluate;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Resources;
+import dev.cel.checker.CelStandardDeclarations.StandardFunction;
+import dev.genlock.core.definition.Dialects;
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.Fingerprints;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.definition.ViewDefinition;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class DialectTest {
+  record GoldenCase(FeatureDefinition feature, String firstResult, String latestResult) {}
+
+  static List<GoldenCase> readGoldenCases() throws IOException {
+    return Resources.readLines(Resources.getResource(DialectTest.class, "golden-values.txt"), UTF_8)
+        .stream()
+        .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+        .map(line -> List.of(line.split(" -> ", -1)))
+        .map(
+            fields ->
+                new GoldenCase(
+                    FeatureDefinition.of("f", ValueType.parse(fields.get(1)), fields.get(0)),
+                    fields.get(2),
+                    fields.getLast()))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("readGoldenCases")
+  void computesGoldenValueInEachDialect(GoldenCase golden) {
+    FeatureDefinition admitted = admitFeature(golden.feature());
+    assertThat(evaluate(golden.feature().withDialect(1), VALUES)).isEqualTo(golden.firstResult());
+    assertThat(evaluate(golden.feature().withDialect(2), VALUES)).isEqualTo(golden.latestResult());
+    assertThat(evaluate(admitted, VALUES)).isEqualTo(golden.latestResult());
+  }
+
+  @Test
+  void everyLibraryFunctionHasAGoldenValue() throws IOException {
+    // The parser no longer produces these two names.
+    Set<String> called = new HashSet<>(List.of("_in_", "__not_strictly_false__"));
+    for (GoldenCase golden : readGoldenCases()) {
+      CheckedExpression expression =
+          FeatureCompiler.check(SOURCE, golden.feature(), Dialects.FIRST, Integer.MAX_VALUE);
+      CallSite.streamNodes(Objects.requireNonNull(expression).ast().getExpr())
+          .forEach(node -> called.add(node.callOrDefault().function()));
+    }
+    assertThat(StandardFunction.values())
+        .extracting(StandardFunction::functionName)
+        .isSubsetOf(called);
+    assertThat(CelEnvironment.MATH.functions()).allMatch(f -> called.contains(f.name()));
+  }
+
+  @ParameterizedTest(name = "{0} needs dialect {2}")
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          seconds -> float64 -> 1
+          seconds > 5 ? double(cents) / 100.0 : null -> float64 -> 1
+          int(seconds / 60.0) + int(math.round(rating)) -> int64 -> 1
+          math.greatest(seconds, 0.0) + math.pow(seconds, 2.0) -> float64 -> 1
+          math.least(cents, 100) -> int64 -> 1
+          cuisine.lowerAscii() in ['thai'] && cuisine < 'M' && cuisine.matches('^T') -> bool -> 1
+          seconds in [1.0, 2.0] || vector.exists(x, x == seconds) -> bool -> 1
+          opened + duration('1h') > timestamp('2027-01-01T00:00:00Z') -> bool -> 1
+          event_time.getHours() + (event_time - opened).getSeconds() -> int64 -> 1
+          math.least(seconds, 100.0) -> float64 -> 2
+          math.greatest(seconds, 0) > 5 -> bool -> 2
+          seconds > 5u -> bool -> 2
+          seconds in vector -> bool -> 2
+          [seconds, 1].exists(x, x > 5) -> bool -> 2
+          math.trunc(seconds) -> float64 -> 2
+          double(cuisine) -> float64 -> 2
+          """)
+  void fingerprintChangesOnlyIfValuesCanDiffer(String expression, String type, int expected) {
+    ViewDefinition released =
+        createView(FeatureDefinition.of("f", ValueType.parse(type), expression));
+    ViewDefinition admitted = ViewChecker.check(released);
+    assertThat(admitted.features().getFirst().getEffectiveDialect()).isEqualTo(expected);
+    assertThat(Fingerprints.compute(admitted).equals(Fingerprints.compute(released)))
+        .isEqualTo(expected == 1);
+  }
+
+  @Test
+  void unknownDialectIsRefused() {
+    FeatureDefinition feature = FeatureDefinition.of("f", ValueType.INT64, "1").withDialect(3);
+    assertThatThrownBy(() -> TransformFixture.compile(feature))
+        .hasMessageContaining("view v, feature f: expression dialect 3 is unknown");
+  }
+
+  private static FeatureDefinition admitFeature(FeatureDefinition feature) {
+    return ViewChecker.check(createView(feature)).features().getFirst();
+  }
+}
