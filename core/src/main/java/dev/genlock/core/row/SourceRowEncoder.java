@@ -4,6 +4,7 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -62,13 +63,15 @@ public final class SourceRowEncoder {
               : ValueCoercion.toTimestampMicros(createdTime);
       field = DELETE_FIELD;
       Object delete = values.get(field);
-      if (delete != null && ValueCoercion.toBoolean(delete)) {
+      if (delete != null
+          && ValueCoercion.toBoolean(ValueCoercion.decodeInput(ValueType.BOOL, delete))) {
         return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
       }
       writer.begin(eventTimeMicros, createdTimeMicros);
       for (int column = 0; column < source.columns().size(); column++) {
         field = source.columns().get(column).name();
-        writer.setValue(column, getRequired(values, field));
+        ValueType type = source.columns().get(column).type();
+        writer.setValue(column, ValueCoercion.decodeInput(type, getRequired(values, field)));
       }
       return writer.finish();
     } catch (GenlockException e) {

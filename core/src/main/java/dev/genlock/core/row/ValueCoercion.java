@@ -47,6 +47,26 @@ public final class ValueCoercion {
     };
   }
 
+  /**
+   * Prepares a writer's value for {@link #coerce}: 0 and 1 are bools, and UTF-8 bytes are a string,
+   * as databases and Parquet writers store them. These rules are not in {@code coerce}, because it
+   * also converts the results of expressions, which must not change.
+   */
+  static @Nullable Object decodeInput(ValueType type, @Nullable Object value) {
+    if (type == ValueType.BOOL && value instanceof Number number) {
+      boolean isBit = number.doubleValue() == 0 || number.doubleValue() == 1;
+      return isBit ? toLong(number, type) == 1 : value;
+    } else if (type == ValueType.STRING && value instanceof byte[] bytes) {
+      return Utf8.isValid(bytes, 0, bytes.length)
+          ? new String(bytes, StandardCharsets.UTF_8)
+          : value;
+    } else if ((type == ValueType.LIST_BOOL || type == ValueType.LIST_STRING)
+        && value instanceof List<?> elements) {
+      return elements.stream().map(element -> decodeInput(type.getElementType(), element)).toList();
+    }
+    return value;
+  }
+
   /** Accepts any number with an exact int64 value, such as {@code 1.0}. */
   public static long toLong(@Nullable Object value) {
     return toLong(value, ValueType.INT64);
@@ -75,9 +95,6 @@ public final class ValueCoercion {
   static boolean toBoolean(@Nullable Object value) {
     if (value instanceof Boolean flag) {
       return flag;
-    } else if (value instanceof Number number
-        && (number.doubleValue() == 0 || number.doubleValue() == 1)) {
-      return toLong(number, ValueType.BOOL) == 1;
     }
     throw createTypeError(value, ValueType.BOOL);
   }
@@ -152,8 +169,6 @@ public final class ValueCoercion {
   private static String toText(@Nullable Object value) {
     if (value instanceof CharSequence text) {
       return text.toString();
-    } else if (value instanceof byte[] bytes && Utf8.isValid(bytes, 0, bytes.length)) {
-      return new String(bytes, StandardCharsets.UTF_8);
     }
     throw createTypeError(value, ValueType.STRING);
   }

@@ -29,12 +29,11 @@ public final class ValueText {
 
   /** Like {@link ValueCoercion#coerce}, but text may spell any type, and an integer a string. */
   public static Object convertValue(ValueType type, Object value) {
-    if (value instanceof String text) {
-      return ValueCoercion.coerce(type, parseText(type, text));
+    if (type == ValueType.STRING && isInteger(value)) {
+      return value.toString();
     }
-    return type == ValueType.STRING && isInteger(value)
-        ? value.toString()
-        : ValueCoercion.coerce(type, value);
+    Object parsed = value instanceof String text ? parseText(type, text) : value;
+    return ValueCoercion.coerce(type, ValueCoercion.decodeInput(type, parsed));
   }
 
   /** Refuses an identifier or integer that a spreadsheet has replaced with a rounded number. */
