@@ -10,6 +10,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The compiled features of one view generation. Immutable and thread-safe. */
 public final class ViewTransform {
@@ -91,12 +92,16 @@ public final class ViewTransform {
   public List<Integer> listSourceColumns(int featureIndex) {
     return switch (programs.get(featureIndex)) {
       case FeatureProgram.Copy copy -> List.of(copy.column());
-      case FeatureProgram.Expression expression ->
-          expression.variables().values().stream()
-              .filter(variable -> variable.kind() != Variable.Kind.EVENT_TIME)
-              .map(Variable::column)
-              .toList();
+      case FeatureProgram.Primitive primitive -> listColumns(primitive.variables());
+      case FeatureProgram.Interpreted interpreted -> listColumns(interpreted.variables());
     };
+  }
+
+  private static List<Integer> listColumns(Map<String, Variable> variables) {
+    return variables.values().stream()
+        .filter(variable -> variable.kind() != Variable.Kind.EVENT_TIME)
+        .map(Variable::column)
+        .toList();
   }
 
   public RowLayout getSourceLayout() {
