@@ -53,6 +53,9 @@
   <build>
     <resources>
       <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
         <directory>workloads</directory>
         <targetPath>dev/genlock/harness/workload</targetPath>
       </resource>

@@ -10,6 +10,10 @@ enum Fault {
   BAD_DISK,
   /** Delays a store node's syncs. */
   DISK_STALL,
+  /** Cuts the power of one node, or of all nodes, inside a write of a random kind. */
+  TORN_WRITE,
+  /** Fails a sync of one node, or of all nodes. Each runs on briefly, and then restarts. */
+  FAILED_SYNC,
   /** Cuts a node off from some kinds of hosts, in one or both directions. */
   ISOLATION,
   /** Splits the nodes in two, with the registry leader in the minority. */

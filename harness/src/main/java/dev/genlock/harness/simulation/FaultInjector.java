@@ -10,12 +10,15 @@ import dev.genlock.harness.simulation.machine.SimulatedHost;
 import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedNetwork;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
+import dev.genlock.harness.simulation.machine.WriteFault;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -118,6 +121,7 @@ final class FaultInjector {
         damageDisk(store);
       }
       case DISK_STALL -> store.getDisk().stall(durationNanos);
+      case TORN_WRITE, FAILED_SYNC -> armWriteFaults(server, fault == Fault.TORN_WRITE);
       case ISOLATION -> isolateHost(server.getHost(), durationNanos);
       case PARTITION -> partitionServers(store, durationNanos);
       case STRANDED_READER -> strandReader(store, durationNanos);
@@ -174,6 +178,31 @@ final class FaultInjector {
     servers.forEach(server -> server.crash(true, drawDurationNanos() / 2));
     if (random.nextInt(3) == 0) {
       damageDisk(store);
+    }
+  }
+
+  /** The nodes write the same entry a moment apart, so the power lasts that long after a tear. */
+  private void armWriteFaults(Server server, boolean torn) {
+    List<? extends Server> servers =
+        random.nextInt(3) == 0 ? cluster.listServers() : List.of(server);
+    Set<WriteFault.Kind> kinds = EnumSet.allOf(WriteFault.Kind.class);
+    if (random.nextBoolean()) {
+      kinds.remove(WriteFault.Kind.ENTRY);
+      kinds.remove(pickElement(List.of(WriteFault.Kind.values())));
+    }
+    for (Server target : servers) {
+      Runnable stop =
+          () ->
+              (torn ? servers : List.of(target))
+                  .forEach(
+                      each -> {
+                        each.setWriteFault(null);
+                        each.crash(torn, Math.max(0, drawDurationNanos() / 2));
+                      });
+      long delayNanos = random.nextLong(torn ? SECOND_NANOS / 200 : SECOND_NANOS);
+      target.setWriteFault(
+          new WriteFault(kinds, torn, () -> scheduler.schedule(limitDuration(delayNanos), stop)));
+      scheduler.schedule(limitDuration(2 * SECOND_NANOS), () -> target.setWriteFault(null));
     }
   }
 

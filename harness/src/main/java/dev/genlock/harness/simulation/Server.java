@@ -2,6 +2,8 @@ package dev.genlock.harness.simulation;
 
 import dev.genlock.harness.simulation.machine.Scheduler;
 import dev.genlock.harness.simulation.machine.SimulatedHost;
+import dev.genlock.harness.simulation.machine.WriteFault;
+import org.jspecify.annotations.Nullable;
 
 /** A node of the simulated cluster, which can be stopped and started again. */
 interface Server {
@@ -9,6 +11,9 @@ interface Server {
 
   /** Starts a new process on a host that has none. */
   void start();
+
+  /** Sets or, with null, cancels the fault of a later write to the node's disk. */
+  void setWriteFault(@Nullable WriteFault fault);
 
   /** Ends the process, if there is one, and makes sure that one runs after {@code downNanos}. */
   default void crash(boolean powerLoss, long downNanos) {

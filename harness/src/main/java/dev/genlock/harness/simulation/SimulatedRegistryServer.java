@@ -6,6 +6,7 @@ import dev.genlock.harness.simulation.machine.SimulatedHost;
 import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedNetwork;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
+import dev.genlock.harness.simulation.machine.WriteFault;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.registry.catalog.ReplicatedCatalog;
 import dev.genlock.registry.node.RegistryNode;
@@ -45,6 +46,11 @@ final class SimulatedRegistryServer implements Server {
     started.start();
     sockets.listen(settings.address(), List.of(loop), started::accept);
     node = started;
+  }
+
+  @Override
+  public void setWriteFault(@Nullable WriteFault fault) {
+    member.setWriteFault(fault);
   }
 
   /** Returns the image of the newest process, even if that has stopped. */

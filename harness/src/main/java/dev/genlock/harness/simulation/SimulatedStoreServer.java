@@ -6,6 +6,7 @@ import dev.genlock.harness.simulation.machine.SimulatedDisk;
 import dev.genlock.harness.simulation.machine.SimulatedHost;
 import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
+import dev.genlock.harness.simulation.machine.WriteFault;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.materialization.TransformCompiler;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a production {@link StoreNode}, with its real off-heap tables, on a simulated disk. */
 final class SimulatedStoreServer implements Server {
@@ -98,6 +100,11 @@ final class SimulatedStoreServer implements Server {
             sockets.listen(settings.clientAddress(), readLoops, node::acceptClient);
           }
         });
+  }
+
+  @Override
+  public void setWriteFault(@Nullable WriteFault fault) {
+    disk.setWriteFault(fault);
   }
 
   Address getClientAddress() {

@@ -32,6 +32,14 @@ public enum Fault {
   OLD_REGISTRY_DISK(Target.REGISTRY, Group.REGISTRY_RESTART),
   CORRUPT_REGISTRY_FILE(Target.REGISTRY, Group.REGISTRY_RESTART),
   FULL_REGISTRY_DISK(Target.REGISTRY, Group.REGISTRY_RESTART),
+  /** Kills a node inside a write, and again inside the first write of its recovery. */
+  TEAR_STORE_WRITES(Target.STORE, Group.NONE),
+  TEAR_REGISTRY_WRITES(Target.REGISTRY, Group.REGISTRY_RESTART),
+  TEAR_ALL_WRITES(Target.STORE, Group.ALONE),
+  /** Fails one sync of a node's log, whose data the node must write again. */
+  FAIL_STORE_SYNC(Target.STORE, Group.NONE),
+  FAIL_REGISTRY_SYNC(Target.REGISTRY, Group.REGISTRY_RESTART),
+  FAIL_ALL_SYNCS(Target.STORE, Group.ALONE),
   CLOCK_STEP(Target.ANY, Group.WALL_CLOCK),
   /** Kills the store and registry nodes of one zone. */
   KILL_ZONE(Target.STORE, Group.ALONE),
@@ -86,6 +94,19 @@ public enum Fault {
           ONE_WAY_PARTITION,
           FULL_STORE_DISK,
           FULL_REGISTRY_DISK ->
+          true;
+      default -> false;
+    };
+  }
+
+  boolean needsCompiler() {
+    return switch (this) {
+      case TEAR_STORE_WRITES,
+          TEAR_REGISTRY_WRITES,
+          TEAR_ALL_WRITES,
+          FAIL_STORE_SYNC,
+          FAIL_REGISTRY_SYNC,
+          FAIL_ALL_SYNCS ->
           true;
       default -> false;
     };

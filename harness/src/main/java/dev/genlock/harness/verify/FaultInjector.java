@@ -33,6 +33,7 @@ final class FaultInjector {
   private final TestBed testBed;
   private final LocalCluster cluster;
   private final RandomGenerator random;
+  private final DiskFaultInjector disks;
   private volatile CompletableFuture<Boolean> nextPromotion = new CompletableFuture<>();
 
   /**
@@ -47,6 +48,7 @@ final class FaultInjector {
     this.testBed = testBed;
     this.cluster = testBed.getCluster();
     this.random = random;
+    disks = new DiskFaultInjector(testBed, random);
   }
 
   /** The operator promotes each manifest as soon as it has created it. */
@@ -113,6 +115,11 @@ final class FaultInjector {
       }
       case FULL_STORE_DISK, FULL_REGISTRY_DISK ->
           new Injection(target, testBed.getNamespaces().fillDisk(getDataDirectory(target)));
+      case TEAR_STORE_WRITES, TEAR_REGISTRY_WRITES ->
+          disks.tearWrites(List.of(cluster.getNode(target)));
+      case TEAR_ALL_WRITES -> disks.tearWrites(listNodesWithDisks());
+      case FAIL_STORE_SYNC, FAIL_REGISTRY_SYNC -> disks.failSyncs(List.of(cluster.getNode(target)));
+      case FAIL_ALL_SYNCS -> disks.failSyncs(listNodesWithDisks());
       case CLOCK_STEP -> {
         long offsetSeconds = CLOCK_STEP_SECONDS[random.nextInt(CLOCK_STEP_SECONDS.length)];
         testBed.getClocks().setOffset(target, offsetSeconds);
@@ -164,10 +171,14 @@ final class FaultInjector {
     return new Injection(nodeIds.toString(), () -> {});
   }
 
+  private List<LocalNode> listNodesWithDisks() {
+    return testBed.listMembers().stream().filter(node -> node.role() != NodeRole.GATEWAY).toList();
+  }
+
   private List<String> listZone(String nodeId) {
     String zone = cluster.getNode(nodeId).getZone();
-    return testBed.listMembers().stream()
-        .filter(node -> node.role() != NodeRole.GATEWAY && node.getZone().equals(zone))
+    return listNodesWithDisks().stream()
+        .filter(node -> node.getZone().equals(zone))
         .map(LocalNode::getId)
         .toList();
   }

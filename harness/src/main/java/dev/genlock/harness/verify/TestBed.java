@@ -45,6 +45,7 @@ final class TestBed implements NodeHosts, AutoCloseable {
   private final Path directory;
   private final Optional<Namespaces> namespaces;
   private final Optional<WallClocks> clocks;
+  private final Optional<DiskFaults> diskFaults;
   private final LocalCluster cluster;
   private final ClusterHealth health;
   private @Nullable Process client;
@@ -58,10 +59,12 @@ final class TestBed implements NodeHosts, AutoCloseable {
       boolean secure,
       boolean hasSpares,
       Optional<Namespaces> namespaces,
-      Optional<WallClocks> clocks) {
+      Optional<WallClocks> clocks,
+      Optional<DiskFaults> diskFaults) {
     this.directory = directory;
     this.namespaces = namespaces;
     this.clocks = clocks;
+    this.diskFaults = diskFaults;
     int storeCount = Math.max(size.storeNodeCount(), MIN_STORE_NODE_COUNT);
     ClusterOptions options =
         ClusterOptions.DEFAULT
@@ -90,6 +93,7 @@ final class TestBed implements NodeHosts, AutoCloseable {
     List<String> prefix = new ArrayList<>();
     namespaces.ifPresent(network -> prefix.addAll(network.getCommandPrefix(nodeId)));
     clocks.ifPresent(wallClocks -> prefix.addAll(wallClocks.getCommandPrefix(nodeId)));
+    diskFaults.ifPresent(faults -> prefix.addAll(faults.getCommandPrefix(nodeId)));
     return prefix;
   }
 
@@ -103,6 +107,10 @@ final class TestBed implements NodeHosts, AutoCloseable {
 
   WallClocks getClocks() {
     return clocks.orElseThrow();
+  }
+
+  DiskFaults getDiskFaults() {
+    return diskFaults.orElseThrow();
   }
 
   /** Returns the nodes that should be running. */

@@ -94,12 +94,18 @@ public final class Verification {
     Optional<WallClocks> clocks =
         WallClocks.create(directory.resolve("clocks"))
             .filter(_ -> settings.faults().contains(Fault.CLOCK_STEP));
+    Optional<DiskFaults> diskFaults =
+        settings.faults().stream().anyMatch(Fault::needsCompiler)
+            ? DiskFaults.create(directory.resolve("disk-faults"))
+            : Optional.empty();
     Map<String, String> skippedFaults = new TreeMap<>();
     for (Fault fault : settings.faults()) {
       if (fault.needsNamespaces() && settings.namespaceObstacle() != null) {
         skippedFaults.put(fault.toString(), settings.namespaceObstacle());
       } else if (fault == Fault.CLOCK_STEP && clocks.isEmpty()) {
         skippedFaults.put(fault.toString(), WallClocks.OBSTACLE);
+      } else if (fault.needsCompiler() && diskFaults.isEmpty()) {
+        skippedFaults.put(fault.toString(), DiskFaults.OBSTACLE);
       }
     }
     List<Fault> faults =
@@ -121,7 +127,13 @@ public final class Verification {
             || settings.changes().contains(ClusterChange.REMOVE_STORES);
     try (TestBed testBed =
         new TestBed(
-            directory, workload.cluster(), settings.secure(), hasSpares, namespaces, clocks)) {
+            directory,
+            workload.cluster(),
+            settings.secure(),
+            hasSpares,
+            namespaces,
+            clocks,
+            diskFaults)) {
       LocalCluster cluster = testBed.getCluster();
       cluster.startMissingNodes(testBed.listMembers());
       testBed.startClient(createClientArguments(load, historyFiles.getLast()));

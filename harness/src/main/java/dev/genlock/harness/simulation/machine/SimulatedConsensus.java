@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry commits only through the newest leader while it reaches a majority. A deposed leader
  * believes that it leads until it reaches its successor, or for several seconds. A new leader
  * commits a random prefix of its predecessor's uncommitted entries. Members apply late, restart
- * from their last snapshot, and receive a snapshot when they lag. All members must encode the same
+ * from their last snapshot, and receive a snapshot when they lag. A member whose write is torn or
+ * whose sync fails takes no further part until it restarts. All members must encode the same
  * snapshot at the same index, which checks that the state machine is deterministic.
  */
 public final class SimulatedConsensus {
@@ -74,7 +75,16 @@ public final class SimulatedConsensus {
   /** Appends an entry through the current leader, if there is one. */
   public void submit(byte[] entry) {
     if (leader != null) {
-      uncommitted.add(entry);
+      boolean written = false;
+      for (Member member :
+          members.stream()
+              .filter(each -> areConnected(each, Objects.requireNonNull(leader)))
+              .toList()) {
+        written |= member.beginWrite(WriteFault.Kind.ENTRY);
+      }
+      if (written || !leader.diskFailed) {
+        uncommitted.add(entry);
+      }
       scheduler.schedule(2 * network.drawLatencyNanos() + random.nextLong(4_000_000), this::commit);
     }
   }
@@ -144,6 +154,8 @@ public final class SimulatedConsensus {
     private long hintExpiryNanos;
     private int receivedCount;
     private int snapshotIndex;
+    private @Nullable WriteFault writeFault;
+    private boolean diskFailed;
 
     private Member(SimulatedHost host, Address address) {
       this.host = host;
@@ -157,6 +169,7 @@ public final class SimulatedConsensus {
       loop = newLoop;
       listener = newListener;
       believedLeader = null;
+      diskFailed = false;
       receivedCount = 0;
       if (leader == this) {
         leader = null;
@@ -167,8 +180,25 @@ public final class SimulatedConsensus {
       return newListener;
     }
 
+    /** Sets or, with null, cancels the fault of a later write. */
+    public void setWriteFault(@Nullable WriteFault fault) {
+      writeFault = fault;
+    }
+
+    /** Returns whether the write is complete, although its sync may fail. */
+    private boolean beginWrite(WriteFault.Kind kind) {
+      WriteFault fault = writeFault;
+      if (fault == null || diskFailed || !fault.kinds().contains(kind)) {
+        return !diskFailed;
+      }
+      writeFault = null;
+      diskFailed = true;
+      fault.inject(scheduler, "consensus", kind);
+      return !fault.torn();
+    }
+
     private boolean isResponsive() {
-      return loop != null && loop.process.isRunning() && !loop.process.isPaused();
+      return !diskFailed && loop != null && loop.process.isRunning() && !loop.process.isPaused();
     }
 
     private void append(SimulatedLoop caller, byte[] entry, Runnable onFailure) {
@@ -243,7 +273,9 @@ public final class SimulatedConsensus {
         throw new IllegalStateException(
             host.getName() + " and another registry node have different states at index " + index);
       }
-      snapshotIndex = index;
+      if (beginWrite(WriteFault.Kind.CHECKPOINT_END) && !diskFailed) {
+        snapshotIndex = index;
+      }
     }
 
     private void restoreSnapshot(int index) {

@@ -19,7 +19,9 @@ import org.pcollections.TreePMap;
 /**
  * The durable contents of one disk, which outlive processes. A change becomes durable after a
  * random delay, and a crash keeps a random prefix of each shard's changes that were not yet
- * durable. Logs are kept short, so that checkpoints and snapshots are frequent.
+ * durable. A torn change is lost, and after a failed sync nothing more becomes durable or is
+ * reported until the next process recovers the disk. Logs are kept short, so that checkpoints and
+ * snapshots are frequent.
  */
 public final class SimulatedDisk {
   private final Scheduler scheduler;
@@ -30,6 +32,7 @@ public final class SimulatedDisk {
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
   private @Nullable String clusterId;
   private long stalledUntilNanos;
+  private @Nullable WriteFault writeFault;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Checkpoint(long index, byte[] header, List<byte[]> chunks) {}
@@ -66,6 +69,11 @@ public final class SimulatedDisk {
     stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
+  /** Sets or, with null, cancels the fault of a later write. */
+  public void setWriteFault(@Nullable WriteFault fault) {
+    writeFault = fault;
+  }
+
   /** Opens the disk for the process of {@code loop}, until that process stops. */
   public ShardDisk open(SimulatedLoop loop) {
     Handle handle = new Handle(loop);
@@ -86,6 +94,8 @@ public final class SimulatedDisk {
     private final SimulatedLoop loop;
     private final SortedMap<Integer, ArrayDeque<Change>> unsyncedChanges = new TreeMap<>();
     private final Map<Integer, Writer> writers = new HashMap<>();
+    private boolean failed;
+    private boolean torn;
 
     /** For each shard that a purge waits for, the last index that must leave its log. */
     private final Map<Integer, Long> purgeIndexes = new HashMap<>();
@@ -108,7 +118,7 @@ public final class SimulatedDisk {
 
     @Override
     public void saveClusterId(String newClusterId) {
-      if (loop.process.isRunning()) {
+      if (beginWrite(WriteFault.Kind.IDENTITY)) {
         clusterId = newClusterId;
       }
     }
@@ -129,7 +139,10 @@ public final class SimulatedDisk {
 
     @Override
     public void append(int shardId, long index, byte[] entry, Runnable onDurable) {
-      submitChange(shardId, new Change(() -> persistEntry(shardId, index, entry), onDurable));
+      submitChange(
+          WriteFault.Kind.ENTRY,
+          shardId,
+          new Change(() -> persistEntry(shardId, index, entry), onDurable));
     }
 
     private void persistEntry(int shardId, long index, byte[] entry) {
@@ -165,7 +178,7 @@ public final class SimulatedDisk {
               entries.add(entry);
               remainingBytes -= entry.length;
             }
-            loop.execute(() -> onRead.accept(entries));
+            runCallback(() -> onRead.accept(entries));
           });
     }
 
@@ -197,7 +210,7 @@ public final class SimulatedDisk {
       for (int shardId : shardIds) {
         purgeIndexes.put(shardId, Long.MAX_VALUE);
         Runnable recordIndex = () -> purgeIndexes.put(shardId, getShard(shardId).getLastIndex());
-        submitChange(shardId, new Change(recordIndex, () -> {}));
+        submitChange(WriteFault.Kind.DELETION, shardId, new Change(recordIndex, () -> {}));
       }
       onPurged = newOnPurged;
       checkPurge();
@@ -221,11 +234,33 @@ public final class SimulatedDisk {
     public void deleteShard(int shardId) {
       scheduler.incrementCounter("disk.shard_deleted");
       writers.remove(shardId);
-      submitChange(shardId, new Change(() -> shards.remove(shardId), () -> {}));
+      submitChange(
+          WriteFault.Kind.DELETION, shardId, new Change(() -> shards.remove(shardId), () -> {}));
     }
 
-    private void submitChange(int shardId, Change change) {
+    /** Returns whether the write is complete, although its sync may fail. */
+    private boolean beginWrite(WriteFault.Kind kind) {
       if (!loop.process.isRunning()) {
+        return false;
+      }
+      WriteFault fault = writeFault;
+      if (fault != null && !failed && fault.kinds().contains(kind)) {
+        writeFault = null;
+        failed = true;
+        torn = fault.torn();
+        fault.inject(scheduler, "disk", kind);
+      }
+      return !torn;
+    }
+
+    private void runCallback(Runnable callback) {
+      if (!failed) {
+        loop.execute(callback);
+      }
+    }
+
+    private void submitChange(WriteFault.Kind kind, int shardId, Change change) {
+      if (!beginWrite(kind)) {
         return;
       }
       ArrayDeque<Change> queue = unsyncedChanges.computeIfAbsent(shardId, _ -> new ArrayDeque<>());
@@ -233,7 +268,7 @@ public final class SimulatedDisk {
       scheduler.schedule(
           drawDelayNanos(),
           () -> {
-            Change oldest = queue.poll();
+            Change oldest = failed ? null : queue.poll();
             if (oldest != null) {
               oldest.persist.run();
               loop.execute(oldest.onDurable);
@@ -244,7 +279,8 @@ public final class SimulatedDisk {
 
     private void crash() {
       for (ArrayDeque<Change> queue : unsyncedChanges.values()) {
-        while (!queue.isEmpty() && random.nextInt(3) == 0) {
+        // After a failed sync, recovery rewrites whatever the page cache still holds.
+        while (!queue.isEmpty() && random.nextInt(3) < (failed && !torn ? 2 : 1)) {
           queue.remove().persist.run();
         }
         queue.forEach(_ -> scheduler.incrementCounter("disk.unsynced_change_lost"));
@@ -263,14 +299,17 @@ public final class SimulatedDisk {
 
       @Override
       public void write(byte[] chunk, Runnable onWritten) {
-        checkpoint.chunks.add(chunk);
-        scheduler.schedule(drawDelayNanos(), () -> loop.execute(onWritten));
+        if (beginWrite(WriteFault.Kind.CHECKPOINT_CHUNK)) {
+          checkpoint.chunks.add(chunk);
+          scheduler.schedule(drawDelayNanos(), () -> runCallback(onWritten));
+        }
       }
 
       @Override
       public void finish(Runnable onDurable) {
         if (writers.remove(shardId, this)) {
-          submitChange(shardId, new Change(this::persist, onDurable));
+          submitChange(
+              WriteFault.Kind.CHECKPOINT_END, shardId, new Change(this::persist, onDurable));
         }
       }
 
