@@ -139,11 +139,18 @@ final class FileArchive implements RowArchive {
       drainCursor = 0;
     }
     store.recordTailGrowth(this, previousSize, tail.size());
+    if (!hasAdoptedRows() && !blocks.isEmpty()) {
+      // Releases the buffer that the drain has reused.
+      writeTail();
+    }
   }
 
-  /** Makes the tail, which must not be empty, the file's next block. */
+  /** Makes the tail, unless it is empty, the file's next block. */
   void writeTail() {
     byte[] rows = takeTail();
+    if (rows.length == 0) {
+      return;
+    }
     zeroRemovedRows(rows);
     blocks.add(new Block(fileId, blocks.size(), getFileLength(), rows.length));
     store.files.writeBlock(blocks.getLast(), rows);
@@ -169,7 +176,11 @@ final class FileArchive implements RowArchive {
   private byte[] takeTail() {
     byte[] rows = tail.toByteArray();
     store.removeTail(this, rows.length);
-    tail = new RowBlockWriter(0);
+    if (hasAdoptedRows()) {
+      tail.clear();
+    } else {
+      tail = new RowBlockWriter(0);
+    }
     return rows;
   }
 

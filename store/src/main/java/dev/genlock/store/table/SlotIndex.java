@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
  *
  * <p>A slot never moves within its segment, because a reader could miss it. A removal therefore
  * leaves a marker that probes pass over and that an insertion reuses. Markers count towards a
- * segment's load, and a full segment with many of them is rebuilt at the same size. Sparse segments
- * merge or halve, also by rebuilding.
+ * segment's load, and a segment is rebuilt once they fill a sixteenth of it. Sparse segments merge
+ * or halve, also by rebuilding.
  *
  * <p>A segment is described by one long: its offset, the number of position bits that select it
  * (depth), and the logarithm of its slot count. The <em>root</em> of an index is 0 if it is empty,
@@ -265,7 +265,9 @@ final class SlotIndex {
 
   private boolean isFull(long segment, int position) {
     int firstIndex = getFirstIndex(segment, position);
-    return keyCounts[firstIndex] + markerCounts[firstIndex] >= getCapacity(segment) * 13 / 16;
+    int markerCount = markerCounts[firstIndex];
+    return keyCounts[firstIndex] + markerCount >= getCapacity(segment) * 13 / 16
+        || markerCount > Math.max(1 << MIN_CAPACITY_BITS, getCapacity(segment) / 16);
   }
 
   /** Replaces a full segment by one without markers, by a larger one, or by two. */
@@ -276,7 +278,7 @@ final class SlotIndex {
     }
     int depth = getDepth(segment);
     int keyCount = keyCounts[getFirstIndex(segment, position)];
-    boolean needsMoreSlots = keyCount > getCapacity(segment) * 10 / 16;
+    boolean needsMoreSlots = keyCount >= getCapacity(segment) * 12 / 16;
     if (!needsMoreSlots || getCapacity(segment) < MAX_SEGMENT_SLOT_COUNT) {
       long rebuilt = allocateSegment(depth, getCapacityBits(segment) + (needsMoreSlots ? 1 : 0));
       copySlots(segment, rebuilt, rebuilt, Integer.MAX_VALUE);
