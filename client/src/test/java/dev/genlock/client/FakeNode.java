@@ -248,7 +248,7 @@ final class FakeNode {
         return new ClientReply.Failure(ErrorCode.NOT_PRIMARY, "not the primary", cluster.epoch);
       }
       savedWrites.add(write);
-      return new ClientReply.Written(0);
+      return ClientReply.Written.NONE;
     }
 
     private void reply(long requestId, ClientReply.Body body) {

@@ -18,7 +18,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Manages a cluster whose nodes all run on this machine. */
-@Command(name = "cluster", description = "Start, inspect or stop a cluster on this machine.")
+@Command(
+    name = "cluster",
+    description = "Start, inspect or stop a cluster on this machine, or upgrade any cluster.",
+    subcommands = UpgradeCommand.class)
 public final class ClusterCommand {
   /** The options that every subcommand takes. */
   static final class Target {

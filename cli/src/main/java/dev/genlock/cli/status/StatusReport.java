@@ -20,13 +20,14 @@ final class StatusReport {
     StatusReport report = new StatusReport();
     NodesReply.ShardHealth shards = status.cluster().shards();
     report.text.append(
-        "Epoch %d. %d shards: %d unavailable, %d under-replicated, %d moving.\n"
+        "Epoch %d. %d shards: %d unavailable, %d under-replicated, %d moving. Cluster version %d.\n"
             .formatted(
                 status.epoch(),
                 shards.shardCount(),
                 shards.unavailableCount(),
                 shards.underReplicatedCount(),
-                shards.movingCount()));
+                shards.movingCount(),
+                status.cluster().clusterVersion()));
     report.appendSources(status.sources());
     report.appendViews(status.views());
     report.appendDeployments(status.deployments());

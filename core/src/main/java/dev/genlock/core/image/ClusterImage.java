@@ -3,15 +3,19 @@ package dev.genlock.core.image;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
 /**
  * An immutable view of the cluster at one epoch. The maps are persistent and sorted, so a change
  * costs time logarithmic in the image size and iteration order is deterministic.
+ *
+ * @param clusterVersion see {@link ClusterVersion}
  */
 public record ClusterImage(
     long epoch,
+    int clusterVersion,
     PSortedMap<Integer, Keyspace> keyspaces,
     PSortedMap<Integer, SourceGeneration> sources,
     PSortedMap<Integer, ViewGeneration> views,
@@ -19,16 +23,20 @@ public record ClusterImage(
     PSortedMap<String, NodeInfo> nodes,
     PSortedMap<Integer, Roster> rosters,
     PSortedMap<Long, Erasure> erasures) {
-  public static final ClusterImage EMPTY =
-      new ClusterImage(
-          0,
-          TreePMap.empty(),
-          TreePMap.empty(),
-          TreePMap.empty(),
-          TreePMap.empty(),
-          TreePMap.empty(),
-          TreePMap.empty(),
-          TreePMap.empty());
+  public static final ClusterImage EMPTY = createEmpty(ClusterVersion.INITIAL);
+
+  public static ClusterImage createEmpty(int clusterVersion) {
+    return new ClusterImage(
+        0,
+        clusterVersion,
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty(),
+        TreePMap.empty());
+  }
 
   /** Returns whether the node exists and is not marked failed. */
   public boolean isLive(String nodeId) {
@@ -43,15 +51,35 @@ public record ClusterImage(
       throw new IllegalArgumentException(
           "delta starts at epoch " + delta.fromEpoch() + ", but the image is at " + epoch);
     }
+    PSortedMap<Integer, SourceGeneration> newSources =
+        delta
+            .sources()
+            .mapValues(this::shareDefinition)
+            .applyTo(base.sources, SourceGeneration::id);
     return new ClusterImage(
         delta.epoch(),
+        delta.clusterVersion(),
         delta.keyspaces().applyTo(base.keyspaces, Keyspace::id),
-        delta.sources().applyTo(base.sources, SourceGeneration::id),
-        delta.views().applyTo(base.views, ViewGeneration::id),
+        newSources,
+        delta
+            .views()
+            .mapValues(
+                view ->
+                    view.toGeneration(
+                        Objects.requireNonNull(newSources.get(view.sourceId())).definition()))
+            .applyTo(base.views, ViewGeneration::id),
         delta.deployments().applyTo(base.deployments, Deployment::name),
         delta.nodes().applyTo(base.nodes, NodeInfo::id),
         delta.rosters().applyTo(base.rosters, Roster::shardId),
         delta.erasures().applyTo(base.erasures, Erasure::id));
+  }
+
+  /** Keeps the instance of an unchanged definition, which the source's views share. */
+  private SourceGeneration shareDefinition(SourceGeneration source) {
+    SourceGeneration known = sources.get(source.id());
+    return known != null && known.definition().equals(source.definition())
+        ? source.withDefinition(known.definition())
+        : source;
   }
 
   /** Returns the delta from {@code older} to this image, in time linear in both. */
@@ -59,9 +87,10 @@ public record ClusterImage(
     return new ImageDelta(
         older.epoch,
         epoch,
+        clusterVersion,
         computeDelta(older.keyspaces, keyspaces),
         computeDelta(older.sources, sources),
-        computeDelta(older.views, views),
+        computeDelta(older.views, views).mapValues(view -> ViewEntry.of(view, clusterVersion)),
         computeDelta(older.deployments, deployments),
         computeDelta(older.nodes, nodes),
         computeDelta(older.rosters, rosters),

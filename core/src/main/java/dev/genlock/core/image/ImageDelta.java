@@ -9,16 +9,18 @@ import java.util.List;
 public record ImageDelta(
     long fromEpoch,
     long epoch,
+    int clusterVersion,
     TableDelta<Integer, Keyspace> keyspaces,
     TableDelta<Integer, SourceGeneration> sources,
-    TableDelta<Integer, ViewGeneration> views,
+    TableDelta<Integer, ViewEntry> views,
     TableDelta<String, Deployment> deployments,
     TableDelta<String, NodeInfo> nodes,
     TableDelta<Integer, Roster> rosters,
     TableDelta<Long, Erasure> erasures) {
 
-  /** Snapshots of format version 1 have no {@code erasures}. */
+  /** Snapshots of format version 1 have no {@code clusterVersion} and no {@code erasures}. */
   public ImageDelta {
+    clusterVersion = clusterVersion == 0 ? ClusterVersion.UNVERSIONED : clusterVersion;
     erasures = erasures == null ? new TableDelta<Long, Erasure>(List.of(), List.of()) : erasures;
   }
 }

@@ -1,6 +1,7 @@
 package dev.genlock.core.image;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -12,9 +13,10 @@ import org.pcollections.PSortedMap;
 
 /** Collects the changes of one registry command. Discarding the editor discards them. */
 public final class ImageEditor {
-  private final long fromEpoch;
+  private final ClusterImage base;
   private long nextEpoch;
   private boolean newEpochRequired;
+  private int clusterVersion;
   public final Table<Integer, Keyspace> keyspaces;
   public final Table<Integer, SourceGeneration> sources;
   public final Table<Integer, ViewGeneration> views;
@@ -24,8 +26,9 @@ public final class ImageEditor {
   public final Table<Long, Erasure> erasures;
 
   public ImageEditor(ClusterImage image) {
-    fromEpoch = image.epoch();
-    nextEpoch = fromEpoch + 1;
+    base = image;
+    nextEpoch = image.epoch() + 1;
+    clusterVersion = image.clusterVersion();
     keyspaces = new Table<>(image.keyspaces(), Keyspace::id);
     sources = new Table<>(image.sources(), SourceGeneration::id);
     views = new Table<>(image.views(), ViewGeneration::id);
@@ -42,7 +45,7 @@ public final class ImageEditor {
 
   /** Returns the epoch of the image before the changes. */
   public long getFromEpoch() {
-    return fromEpoch;
+    return base.epoch();
   }
 
   /** Gives the changes an epoch of at least {@code minimumEpoch}. Call it before any change. */
@@ -56,6 +59,18 @@ public final class ImageEditor {
     newEpochRequired = true;
   }
 
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  /** Does nothing if the version is {@code newVersion} or higher already. */
+  public void raiseClusterVersion(int newVersion) {
+    if (newVersion > clusterVersion) {
+      clusterVersion = newVersion;
+      requireNewEpoch();
+    }
+  }
+
   public boolean hasChanges() {
     return newEpochRequired
         || Stream.<Table<?, ?>>of(keyspaces, sources, views, deployments, nodes, rosters, erasures)
@@ -63,16 +78,41 @@ public final class ImageEditor {
   }
 
   public ImageDelta toDelta() {
+    markViewsOfRedefinedSources();
     return new ImageDelta(
-        fromEpoch,
+        base.epoch(),
         getNextEpoch(),
+        clusterVersion,
         keyspaces.toDelta(),
         sources.toDelta(),
-        views.toDelta(),
+        views.toDelta().mapValues(view -> ViewEntry.of(view, clusterVersion)),
         deployments.toDelta(),
         nodes.toDelta(),
         rosters.toDelta(),
         erasures.toDelta());
+  }
+
+  /** Makes the delta hold the views that must refer to another instance of their source. */
+  private void markViewsOfRedefinedSources() {
+    if (clusterVersion == ClusterVersion.UNVERSIONED) {
+      return;
+    }
+    Set<Integer> sourceIds = new HashSet<>();
+    for (int sourceId : sources.changedKeys) {
+      SourceGeneration before = base.sources().get(sourceId);
+      SourceGeneration after = sources.find(sourceId);
+      if (before != null && after != null && !before.definition().equals(after.definition())) {
+        sourceIds.add(sourceId);
+      }
+    }
+    if (base.clusterVersion() == ClusterVersion.UNVERSIONED) {
+      sourceIds.addAll(sources.current.keySet());
+    }
+    if (!sourceIds.isEmpty()) {
+      views.current.values().stream()
+          .filter(view -> sourceIds.contains(view.sourceId()))
+          .forEach(view -> views.changedKeys.add(view.id()));
+    }
   }
 
   /** One collection of the image. Reads see earlier changes. */

@@ -19,6 +19,10 @@ public record TableDelta<K extends Comparable<? super K>, V>(List<V> updated, Li
     keys.addAll(removed);
   }
 
+  <W> TableDelta<K, W> mapValues(Function<V, W> convert) {
+    return new TableDelta<>(updated.stream().map(convert).toList(), removed);
+  }
+
   PSortedMap<K, V> applyTo(PSortedMap<K, V> table, Function<V, K> getKey) {
     PSortedMap<K, V> result = table.minusAll(removed);
     for (V value : updated) {

@@ -128,6 +128,8 @@ public final class AdminRoutes {
     router.addGet(
         "/v1/status", List.of("source", "view", "deployment"), call(AdminRoutes::parseStatus));
     router.addGet("/v1/cluster", List.of(), call(request -> new AdminRequest.GetNodes()));
+    router.addChange(
+        "/v1/cluster/upgrade", callWithoutBody(request -> new AdminRequest.UpgradeCluster()));
     router.addGet("/v1/history", List.of("subject", "limit"), call(AdminRoutes::parseHistory));
     router.addChange("/v1/gc", callWithoutBody(request -> new AdminRequest.CollectGarbage()));
     router.addChange(

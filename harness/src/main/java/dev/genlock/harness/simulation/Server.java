@@ -1,13 +1,21 @@
 package dev.genlock.harness.simulation;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.harness.simulation.machine.Scheduler;
 import dev.genlock.harness.simulation.machine.SimulatedHost;
 import dev.genlock.harness.simulation.machine.WriteFault;
 import org.jspecify.annotations.Nullable;
+import dev.genlock.protocol.control.NodeCapabilities;
 
 /** A node of the simulated cluster, which can be stopped and started again. */
 interface Server {
+  /** Fixed, so that a seed's run does not depend on the heap of the simulator. */
+  NodeCapabilities CAPABILITIES = new NodeCapabilities(ClusterVersion.SUPPORTED, 1L << 30);
+
   SimulatedHost getHost();
+
+  /** Takes effect at the next start. */
+  void setCapabilities(NodeCapabilities capabilities);
 
   /** Starts a new process on a host that has none. */
   void start();

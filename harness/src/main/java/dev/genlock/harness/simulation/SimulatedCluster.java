@@ -43,7 +43,11 @@ final class SimulatedCluster implements AutoCloseable {
     for (Address address : registryAddresses) {
       RegistryNodeSettings settings =
           new RegistryNodeSettings(
-              address, registryAddresses, shape.replicationFactor(), shape.replacementDelay());
+              address,
+              registryAddresses,
+              shape.replicationFactor(),
+              shape.replacementDelay(),
+              Server.CAPABILITIES);
       registryServers.add(new SimulatedRegistryServer(network, consensus, settings));
     }
     registryServers.forEach(Server::start);

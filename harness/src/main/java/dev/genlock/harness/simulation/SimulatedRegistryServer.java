@@ -7,6 +7,7 @@ import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedNetwork;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
 import dev.genlock.harness.simulation.machine.WriteFault;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.registry.catalog.ReplicatedCatalog;
 import dev.genlock.registry.node.RegistryNode;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a production {@link RegistryNode} and its catalog on the simulated consensus log. */
 final class SimulatedRegistryServer implements Server {
   private final SimulatedNetwork network;
-  private final RegistryNodeSettings settings;
+  private RegistryNodeSettings settings;
   private final SimulatedHost host;
   private final SimulatedConsensus.Member member;
   private @Nullable RegistryNode node;
@@ -33,6 +34,17 @@ final class SimulatedRegistryServer implements Server {
   @Override
   public SimulatedHost getHost() {
     return host;
+  }
+
+  @Override
+  public void setCapabilities(NodeCapabilities capabilities) {
+    settings =
+        new RegistryNodeSettings(
+            settings.address(),
+            settings.registryAddresses(),
+            settings.replicationFactor(),
+            settings.replacementDelay(),
+            capabilities);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.genlock.harness.simulation.machine.SimulatedHost;
 import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
 import dev.genlock.harness.simulation.machine.WriteFault;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.materialization.TransformCompiler;
@@ -39,7 +40,7 @@ final class SimulatedStoreServer implements Server {
 
   private final SimulatedCluster cluster;
   private final SimulatedHost host;
-  private final StoreNodeSettings settings;
+  private StoreNodeSettings settings;
   private final MeterRegistry meters = new SimpleMeterRegistry();
 
   /** A killed process may still be suspended inside a call, so its tables are freed at the end. */
@@ -62,7 +63,8 @@ final class SimulatedStoreServer implements Server {
             new Address(name, PEER_PORT),
             cluster.registryAddresses,
             MEMORY_LIMIT_BYTES,
-            new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes));
+            new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
+            CAPABILITIES);
     disk = createDisk();
     oldDisk = disk.copy();
   }
@@ -70,6 +72,20 @@ final class SimulatedStoreServer implements Server {
   @Override
   public SimulatedHost getHost() {
     return host;
+  }
+
+  @Override
+  public void setCapabilities(NodeCapabilities capabilities) {
+    settings =
+        new StoreNodeSettings(
+            settings.nodeId(),
+            settings.zone(),
+            settings.clientAddress(),
+            settings.peerAddress(),
+            settings.registryAddresses(),
+            settings.memoryLimitBytes(),
+            settings.batchLimits(),
+            capabilities);
   }
 
   @Override

@@ -37,9 +37,9 @@ public final class AdminCodec {
    */
   public static <R> R decodeReply(AdminRequest<R> request, byte[] bytes) {
     if (bytes.length > 0 && bytes[0] == FAILURE_V1) {
-      Failure failure = MessageCodec.decodeVersioned(FAILURE_V1, bytes, Failure.class);
+      Failure failure = MessageCodec.decodeReply(FAILURE_V1, bytes, 0, bytes.length, Failure.class);
       throw new GenlockException(failure.code(), failure.message());
     }
-    return MessageCodec.decodeVersioned(REPLY_V1, bytes, request.getReplyType());
+    return MessageCodec.decodeReply(REPLY_V1, bytes, 0, bytes.length, request.getReplyType());
   }
 }

@@ -360,6 +360,14 @@ public sealed interface AdminRequest<R> {
   /** Moves every replica off a store node, or with {@code cancel} lets it hold replicas again. */
   record DrainNode(String nodeId, boolean cancel) implements MembershipChange {}
 
+  /** Raises the cluster version to the highest that every store and registry node supports. */
+  record UpgradeCluster() implements AdminRequest<UpgradeReply> {
+    @Override
+    public Class<UpgradeReply> getReplyType() {
+      return UpgradeReply.class;
+    }
+  }
+
   /** Removes a store node. Refused while it holds replicas. */
   record RemoveNode(String nodeId) implements MembershipChange {}
 

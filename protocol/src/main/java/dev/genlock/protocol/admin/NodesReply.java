@@ -6,6 +6,7 @@ import java.util.List;
 public record NodesReply(
     String clusterId,
     long epoch,
+    int clusterVersion,
     List<RegistryNode> registryNodes,
     List<StoreNode> storeNodes,
     ShardHealth shards) {

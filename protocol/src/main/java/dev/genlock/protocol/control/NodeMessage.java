@@ -18,6 +18,7 @@ public sealed interface NodeMessage {
    *
    * @param processId random for each start; a repeated request returns the same incarnation
    * @param clusterId the cluster that the disk belongs to, or null for a new disk
+   * @param capabilities null only in log entries of release 0.1.0
    */
   record Register(
       String nodeId,
@@ -27,7 +28,8 @@ public sealed interface NodeMessage {
       String zone,
       Address clientAddress,
       Address peerAddress,
-      long memoryLimitBytes)
+      long memoryLimitBytes,
+      @Nullable NodeCapabilities capabilities)
       implements NodeMessage {}
 
   /**
@@ -61,6 +63,9 @@ public sealed interface NodeMessage {
    * {@code epoch}. Answered by {@link RegistryMessage.WitnessReport}.
    */
   record WitnessQuery(long epoch, List<Roster.Reader> processes) implements NodeMessage {}
+
+  /** Sent between registry nodes. Answered by {@link RegistryMessage.CapabilitiesReport}. */
+  record CapabilitiesQuery() implements NodeMessage {}
 
   /** The shards that have committed the end of one backfill. */
   record CompletedBackfill(int viewId, long backfillEpoch, List<Integer> shardIds) {}

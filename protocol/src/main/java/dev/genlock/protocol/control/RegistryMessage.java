@@ -16,7 +16,10 @@ public sealed interface RegistryMessage {
   /** The process is registered. */
   record Registered(String clusterId, long incarnation) implements RegistryMessage {}
 
-  /** The process must stop: it was superseded or removed, or its disk is another cluster's. */
+  /**
+   * The process must stop: it was superseded or removed, its disk is another cluster's, or it does
+   * not support the cluster version.
+   */
   record Rejected(String reason) implements RegistryMessage {}
 
   /**
@@ -39,6 +42,9 @@ public sealed interface RegistryMessage {
    */
   record WitnessReport(Address witness, long epoch, List<Roster.Reader> fenced)
       implements RegistryMessage {}
+
+  /** The answer to {@link NodeMessage.CapabilitiesQuery}. */
+  record CapabilitiesReport(NodeCapabilities capabilities) implements RegistryMessage {}
 
   /** A hint to renew at once. */
   record EpochNotice(long epoch) implements RegistryMessage {}

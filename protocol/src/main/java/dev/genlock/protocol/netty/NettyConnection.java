@@ -1,5 +1,7 @@
 package dev.genlock.protocol.netty;
 
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.VersionRange;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.transport.Connection;
@@ -23,21 +25,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TCP connection. Each direction is a preamble (the ASCII letters GNLK and an i32 wire version)
- * followed by frames, each prefixed by its i32 length. Numbers are little-endian.
+ * One TCP connection. Each direction is a {@link Preamble} followed by frames, each prefixed by its
+ * i32 length. Numbers are little-endian.
  *
  * <p>An idle connection holds no buffer. An accepted connection stops reading while its peer does
  * not consume the replies. An outbound one never does, so two peers cannot deadlock.
  */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
-  static final int MAGIC = 'G' | 'N' << 8 | 'L' << 16 | 'K' << 24;
-  static final int WIRE_VERSION = 1;
   static final int MAX_READ_BYTES = 128 << 10;
   static final int WRITABLE_LIMIT_BYTES = 1 << 20;
   static final long MAX_UNSENT_BYTES = 2L * MAX_FRAME_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
-  private static final int PREAMBLE_BYTES = 8;
   private static final int MIN_CHUNK_BYTES = 2 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
@@ -51,6 +50,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final NettyEventLoop loop;
   private final String peer;
+  private final VersionRange wireVersions;
 
   /** Null for an outbound connection. */
   private final @Nullable Function<Connection, FrameHandler> createHandler;
@@ -69,30 +69,36 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean flushScheduled;
 
   private boolean preambleReceived;
+  private int wireVersion;
   private byte[] incompleteInput = NO_BYTES;
   private int incompleteLength;
 
   private NettyConnection(
       NettyEventLoop loop,
       String peer,
+      VersionRange wireVersions,
       @Nullable FrameHandler handler,
       @Nullable Function<Connection, FrameHandler> createHandler) {
     this.loop = loop;
     this.peer = peer;
+    this.wireVersions = wireVersions;
+    wireVersion = wireVersions.min();
     this.handler = handler;
     this.createHandler = createHandler;
   }
 
-  static NettyConnection createOutbound(NettyEventLoop loop, String peer, FrameHandler handler) {
-    return new NettyConnection(loop, peer, handler, null);
+  static NettyConnection createOutbound(
+      NettyEventLoop loop, String peer, VersionRange wireVersions, FrameHandler handler) {
+    return new NettyConnection(loop, peer, wireVersions, handler, null);
   }
 
   static NettyConnection createAccepted(
       NettyEventLoop loop,
       String peer,
+      VersionRange wireVersions,
       PortBudget budget,
       Function<Connection, FrameHandler> createHandler) {
-    NettyConnection connection = new NettyConnection(loop, peer, null, createHandler);
+    NettyConnection connection = new NettyConnection(loop, peer, wireVersions, null, createHandler);
     connection.budget = budget;
     return connection;
   }
@@ -215,6 +221,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public int getWireVersion() {
+    return wireVersion;
+  }
+
+  @Override
   public boolean isWritable() {
     return closeReason == null && getUnsentBytes() < WRITABLE_LIMIT_BYTES;
   }
@@ -244,9 +255,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     established = true;
-    ByteBuf preamble = context.alloc().directBuffer(PREAMBLE_BYTES);
-    ChannelFuture unused =
-        context.write(preamble.writeIntLE(MAGIC).writeIntLE(WIRE_VERSION), context.voidPromise());
+    ByteBuf preamble = Preamble.write(context.alloc().directBuffer(Preamble.LENGTH), wireVersions);
+    ChannelFuture unused = context.write(preamble, context.voidPromise());
     if (createHandler != null) {
       handler = createHandler.apply(this);
     }
@@ -305,12 +315,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int deliverFrames(byte[] buffer, int end, FrameHandler receiver) {
     int offset = 0;
     if (!preambleReceived) {
-      if (end < PREAMBLE_BYTES) {
+      if (!tryReadPreamble(buffer, end)) {
         return 0;
       }
-      checkPreamble(LittleEndian.getInt(buffer, 0), LittleEndian.getInt(buffer, Integer.BYTES));
-      preambleReceived = true;
-      offset = PREAMBLE_BYTES;
+      offset = Preamble.LENGTH;
     }
     int firstOffset = offset;
     while (end - offset >= Integer.BYTES && closeReason == null) {
@@ -336,15 +344,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return offset;
   }
 
-  private void checkPreamble(int magic, int version) {
-    if (magic != MAGIC) {
-      closeWithWarning(
-          "the peer does not speak the Genlock wire protocol: its first bytes are 0x%08x"
-              .formatted(Integer.reverseBytes(magic)));
-    } else if (version != WIRE_VERSION) {
-      closeWithWarning(
-          "the peer uses wire version " + version + ", but this process uses " + WIRE_VERSION);
+  private boolean tryReadPreamble(byte[] buffer, int end) {
+    try {
+      Integer version = Preamble.negotiateVersion(buffer, end, wireVersions);
+      if (version != null) {
+        wireVersion = version;
+        preambleReceived = true;
+      }
+    } catch (GenlockException e) {
+      closeWithWarning(e.getMessage());
     }
+    return preambleReceived;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.genlock.protocol.netty;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.VersionRange;
 import dev.genlock.protocol.security.Authenticator;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.transport.Connection;
@@ -38,7 +39,11 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
    *
    * @param tls null for a port without TLS, which trusts every peer
    */
-  record Policy(@Nullable SslContext tls, Authenticator authenticator, PortBudget budget) {}
+  record Policy(
+      @Nullable SslContext tls,
+      Authenticator authenticator,
+      PortBudget budget,
+      VersionRange wireVersions) {}
 
   private final Channel serverChannel;
   private final Policy policy;
@@ -118,7 +123,8 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
     String peer = String.valueOf(channel.remoteAddress());
     NettyConnection connection =
-        NettyConnection.createAccepted(loop, peer, policy.budget, createHandler);
+        NettyConnection.createAccepted(
+            loop, peer, policy.wireVersions, policy.budget, createHandler);
     if (policy.tls == null) {
       connection.setPrincipal(Principal.TRUSTED);
     } else {

@@ -1,6 +1,7 @@
 package dev.genlock.protocol.netty;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.VersionRange;
 import dev.genlock.protocol.security.ClientCredentials;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.Connection;
@@ -59,6 +60,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private volatile Thread.UncaughtExceptionHandler uncaughtExceptionHandler =
       (thread, error) -> LOG.error("uncaught exception on {}", thread.getName(), error);
 
+  private final VersionRange wireVersions;
   private final @Nullable NodeCredentials nodeCredentials;
   private final @Nullable ClientCredentials outboundCredentials;
 
@@ -68,6 +70,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** Creates a node's network. With {@code credentials}, every connection uses TLS. */
   public NettyNetwork(@Nullable NodeCredentials credentials) {
+    this(credentials, Connection.WIRE_VERSIONS);
+  }
+
+  NettyNetwork(@Nullable NodeCredentials credentials, VersionRange wireVersions) {
+    this.wireVersions = wireVersions;
     nodeCredentials = credentials;
     outboundCredentials = credentials == null ? null : credentials.createClientCredentials();
   }
@@ -122,7 +129,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
       FrameHandler handler,
       @Nullable ClientCredentials credentials) {
     NettyConnection connection =
-        NettyConnection.createOutbound((NettyEventLoop) loop, address.toString(), handler);
+        NettyConnection.createOutbound(
+            (NettyEventLoop) loop, address.toString(), wireVersions, handler);
     if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
       openChannel(connection, new InetSocketAddress(address.host(), address.port()), credentials);
     } else {
@@ -244,7 +252,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
         new NettyListener.Policy(
             nodeCredentials == null ? null : nodeCredentials.createServerContext(nodesOnly),
             NodeCredentials.getAuthenticator(nodeCredentials),
-            budget),
+            budget,
+            wireVersions),
         loops.stream().map(NettyEventLoop.class::cast).toList(),
         createHandler);
   }

@@ -84,7 +84,8 @@ public final class ClientFrames {
                   new ClientReply(
                       frame.getLong(),
                       new ClientReply.Pong(frame.getLong(), frame.getLong(), frame.getLong())));
-      default -> MessageCodec.decodeFrame(buffer, offset, length, ClientReply.class);
+      default ->
+          MessageCodec.decodeReply(FrameType.MESSAGE, buffer, offset, length, ClientReply.class);
     };
   }
 

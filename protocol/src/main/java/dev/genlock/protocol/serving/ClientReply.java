@@ -7,6 +7,7 @@ import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.core.image.ViewGeneration;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,11 @@ public record ClientReply(long requestId, Body body) {
   /**
    * All rows of a write are saved.
    *
-   * @param supersededRowCount how many of them are not served, because the key has a newer row
+   * @param supersededRows the indexes of those that are not served, because the key has a newer row
    */
-  public record Written(int supersededRowCount) implements Body {}
+  public record Written(BitSet supersededRows) implements Body {
+    public static final Written NONE = new Written(new BitSet());
+  }
 
   /** A refusal or failure, with the node's epoch. */
   public record Failure(ErrorCode code, String message, long epoch) implements Body {}

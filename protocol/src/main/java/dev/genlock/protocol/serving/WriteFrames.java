@@ -9,6 +9,7 @@ import dev.genlock.protocol.serving.ClientRequest.Writer;
 import dev.genlock.protocol.transport.FrameType;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.BitSet;
 
 /**
  * The layout of writes and of their replies. All numbers are little-endian.
@@ -16,11 +17,12 @@ import java.nio.charset.CharacterCodingException;
  * <pre>
  * request: u8 type, i64 requestId, i32 shardId, i64 epoch, i64 correctionEpoch, u8 kind,
  *          i32 writerNameLength, [writerName, i64 writerToken], rows
- * reply:   u8 type, i64 requestId, i32 supersededRowCount
+ * reply:   u8 type, i64 requestId, supersededRows
  * </pre>
  *
  * <p>A {@code writerNameLength} of -1 means that the write has no writer. The rows fill the rest of
- * the frame. A refusal is a {@link ClientReply.Failure} in a frame of its own type.
+ * the frame, and so does the bitmap {@code supersededRows}. A refusal is a {@link
+ * ClientReply.Failure} in a frame of its own type.
  */
 final class WriteFrames {
   private static final int REQUEST_FIELD_BYTES = 25;
@@ -64,14 +66,17 @@ final class WriteFrames {
   }
 
   static byte[] encodeReply(long requestId, ClientReply.Written written) {
-    return ClientFrames.startFrame(FrameType.WRITE_REPLY, requestId, Integer.BYTES)
-        .putInt(written.supersededRowCount())
+    byte[] bitmap = written.supersededRows().toByteArray();
+    return ClientFrames.startFrame(FrameType.WRITE_REPLY, requestId, bitmap.length)
+        .put(bitmap)
         .array();
   }
 
   /** Reads the fields after the request id. */
   static ClientReply.Written decodeReply(ByteBuffer frame) {
-    return new ClientReply.Written(frame.getInt());
+    BitSet supersededRows = BitSet.valueOf(frame);
+    frame.position(frame.limit());
+    return new ClientReply.Written(supersededRows);
   }
 
   private static String decodeName(ByteBuffer frame, int length) {

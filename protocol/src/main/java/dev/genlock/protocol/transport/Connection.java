@@ -1,5 +1,6 @@
 package dev.genlock.protocol.transport;
 
+import dev.genlock.core.image.VersionRange;
 import dev.genlock.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,18 @@ public interface Connection {
   /** The limit on the length of one frame. */
   int MAX_FRAME_BYTES = 64 << 20;
 
+  /** The wire versions of this build. A version only adds kinds of frame and message. */
+  VersionRange WIRE_VERSIONS = new VersionRange(2, 2);
+
   EventLoop getLoop();
+
+  /**
+   * Returns the highest wire version of both peers, or this process's lowest until the peer's are
+   * known. Must be called on the connection's loop.
+   */
+  default int getWireVersion() {
+    return WIRE_VERSIONS.max();
+  }
 
   /**
    * Copies one frame into the send buffer, or drops it if the connection is closed. Frames sent

@@ -6,12 +6,16 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
  * Encodes records as CBOR. Component and class names are part of the wire and disk formats. A
  * sealed interface needs {@code @JsonTypeInfo(use = SIMPLE_NAME)}.
+ *
+ * <p>An unknown component is an error, because dropping it would change a command or lose stored
+ * state. Only {@link #decodeReply} ignores it, so that clients can be older than the cluster.
  */
 public final class MessageCodec {
   /** Bounds the objects that one client request decodes into, which its length does not. */
@@ -26,12 +30,16 @@ public final class MessageCodec {
               .maxNestingDepth(MAX_REQUEST_DEPTH)
               .build());
 
+  private static final CBORMapper REPLY_MAPPER =
+      MAPPER.rebuild().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
   private MessageCodec() {}
 
   private static CBORMapper createMapper(StreamReadConstraints limits) {
     return CBORMapper.builder(CBORFactory.builder().streamReadConstraints(limits).build())
         .addModule(RecordInstantiator.createModule())
         .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
         .build();
   }
@@ -60,10 +68,21 @@ public final class MessageCodec {
     return request;
   }
 
+  /** Decodes a reply to a client, whose first byte must be {@code expectedFormat}. */
+  public static <T> T decodeReply(
+      byte expectedFormat, byte[] bytes, int offset, int length, Class<T> type) {
+    checkFormat(expectedFormat, bytes, offset, length, type);
+    return decode(REPLY_MAPPER, bytes, offset + 1, length - 1, type);
+  }
+
   private static <T> T decode(
       CBORMapper mapper, byte[] bytes, int offset, int length, Class<T> type) {
     try {
       return mapper.readValue(bytes, offset, length, type);
+    } catch (UnrecognizedPropertyException e) {
+      throw GenlockException.invalidArgument(
+          "cannot decode %s: this release does not know the field %s"
+              .formatted(type.getSimpleName(), GenlockException.formatValue(e.getPropertyName())));
     } catch (JacksonException e) {
       throw new GenlockException(
           ErrorCode.INVALID_ARGUMENT,
@@ -80,9 +99,14 @@ public final class MessageCodec {
     return bytes;
   }
 
-  /** Decodes the output of {@link #encodeVersioned}, and refuses any other format. */
-  public static <T> T decodeVersioned(byte expectedFormat, byte[] bytes, Class<T> type) {
-    checkFormat(expectedFormat, bytes, 0, bytes.length, type);
+  /** Decodes the output of {@link #encodeVersioned}, in a format from 1 to {@code newestFormat}. */
+  public static <T> T decodeVersioned(byte newestFormat, byte[] bytes, Class<T> type) {
+    if (bytes.length == 0 || bytes[0] < 1 || bytes[0] > newestFormat) {
+      throw GenlockException.invalidArgument(
+          "%s has format %s; this release reads formats up to %d"
+              .formatted(
+                  type.getSimpleName(), bytes.length == 0 ? "none" : bytes[0], newestFormat));
+    }
     return decode(bytes, 1, bytes.length - 1, type);
   }
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.VersionRange;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -141,8 +142,58 @@ class NettyNetworkTest {
 
   @Test
   void namesBothVersionsOnAMismatch() throws Exception {
-    assertThat(getCloseReasonAfter(encodeInts(NettyConnection.MAGIC, 9)))
-        .isEqualTo("the peer uses wire version 9, but this process uses 1");
+    assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 9, 7)))
+        .isEqualTo(
+            "the peer speaks wire versions 7 to 9, but this process speaks wire version 2;"
+                + " upgrade this process");
+  }
+
+  @Test
+  void refusesVersion1WithoutWaitingForMoreBytes() throws Exception {
+    assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 1)))
+        .isEqualTo(
+            "the peer speaks wire version 1, but this process speaks wire version 2;"
+                + " upgrade the peer");
+  }
+
+  @Test
+  void clientOfVersion1ReceivesAPreambleWhoseVersionItCanReport() throws Exception {
+    startEchoServer();
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write(encodeInts(Preamble.MAGIC, 1));
+      assertThat(socket.getInputStream().readAllBytes()).startsWith(encodeInts(Preamble.MAGIC, 2));
+    }
+  }
+
+  @Test
+  void bothPeersNegotiateTheHighestCommonVersion() throws Exception {
+    try (NettyNetwork older = new NettyNetwork(null, new VersionRange(2, 4));
+        NettyNetwork newer = new NettyNetwork(null, new VersionRange(3, 6))) {
+      Address serverAddress =
+          newer.listenOnLoopback(
+              newer.createLoop("newer"),
+              accepted ->
+                  new Recorder() {
+                    @Override
+                    public void onFrame(byte[] buffer, int offset, int length) {
+                      accepted.send(new byte[] {buffer[offset], (byte) accepted.getWireVersion()});
+                    }
+                  });
+      EventLoop loop = older.createLoop("older");
+      Connection connection =
+          CompletableFuture.supplyAsync(
+                  () -> {
+                    Connection opened = older.connect(serverAddress, loop, client);
+                    opened.send(new byte[] {(byte) opened.getWireVersion()});
+                    return opened;
+                  },
+                  loop::execute)
+              .join();
+
+      assertThat(client.frames.take()).containsExactly(2, 4);
+      assertThat(CompletableFuture.supplyAsync(connection::getWireVersion, loop::execute).join())
+          .isEqualTo(4);
+    }
   }
 
   @Test
@@ -153,7 +204,7 @@ class NettyNetworkTest {
 
   @Test
   void refusesAnOversizedFrame() throws Exception {
-    assertThat(getCloseReasonAfter(encodeInts(NettyConnection.MAGIC, 1, Integer.MAX_VALUE)))
+    assertThat(getCloseReasonAfter(encodeInts(Preamble.MAGIC, 2, 2, Integer.MAX_VALUE)))
         .contains("frame length", "2147483647");
   }
 
@@ -252,7 +303,7 @@ class NettyNetworkTest {
           new Thread(
               () -> {
                 try {
-                  socket.getOutputStream().write(encodeInts(NettyConnection.MAGIC, 1));
+                  socket.getOutputStream().write(encodeInts(Preamble.MAGIC, 2, 2));
                   while (sentCount.getAndIncrement() < frameCount) {
                     socket.getOutputStream().write(frame);
                   }

@@ -8,6 +8,7 @@ import dev.genlock.protocol.serving.ClientRequest.Write;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
 import dev.genlock.protocol.serving.ClientRequest.Writer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,9 +29,11 @@ class ClientFramesTest {
                     .replace(" ", "")
                 + "0500000000000000"
                 + "0607");
-    assertThat(ClientFrames.encodeReply(new ClientReply(1, new ClientReply.Written(2))))
+    assertThat(
+            ClientFrames.encodeReply(
+                new ClientReply(1, new ClientReply.Written(BitSet.valueOf(new long[] {1 << 9})))))
         .asHexString()
-        .isEqualTo("06" + "0100000000000000" + "02000000");
+        .isEqualTo("06" + "0100000000000000" + "0002");
     assertThat(WriteKind.values())
         .extracting(kind -> kind + "=" + kind.getWireNumber())
         .containsExactly("PUSH=1", "LOAD=2", "SESSION=3", "OVERWRITE=4", "REPLACE=5", "RESTORE=6");
@@ -50,7 +53,7 @@ class ClientFramesTest {
       }
       for (ClientReply.Body body :
           List.of(
-              new ClientReply.Written((int) value),
+              new ClientReply.Written(BitSet.valueOf(new long[] {value})),
               new ClientReply.Pong(value ^ 1, value ^ 2, value ^ 3),
               new ClientReply.Done())) {
         byte[] frame = ClientFrames.encodeReply(new ClientReply(value, body));

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.coordinator.Coordinator;
@@ -7,6 +8,7 @@ import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.host.UnreadableCommandException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +45,13 @@ public final class ReplicatedCatalog implements Catalog {
 
   @Override
   public byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros) {
-    return stateMachine.applyCommand(Command.decode(command), editor, clusterTimeMicros);
+    Command decoded;
+    try {
+      decoded = Command.decode(command);
+    } catch (GenlockException e) {
+      throw new UnreadableCommandException(e);
+    }
+    return stateMachine.applyCommand(decoded, editor, clusterTimeMicros);
   }
 
   @Override

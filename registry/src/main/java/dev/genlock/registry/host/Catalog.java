@@ -18,6 +18,7 @@ public interface Catalog {
    * @return the result for the submitter
    * @throws GenlockException to discard the changes in {@code editor}. Any other exception is
    *     logged and treated in the same way.
+   * @throws UnreadableCommandException to stop the node
    */
   byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros);
 

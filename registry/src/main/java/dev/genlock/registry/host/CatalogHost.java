@@ -4,10 +4,12 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -28,6 +30,19 @@ public interface CatalogHost {
 
   /** Describes the nodes and shards. Valid on the leader, outside apply. */
   NodesReply describeNodes();
+
+  /**
+   * Returns the capabilities of every registry and store node, by a name for messages; null for a
+   * registry node that does not answer, or a store node that has not reported them.
+   */
+  Map<String, @Nullable NodeCapabilities> listCapabilities();
+
+  /**
+   * Raises the cluster version, unless it is that high already. Deterministic.
+   *
+   * @throws GenlockException if a store node does not support {@code version}
+   */
+  void raiseClusterVersion(ImageEditor editor, int version);
 
   /**
    * Appends {@code command} to the log. Exactly one callback runs later, never inline.

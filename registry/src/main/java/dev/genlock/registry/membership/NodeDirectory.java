@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.roster.RosterRepair;
 import java.util.ArrayList;
@@ -26,12 +27,21 @@ public final class NodeDirectory {
   /** The most recently registered process ids of each node, the current one last. */
   private final TreeMap<String, List<Long>> processIds;
 
-  public NodeDirectory(Map<String, List<Long>> processIds) {
+  /** Those of each node's current process, unless release 0.1.0 registered it. */
+  private final TreeMap<String, NodeCapabilities> capabilities;
+
+  public NodeDirectory(
+      Map<String, List<Long>> processIds, Map<String, NodeCapabilities> capabilities) {
+    this.capabilities = new TreeMap<>(capabilities);
     this.processIds = new TreeMap<>(processIds);
   }
 
   public SortedMap<String, List<Long>> getProcessIds() {
     return Collections.unmodifiableSortedMap(processIds);
+  }
+
+  public SortedMap<String, NodeCapabilities> getCapabilities() {
+    return Collections.unmodifiableSortedMap(capabilities);
   }
 
   /** Returns true if the process was registered, even if another has superseded it since. */
@@ -52,8 +62,15 @@ public final class NodeDirectory {
     Set<String> registeredIds = new HashSet<>();
     for (NodeMessage.Register request : requests) {
       NodeInfo previous = editor.nodes.find(request.nodeId());
-      if (wasRegistered(request) || (previous != null && previous.live())) {
+      NodeCapabilities reported = request.capabilities();
+      if (wasRegistered(request)
+          || (previous != null && previous.live())
+          || (reported != null
+              && !reported.clusterVersions().contains(editor.getClusterVersion()))) {
         continue;
+      }
+      if (reported != null) {
+        capabilities.put(request.nodeId(), reported);
       }
       List<Long> ids = new ArrayList<>(processIds.getOrDefault(request.nodeId(), List.of()));
       ids.add(request.processId());
@@ -75,6 +92,20 @@ public final class NodeDirectory {
               previous != null && previous.draining()));
     }
     new RosterRepair(editor).repairAll(registeredIds);
+  }
+
+  /** Refuses unless every store node, live or not, supports {@code version}. */
+  public void raiseClusterVersion(ImageEditor editor, int version) {
+    for (String nodeId : editor.nodes.getAll().keySet()) {
+      NodeCapabilities reported = capabilities.get(nodeId);
+      if (version > editor.getClusterVersion()
+          && (reported == null || !reported.clusterVersions().contains(version))) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "store node %s does not support cluster version %d".formatted(nodeId, version));
+      }
+    }
+    editor.raiseClusterVersion(version);
   }
 
   /** Marks processes as failed or live again, ignoring those that were superseded. */

@@ -4,6 +4,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +195,11 @@ final class Leader {
     if (request.clusterId() != null && !request.clusterId().equals(state.getClusterId())) {
       return "the disk of node %s belongs to cluster %s, but this registry runs cluster %s"
           .formatted(request.nodeId(), request.clusterId(), state.getClusterId());
+    }
+    NodeCapabilities capabilities = Objects.requireNonNull(request.capabilities());
+    int clusterVersion = state.getImage().clusterVersion();
+    if (!capabilities.clusterVersions().contains(clusterVersion)) {
+      return capabilities.describeMismatch("store node " + request.nodeId(), clusterVersion);
     }
     for (String name : Arrays.asList(request.nodeId(), request.diskId(), request.zone())) {
       if (name == null || name.length() > MAX_NAME_LENGTH) {

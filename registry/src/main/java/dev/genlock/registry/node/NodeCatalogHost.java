@@ -2,13 +2,14 @@ package dev.genlock.registry.node;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.registry.consensus.ConsensusLog;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.placement.ReshardStep;
@@ -18,8 +19,9 @@ import dev.genlock.registry.roster.RosterRepair;
 import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,7 +33,7 @@ record NodeCatalogHost(
     RegistryNodeSettings settings,
     EventLoop loop,
     Executor backgroundExecutor,
-    ConsensusLog log,
+    VoterDirectory voters,
     RegistryState state,
     ClusterClock clock,
     Proposer proposer,
@@ -62,7 +64,7 @@ record NodeCatalogHost(
   public NodesReply describeNodes() {
     ClusterImage image = getImage();
     List<NodesReply.RegistryNode> registryNodes =
-        Objects.requireNonNullElse(log.getVoterAddresses(), settings.registryAddresses()).stream()
+        voters.listVoters().stream()
             .map(
                 address ->
                     new NodesReply.RegistryNode(
@@ -71,9 +73,26 @@ record NodeCatalogHost(
     return new NodesReply(
         state.getClusterId(),
         image.epoch(),
+        image.clusterVersion(),
         registryNodes,
         ClusterSummary.describeStoreNodes(image, connectedNodes::getMemoryUsedBytes),
         ClusterSummary.countShards(image));
+  }
+
+  @Override
+  public Map<String, @Nullable NodeCapabilities> listCapabilities() {
+    Map<String, @Nullable NodeCapabilities> byName = new LinkedHashMap<>();
+    for (Address address : voters.listVoters()) {
+      byName.put("registry node " + address, voters.findCurrentCapabilities(address));
+    }
+    Map<String, NodeCapabilities> byNodeId = state.getNodeDirectory().getCapabilities();
+    getImage().nodes().keySet().forEach(id -> byName.put("store node " + id, byNodeId.get(id)));
+    return byName;
+  }
+
+  @Override
+  public void raiseClusterVersion(ImageEditor editor, int version) {
+    state.getNodeDirectory().raiseClusterVersion(editor, version);
   }
 
   @Override

@@ -2,7 +2,9 @@ package dev.genlock.registry.node;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.VersionRange;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
@@ -53,7 +55,7 @@ public final class RegistryNode implements LogListener {
 
   private final RegistryNodeSettings settings;
   private final EventLoop loop;
-  private final ConsensusLog log;
+  private final long startMicros;
   private final RegistryState state = new RegistryState();
   private final ClusterClock clock;
   private final ClockExchange clockExchange;
@@ -63,6 +65,7 @@ public final class RegistryNode implements LogListener {
   private final Witness witness;
   private final ReaderFencer readerFencer;
   private final ConnectedNodes connectedNodes;
+  private final VoterDirectory voters;
   private final Catalog catalog;
   private final Map<Long, NodeConnection> storeConnections = new TreeMap<>();
   private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
@@ -91,7 +94,7 @@ public final class RegistryNode implements LogListener {
       Function<CatalogHost, Catalog> createCatalog) {
     this.settings = settings;
     this.loop = loop;
-    this.log = log;
+    startMicros = loop.getWallTimeMicros();
     List<Address> peers = new ArrayList<>(settings.registryAddresses());
     peers.remove(settings.address());
     clock = new ClusterClock(loop, settings.registryAddresses().size());
@@ -112,13 +115,14 @@ public final class RegistryNode implements LogListener {
             });
     leaseGranter = new LeaseGranter(state, proposer, history, clock, witness);
     connectedNodes = new ConnectedNodes(loop);
+    voters = new VoterDirectory(loop, network, log, settings);
     catalog =
         createCatalog.apply(
             new NodeCatalogHost(
                 settings,
                 loop,
                 backgroundExecutor,
-                log,
+                voters,
                 state,
                 clock,
                 proposer,
@@ -129,6 +133,7 @@ public final class RegistryNode implements LogListener {
   /** Starts the timers. Thread-safe. */
   public void start() {
     loop.execute(clockExchange::pollPeers);
+    loop.execute(voters::pollVoters);
     loop.execute(this::runTick);
   }
 
@@ -182,6 +187,7 @@ public final class RegistryNode implements LogListener {
   public void apply(byte[] bytes) {
     LogEntry entry = LogEntry.decode(bytes);
     RegistryState.Outcome outcome = state.apply(entry, catalog);
+    checkClusterVersion();
     clock.observeCommittedTime(state.getClusterTimeMicros());
     ImageDelta delta = outcome.delta();
     if (delta != null) {
@@ -202,6 +208,7 @@ public final class RegistryNode implements LogListener {
   @Override
   public void restoreSnapshot(byte[] snapshot) {
     state.restoreSnapshot(snapshot, catalog);
+    checkClusterVersion();
     clock.observeCommittedTime(state.getClusterTimeMicros());
     history.reset(state.getImage());
     witness.recordSnapshot(state.getImage());
@@ -229,6 +236,17 @@ public final class RegistryNode implements LogListener {
     }
   }
 
+  /** The cluster may have had a version below the supported ones before this process started. */
+  private void checkClusterVersion() {
+    int version = Math.max(getImage().clusterVersion(), ClusterVersion.INITIAL);
+    VersionRange supported = settings.capabilities().clusterVersions();
+    if (version > supported.max()
+        || (version < supported.min() && state.getClusterTimeMicros() > startMicros)) {
+      throw new IllegalStateException(
+          settings.capabilities().describeMismatch("registry node " + settings.address(), version));
+    }
+  }
+
   private boolean isNamedLeader() {
     return settings.address().equals(leaderAddress);
   }
@@ -239,9 +257,7 @@ public final class RegistryNode implements LogListener {
    * nor fences early.
    */
   private boolean hasConfiguredVoters() {
-    List<Address> voters = log.getVoterAddresses();
-    return voters == null
-        || new HashSet<>(voters).equals(new HashSet<>(settings.registryAddresses()));
+    return new HashSet<>(voters.listVoters()).equals(new HashSet<>(settings.registryAddresses()));
   }
 
   private void runTick() {
@@ -278,7 +294,10 @@ public final class RegistryNode implements LogListener {
     takeoverPending = true;
     String clusterId = HexFormat.of().toHexDigits(loop.getRandom().nextLong());
     proposer.submit(
-        new Command.Initialize(clusterId, settings.replicationFactor()),
+        new Command.Initialize(
+            clusterId,
+            settings.replicationFactor(),
+            settings.capabilities().clusterVersions().max()),
         _ -> finishTakeover(),
         _ -> takeoverPending = false);
   }
@@ -318,6 +337,8 @@ public final class RegistryNode implements LogListener {
         }
       }
       case NodeMessage.WitnessQuery query -> connection.send(witness.report(query, getImage()));
+      case NodeMessage.CapabilitiesQuery _ ->
+          connection.send(new RegistryMessage.CapabilitiesReport(settings.capabilities()));
       default -> handleLeaderMessage(connection, message);
     }
   }
@@ -343,7 +364,9 @@ public final class RegistryNode implements LogListener {
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
       case NodeMessage.DataVersionReady _ -> {}
-      case NodeMessage.WitnessRequest _, NodeMessage.WitnessQuery _ -> {}
+      case NodeMessage.WitnessRequest _,
+          NodeMessage.WitnessQuery _,
+          NodeMessage.CapabilitiesQuery _ -> {}
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);
       case NodeMessage.AdminCall call ->
           catalog.handleAdminRequest(

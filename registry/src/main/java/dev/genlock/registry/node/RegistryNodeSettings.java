@@ -3,6 +3,7 @@ package dev.genlock.registry.node;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.control.NodeCapabilities;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,8 @@ public record RegistryNodeSettings(
     Address address,
     List<Address> registryAddresses,
     int replicationFactor,
-    Duration replacementDelay) {
+    Duration replacementDelay,
+    NodeCapabilities capabilities) {
   public static final int DEFAULT_REPLICATION_FACTOR = 3;
   public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofSeconds(30);
 
@@ -41,6 +43,20 @@ public record RegistryNodeSettings(
     if (!replacementDelay.isPositive()) {
       throw createRefusal("replacement delay must be positive, but is " + replacementDelay);
     }
+  }
+
+  /** Uses the capabilities of this process. */
+  public RegistryNodeSettings(
+      Address address,
+      List<Address> registryAddresses,
+      int replicationFactor,
+      Duration replacementDelay) {
+    this(
+        address,
+        registryAddresses,
+        replicationFactor,
+        replacementDelay,
+        NodeCapabilities.OF_THIS_PROCESS);
   }
 
   /** Uses the default replication factor and replacement delay. */

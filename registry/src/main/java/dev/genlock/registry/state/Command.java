@@ -1,6 +1,7 @@
 package dev.genlock.registry.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.membership.ProcessRef;
@@ -14,8 +15,14 @@ public sealed interface Command {
   /** Changes nothing. Applying it proves that everything committed earlier has been applied. */
   record Barrier() implements Command {}
 
-  /** The first command of every leader. Only the first in the log has an effect. */
-  record Initialize(String clusterId, int replicationFactor) implements Command {}
+  /**
+   * The first command of every leader. The first in the log creates the cluster, and the first with
+   * a version ends {@link ClusterVersion#UNVERSIONED}. Others have no effect.
+   *
+   * @param clusterVersion that of a new cluster; 0 in entries of release 0.1.0
+   */
+  record Initialize(String clusterId, int replicationFactor, int clusterVersion)
+      implements Command {}
 
   /** Gives new processes their incarnation. */
   record RegisterNodes(List<NodeMessage.Register> requests) implements Command {}

@@ -8,7 +8,7 @@ import dev.genlock.protocol.transport.MessageCodec;
  * @param proposerId random for each registry process; with {@code sequence} it identifies the entry
  */
 public record LogEntry(long proposerId, long sequence, long clusterTimeMicros, Command command) {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
 
   public byte[] encode() {
     return MessageCodec.encodeVersioned(FORMAT_VERSION, this);

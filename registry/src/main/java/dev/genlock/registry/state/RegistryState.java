@@ -3,16 +3,20 @@ package dev.genlock.registry.state;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.host.Catalog;
+import dev.genlock.registry.host.UnreadableCommandException;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.roster.RosterProposals;
 import dev.genlock.registry.roster.RosterRepair;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** The state that the log determines: the cluster image, and what only the registry needs. */
 public final class RegistryState {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryState.class);
-  private static final byte SNAPSHOT_VERSION = 1;
+  private static final byte SNAPSHOT_VERSION = 2;
   private static final byte[] NO_RESULT = {};
 
   /**
@@ -40,6 +44,7 @@ public final class RegistryState {
       long clusterTimeMicros,
       long fencedEpoch,
       Map<String, List<Long>> processIds,
+      @Nullable Map<String, NodeCapabilities> capabilities,
       ImageDelta image,
       byte[] catalog) {}
 
@@ -47,7 +52,7 @@ public final class RegistryState {
   private int replicationFactor;
   private long clusterTimeMicros;
   private long fencedEpoch;
-  private NodeDirectory nodeDirectory = new NodeDirectory(Map.of());
+  private NodeDirectory nodeDirectory = new NodeDirectory(Map.of(), Map.of());
   private ClusterImage image = ClusterImage.EMPTY;
 
   public ClusterImage getImage() {
@@ -83,12 +88,7 @@ public final class RegistryState {
     byte[] result = NO_RESULT;
     switch (entry.command()) {
       case Command.Barrier _ -> {}
-      case Command.Initialize command -> {
-        if (clusterId.isEmpty()) {
-          clusterId = command.clusterId();
-          replicationFactor = command.replicationFactor();
-        }
-      }
+      case Command.Initialize command -> initializeCluster(command, editor);
       case Command.RegisterNodes command -> nodeDirectory.register(editor, command.requests());
       case Command.SetLiveness command ->
           NodeDirectory.setLiveness(editor, command.failed(), command.returned());
@@ -113,6 +113,8 @@ public final class RegistryState {
           result = catalog.apply(command.command(), editor, clusterTimeMicros);
         } catch (GenlockException e) {
           return new Outcome(null, NO_RESULT, e);
+        } catch (UnreadableCommandException e) {
+          throw e;
         } catch (RuntimeException e) {
           // Every node fails alike, so stopping would turn one bad command into a lasting outage.
           LOG.error("A catalog command failed at epoch {}", image.epoch(), e);
@@ -129,6 +131,17 @@ public final class RegistryState {
     return new Outcome(delta, result, null);
   }
 
+  private void initializeCluster(Command.Initialize command, ImageEditor editor) {
+    if (clusterId.isEmpty()) {
+      clusterId = command.clusterId();
+      replicationFactor = command.replicationFactor();
+      image =
+          ClusterImage.createEmpty(Math.max(command.clusterVersion(), ClusterVersion.UNVERSIONED));
+    } else if (command.clusterVersion() != 0) {
+      editor.raiseClusterVersion(ClusterVersion.INITIAL);
+    }
+  }
+
   public byte[] takeSnapshot(Catalog catalog) {
     return MessageCodec.encodeVersioned(
         SNAPSHOT_VERSION,
@@ -138,6 +151,7 @@ public final class RegistryState {
             clusterTimeMicros,
             fencedEpoch,
             nodeDirectory.getProcessIds(),
+            nodeDirectory.getCapabilities(),
             image.computeDeltaFrom(ClusterImage.EMPTY),
             catalog.takeSnapshot()));
   }
@@ -148,7 +162,9 @@ public final class RegistryState {
     replicationFactor = snapshot.replicationFactor();
     clusterTimeMicros = snapshot.clusterTimeMicros();
     fencedEpoch = snapshot.fencedEpoch();
-    nodeDirectory = new NodeDirectory(snapshot.processIds());
+    nodeDirectory =
+        new NodeDirectory(
+            snapshot.processIds(), Objects.requireNonNullElse(snapshot.capabilities(), Map.of()));
     image = ClusterImage.EMPTY.apply(snapshot.image());
     catalog.restoreSnapshot(snapshot.catalog());
   }

@@ -7,6 +7,7 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.SourceComparison;
@@ -125,11 +126,22 @@ final class FakeHost implements CatalogHost {
     return new NodesReply(
         "cluster",
         image.epoch(),
+        image.clusterVersion(),
         List.of(),
         NODE_IDS.stream()
             .map(id -> new NodesReply.StoreNode(id, "zone", "", true, false, 0, freeBytes, 0, 0, 0))
             .toList(),
         new NodesReply.ShardHealth(image.rosters().size(), 0, 0, 0));
+  }
+
+  @Override
+  public Map<String, NodeCapabilities> listCapabilities() {
+    return Map.of("store node store-0", NodeCapabilities.OF_THIS_PROCESS);
+  }
+
+  @Override
+  public void raiseClusterVersion(ImageEditor editor, int version) {
+    editor.raiseClusterVersion(version);
   }
 
   @Override

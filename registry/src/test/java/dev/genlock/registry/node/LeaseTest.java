@@ -9,6 +9,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.MessageCodec;
@@ -182,7 +183,9 @@ class LeaseTest {
   void rejectsTheDiskOfAnotherCluster() {
     Address address = new Address("n9", 1);
 
-    store.sendMessage(new NodeMessage.Register("n9", 9, "other", "disk", "z", address, address, 1));
+    store.sendMessage(
+        new NodeMessage.Register(
+            "n9", 9, "other", "disk", "z", address, address, 1, NodeCapabilities.OF_THIS_PROCESS));
     registry.loop.runForMillis(100);
 
     assertThat(store.getReceived(RegistryMessage.Rejected.class).getFirst().reason())

@@ -7,6 +7,7 @@ import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -62,7 +63,8 @@ public final class FakeStoreNode implements Connection {
             zone,
             new Address(nodeId, 1),
             new Address(nodeId, 2),
-            MEMORY_LIMIT_BYTES);
+            MEMORY_LIMIT_BYTES,
+            NodeCapabilities.OF_THIS_PROCESS);
     handler = registry.node.accept(this);
     registry.loop.schedule(
         registry.loop.getRandom().nextLong(LeaseTimes.RENEWAL_INTERVAL_NANOS), this::sendHeartbeat);

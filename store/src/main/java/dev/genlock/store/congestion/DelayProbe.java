@@ -2,9 +2,8 @@ package dev.genlock.store.congestion;
 
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.replication.PeerLinks;
-import dev.genlock.store.replication.PeerMessage;
-import dev.genlock.store.replication.PeerMessage.CommitQuery;
-import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.Ping;
+import dev.genlock.store.replication.PeerMessage.Pong;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -15,12 +14,8 @@ import java.util.TreeSet;
  * Measures the queueing delay to the two peers that this node sends the most to, and to suspects. A
  * probe waits behind the log entries in the socket and behind all traffic on the link, but for no
  * disk. Only answered probes count, so a dead or cut-off peer never looks like congestion.
- *
- * <p>A probe is a commit query for {@link #SHARD_ID}, which older versions ignore. Its term
- * identifies this process, and its query id is the time at which it was sent.
  */
 public final class DelayProbe {
-  public static final int SHARD_ID = -1;
 
   /** A delay above this is congestion. Leases and commits tolerate about ten times as much. */
   static final long THRESHOLD_NANOS = 100_000_000L;
@@ -62,12 +57,13 @@ public final class DelayProbe {
     newestAnsweredNanos = loop.getNanoTime();
   }
 
-  /** Handles a message for {@link #SHARD_ID}. */
-  public void handleMessage(String nodeId, PeerMessage message) {
-    if (message instanceof CommitQuery query) {
-      links.send(nodeId, new CommitReply(SHARD_ID, query.term(), query.queryId(), 0));
-    } else if (message instanceof CommitReply reply && reply.term() == processId) {
-      long sentNanos = reply.queryId();
+  public void handlePing(String nodeId, Ping ping) {
+    links.send(nodeId, new Pong(ping.processId(), ping.sentNanos()));
+  }
+
+  public void handlePong(String nodeId, Pong pong) {
+    if (pong.processId() == processId) {
+      long sentNanos = pong.sentNanos();
       long delayNanos =
           discountProcessDelay(nodeId, getPath(nodeId).recordReply(sentNanos, loop.getNanoTime()));
       maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
@@ -83,7 +79,7 @@ public final class DelayProbe {
   }
 
   void sendProbes(Set<String> suspects) {
-    CommitQuery probe = new CommitQuery(SHARD_ID, processId, loop.getNanoTime());
+    Ping probe = new Ping(processId, loop.getNanoTime());
     probedIds.clear();
     probedIds.addAll(suspects);
     pathsByNodeId.entrySet().stream()

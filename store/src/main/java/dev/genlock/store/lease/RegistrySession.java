@@ -258,7 +258,9 @@ public final class RegistrySession {
         }
       }
       case RegistryMessage.WitnessGrant grant -> handleWitnessGrant(grant);
-      case RegistryMessage.NotLeader _, RegistryMessage.WitnessReport _ -> {}
+      case RegistryMessage.NotLeader _,
+          RegistryMessage.WitnessReport _,
+          RegistryMessage.CapabilitiesReport _ -> {}
     }
   }
 

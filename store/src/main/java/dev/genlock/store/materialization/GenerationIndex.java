@@ -4,6 +4,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewEntry;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowLayout;
@@ -103,7 +104,7 @@ final class GenerationIndex {
         fenceUnknownViews();
       }
       delta.sources().addKeysTo(sourceIds, SourceGeneration::id);
-      delta.views().addKeysTo(viewIds, ViewGeneration::id);
+      delta.views().addKeysTo(viewIds, ViewEntry::id);
     }
     sourceIds.forEach(sourceId -> updateSource(image, sourceId));
     viewIds.forEach(viewId -> updateView(viewId, image.views().get(viewId)));

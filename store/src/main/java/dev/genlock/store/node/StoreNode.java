@@ -11,7 +11,6 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
-import dev.genlock.store.congestion.DelayProbe;
 import dev.genlock.store.congestion.LinkThrottle;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.Lease;
@@ -83,7 +82,8 @@ public final class StoreNode {
             settings.zone(),
             settings.clientAddress(),
             settings.peerAddress(),
-            settings.memoryLimitBytes());
+            settings.memoryLimitBytes(),
+            settings.capabilities());
     session =
         new RegistrySession(
             host.loop,
@@ -165,10 +165,10 @@ public final class StoreNode {
     switch (message) {
       case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
       case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
+      case PeerMessage.Ping ping -> throttle.probe.handlePing(sender.nodeId(), ping);
+      case PeerMessage.Pong pong -> throttle.probe.handlePong(sender.nodeId(), pong);
       default -> {
-        if (message.shardId() == DelayProbe.SHARD_ID) {
-          throttle.probe.handleMessage(sender.nodeId(), message);
-        } else if (hasCompiledFirstImage || isReader(message.shardId())) {
+        if (hasCompiledFirstImage || isReader(message.shardId())) {
           replicas.receive(sender, message);
         }
       }

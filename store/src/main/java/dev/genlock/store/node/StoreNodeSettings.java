@@ -1,6 +1,7 @@
 package dev.genlock.store.node;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.store.state.BatchLimits;
 import java.util.List;
 
@@ -18,4 +19,26 @@ public record StoreNodeSettings(
     Address peerAddress,
     List<Address> registryAddresses,
     long memoryLimitBytes,
-    BatchLimits batchLimits) {}
+    BatchLimits batchLimits,
+    NodeCapabilities capabilities) {
+
+  /** Uses the capabilities of this process. */
+  public StoreNodeSettings(
+      String nodeId,
+      String zone,
+      Address clientAddress,
+      Address peerAddress,
+      List<Address> registryAddresses,
+      long memoryLimitBytes,
+      BatchLimits batchLimits) {
+    this(
+        nodeId,
+        zone,
+        clientAddress,
+        peerAddress,
+        registryAddresses,
+        memoryLimitBytes,
+        batchLimits,
+        NodeCapabilities.OF_THIS_PROCESS);
+  }
+}

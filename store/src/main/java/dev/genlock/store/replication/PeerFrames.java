@@ -17,6 +17,8 @@ import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.PeerMessage.ImportAck;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
+import dev.genlock.store.replication.PeerMessage.Ping;
+import dev.genlock.store.replication.PeerMessage.Pong;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
@@ -49,9 +51,8 @@ public final class PeerFrames {
   private static final byte CONFIRMATION = 13;
   private static final byte WITNESS_QUERY = 14;
   private static final byte WITNESS_REPLY = 15;
-
-  /** A value of an ack's {@code accepted} byte, in which any value but 0 means true. */
-  private static final byte ACCEPTED_WITH_WITNESS_SUPPORT = 2;
+  private static final byte PING = 16;
+  private static final byte PONG = 17;
 
   private static final int MAX_FIXED_BYTES = 64;
 
@@ -88,9 +89,7 @@ public final class PeerFrames {
       }
       case Ack ack -> {
         putHeader(ACK, message).putLong(ack.replicaId()).putLong(ack.rosterVersion());
-        byte accepted =
-            ack.supportsWitnesses() ? ACCEPTED_WITH_WITNESS_SUPPORT : toByte(ack.accepted());
-        output.put(toByte(ack.hasDisk())).put(accepted).putLong(ack.index());
+        output.put(toByte(ack.hasDisk())).put(toByte(ack.accepted())).putLong(ack.index());
       }
       case WitnessList list -> {
         putHeader(WITNESS_LIST, message).putLong(list.index()).putInt(list.members().size());
@@ -126,6 +125,10 @@ public final class PeerFrames {
         putBytes(rows.rows());
       }
       case ImportAck ack -> putHeader(IMPORT_ACK, message).putLong(ack.importId());
+      case Ping ping ->
+          putHeader(PING, message).putLong(ping.processId()).putLong(ping.sentNanos());
+      case Pong pong ->
+          putHeader(PONG, message).putLong(pong.processId()).putLong(pong.sentNanos());
       case LogQuery _ -> putHeader(LOG_QUERY, message);
       case LogReply reply -> {
         putHeader(LOG_REPLY, message).putLong(reply.lastTerm()).putLong(reply.lastIndex());
@@ -168,7 +171,15 @@ public final class PeerFrames {
               input.getLong(),
               input.get() != 0,
               getEntries(input));
-      case ACK -> getAck(input, shardId, term);
+      case ACK ->
+          new Ack(
+              shardId,
+              term,
+              input.getLong(),
+              input.getLong(),
+              input.get() != 0,
+              input.get() != 0,
+              input.getLong());
       case WITNESS_LIST -> new WitnessList(shardId, term, input.getLong(), getWitnesses(input));
       case DECISION -> new Decision(shardId, term, input.getLong(), input.getLong());
       case CONFIRMATION -> new Confirmation(shardId, term, input.getLong());
@@ -191,27 +202,13 @@ public final class PeerFrames {
       case IMPORT ->
           new Import(shardId, input.getInt(), input.getLong(), input.getLong(), getBytes(input));
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
+      case PING -> new Ping(input.getLong(), input.getLong());
+      case PONG -> new Pong(input.getLong(), input.getLong());
       case LOG_QUERY -> new LogQuery(shardId, term);
       case LOG_REPLY ->
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
       default -> throw GenlockException.invalidArgument("unknown peer message kind " + kind);
     };
-  }
-
-  private static Ack getAck(ByteBuffer input, int shardId, long term) {
-    long replicaId = input.getLong();
-    long rosterVersion = input.getLong();
-    boolean hasDisk = input.get() != 0;
-    byte accepted = input.get();
-    return new Ack(
-        shardId,
-        term,
-        replicaId,
-        rosterVersion,
-        hasDisk,
-        accepted != 0,
-        accepted >= ACCEPTED_WITH_WITNESS_SUPPORT,
-        input.getLong());
   }
 
   private static List<CommitWitness> getWitnesses(ByteBuffer input) {

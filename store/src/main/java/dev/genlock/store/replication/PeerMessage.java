@@ -3,9 +3,14 @@ package dev.genlock.store.replication;
 import dev.genlock.store.state.LogEntry;
 import java.util.List;
 
-/** A message between two replicas of a shard. Any may be lost, delayed or duplicated. */
+/**
+ * A message between store nodes, as a rule about one shard. Any may be lost, delayed or duplicated.
+ */
 public sealed interface PeerMessage {
-  int shardId();
+  /** Returns the shard, or 0 if the message concerns none. */
+  default int shardId() {
+    return 0;
+  }
 
   /**
    * Returns the sender's highest term, or 0 if the message does not depend on one. A replica
@@ -36,8 +41,6 @@ public sealed interface PeerMessage {
    * @param replicaId grows whenever the process recreates or demotes its replica
    * @param rosterVersion the newest roster that the sender has seen
    * @param hasDisk whether the sender keeps source rows and acknowledges only what is on disk
-   * @param supportsWitnesses whether the sender decodes the messages of witnessed commits; false
-   *     unless {@code accepted}
    * @param index if accepted, the sender's log matches up to here; else its commit index
    */
   record Ack(
@@ -47,9 +50,14 @@ public sealed interface PeerMessage {
       long rosterVersion,
       boolean hasDisk,
       boolean accepted,
-      boolean supportsWitnesses,
       long index)
       implements PeerMessage {}
+
+  /** Measures the delay to a peer, which echoes both components in a {@link Pong}. */
+  record Ping(long processId, long sentNanos) implements PeerMessage {}
+
+  /** The answer to a {@link Ping}. */
+  record Pong(long processId, long sentNanos) implements PeerMessage {}
 
   /** A reader with pending rows asks for the commit index. */
   record CommitQuery(int shardId, long term, long queryId) implements PeerMessage {}

@@ -38,7 +38,6 @@ final class PeerStream {
   private long replicaId;
   private long rosterVersion;
   private boolean hasDisk = true;
-  private boolean supportsWitnesses;
   private long matchIndex = UNKNOWN_INDEX;
   private long sentIndex;
   private long sentTerm;
@@ -91,10 +90,6 @@ final class PeerStream {
 
   long getReplicaId() {
     return replicaId;
-  }
-
-  boolean supportsWitnesses() {
-    return supportsWitnesses;
   }
 
   long getMatchIndex() {
@@ -159,10 +154,6 @@ final class PeerStream {
       endSnapshot();
     }
     rosterVersion = Math.max(rosterVersion, ack.rosterVersion());
-    if (ack.supportsWitnesses() && !supportsWitnesses) {
-      supportsWitnesses = true;
-      sendWitnessList();
-    }
     if (ack.accepted()) {
       matchIndex = Math.max(matchIndex, ack.index());
       if (snapshot != null && matchIndex >= snapshot.scan.getHeader().index()) {
@@ -302,7 +293,7 @@ final class PeerStream {
 
   private void sendWitnessList() {
     WitnessList list = newestWitnesses.get();
-    if (list != null && supportsWitnesses) {
+    if (list != null) {
       context.links.send(peer.nodeId(), list);
     }
   }

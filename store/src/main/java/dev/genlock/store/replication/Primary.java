@@ -311,7 +311,7 @@ public final class Primary {
     streams.values().forEach(PeerStream::sendNewEntries);
   }
 
-  /** Returns no witnesses unless every durable member supports them. */
+  /** Returns no witnesses until every durable member has reported its replica id. */
   private List<CommitWitness> chooseWitnesses() {
     List<CommitWitness> chosen = new ArrayList<>(MAX_WITNESS_COUNT);
     for (String nodeId : roster.durable()) {
@@ -319,7 +319,7 @@ public final class Primary {
         continue;
       }
       PeerStream stream = streams.get(nodeId);
-      if (stream == null || !stream.supportsWitnesses()) {
+      if (stream == null || stream.getReplicaId() == 0) {
         return List.of();
       }
       if (chosen.size() < MAX_WITNESS_COUNT) {

@@ -210,7 +210,10 @@ public final class ShardReplica {
           primary.handleSnapshotAck(sender, ack);
         }
       }
-      case PeerMessage.Import _, PeerMessage.ImportAck _ -> {}
+      case PeerMessage.Import _,
+          PeerMessage.ImportAck _,
+          PeerMessage.Ping _,
+          PeerMessage.Pong _ -> {}
       case LogReply reply -> {
         if (reply.term() == term && recovery != null) {
           recovery.handleReply(sender, reply);
@@ -389,15 +392,7 @@ public final class ShardReplica {
   private void sendAck(boolean accepted, long index) {
     long rosterVersion = Objects.requireNonNull(roster).version();
     Ack ack =
-        new Ack(
-            state.getShardId(),
-            term,
-            replicaId,
-            rosterVersion,
-            log.hasDisk(),
-            accepted,
-            /* supportsWitnesses= */ accepted,
-            index);
+        new Ack(state.getShardId(), term, replicaId, rosterVersion, log.hasDisk(), accepted, index);
     if (log.hasDisk()) {
       context.links.send(primaryId, ack);
     } else {

@@ -196,7 +196,7 @@ public final class ClientService {
             write,
             failure -> {
               if (failure == null) {
-                reply.accept(new ClientReply.Written(0));
+                reply.accept(ClientReply.Written.NONE);
               } else {
                 fail.accept(failure);
               }

@@ -5,6 +5,7 @@ import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.image.ViewEntry;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
@@ -58,7 +59,7 @@ final class RouteIndex {
     Set<Integer> viewIds = new HashSet<>();
     Set<String> deploymentNames = new LinkedHashSet<>();
     for (ImageDelta delta : deltas) {
-      delta.views().addKeysTo(viewIds, ViewGeneration::id);
+      delta.views().addKeysTo(viewIds, ViewEntry::id);
       delta.deployments().addKeysTo(deploymentNames, Deployment::name);
     }
     Update update = new Update(previousLease);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.Connection;
@@ -61,7 +62,8 @@ class RegistrySessionTest {
         loop,
         network,
         List.of(address),
-        new NodeMessage.Register("node", 1, null, "disk", "zone", address, address, 1),
+        new NodeMessage.Register(
+            "node", 1, null, "disk", "zone", address, address, 1, NodeCapabilities.OF_THIS_PROCESS),
         createProxy(RegistrySession.Listener.class, (_, _, _) -> null));
   }
 

@@ -5,12 +5,10 @@ import static dev.genlock.store.replication.ReplicaFixture.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.store.replication.PeerMessage.Ack;
-import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
-import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.state.LogEntry;
 import java.util.HashSet;
 import java.util.List;
@@ -75,38 +73,13 @@ class CommitDecisionTest {
   }
 
   @Test
-  void voterWithoutWitnessSupportGetsOnlyAppends() {
-    fixture.startTerm(1, "a", List.of());
-    for (long index = 1; index <= 3; index++) {
-      fixture.deliverMessage("b", createAck(20, index));
-      fixture.deliverMessage("c", new Ack(SHARD_ID, 1, 30, 1, true, true, false, index));
-      assertThat(getCommitIndex()).isEqualTo(index);
-      fixture.replica.getPrimary().append(LogEntry.Content.createEmpty());
-    }
-
-    assertThat(fixture.listSent("c", PeerMessage.class)).hasOnlyElementsOfType(Append.class);
-    assertThat(fixture.listSent("b", WitnessList.class)).isEmpty();
-  }
-
-  @Test
-  void cacheWithoutWitnessSupportGetsOnlyAppends() {
-    appendSecondEntry(List.of(CACHE_ID));
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 1, false, true, false, 1));
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 1, false, true, false, 2));
-    acknowledgeByVoters(2);
-
-    assertThat(fixture.listSent("b", Decision.class)).hasSize(1);
-    assertThat(fixture.listSent(CACHE_ID, PeerMessage.class)).hasOnlyElementsOfType(Append.class);
-  }
-
-  @Test
   void joinerThatReplacesItsReplicaIsProposedOnlyWithTheDecidedEntry() {
     fixture.startTerm(1, "a", List.of(CACHE_ID));
     acknowledgeByVoters(1);
     // Roster version 0 makes commits wait for the joiner, but prevents its proposal.
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, false, true, true, 1));
+    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, false, true, 1));
     fixture.replica.getPrimary().append(LogEntry.Content.createEmpty());
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, false, true, true, 2));
+    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, false, true, 2));
     acknowledgeByVoters(2);
 
     fixture.deliverMessage(CACHE_ID, createAck(41, 1));
@@ -128,7 +101,7 @@ class CommitDecisionTest {
   }
 
   private static Ack createAck(long replicaId, long index) {
-    return new Ack(SHARD_ID, 1, replicaId, 1, true, true, true, index);
+    return new Ack(SHARD_ID, 1, replicaId, 1, true, true, index);
   }
 
   private long getCommitIndex() {

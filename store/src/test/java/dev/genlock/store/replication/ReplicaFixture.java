@@ -1,10 +1,12 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.TableDelta;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
@@ -59,7 +61,16 @@ final class ReplicaFixture implements AutoCloseable {
             loop,
             network,
             List.of(REGISTRY_ADDRESS),
-            new NodeMessage.Register(nodeId, 1, null, "disk", "zone", address, address, 1),
+            new NodeMessage.Register(
+                nodeId,
+                1,
+                null,
+                "disk",
+                "zone",
+                address,
+                address,
+                1,
+                NodeCapabilities.OF_THIS_PROCESS),
             createProxy(
                 RegistrySession.Listener.class,
                 (name, args) ->
@@ -197,6 +208,7 @@ final class ReplicaFixture implements AutoCloseable {
     return new ImageDelta(
         0,
         1,
+        ClusterVersion.INITIAL,
         createDelta(List.of()),
         createDelta(List.of()),
         createDelta(List.of()),

@@ -16,6 +16,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.store.lease.Lease;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ class RouteIndexTest {
 
   private ImageDelta createRandomDelta(ClusterImage image) {
     ImageEditor editor = new ImageEditor(image);
+    editor.sources.put(new SourceGeneration(0, 1, "", VIEW.source(), 1, List.of(), Map.of()));
     int viewId = 1 + random.nextInt(VIEW_COUNT);
     String name = "model" + random.nextInt(6);
     switch (random.nextInt(12)) {

@@ -114,6 +114,8 @@ public final class Coordinator {
           surveySource(seal.source()).thenCompose(evidence -> execute(call, evidence));
       case AdminRequest.RetireSource retire -> retireSource(call, retire.source());
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
+      case AdminRequest.UpgradeCluster _ ->
+          leader.awaitBarrier().thenCompose(_ -> upgradeCluster(call));
       case AdminRequest.ReshardKeyspace reshard ->
           leader.awaitBarrier().thenCompose(_ -> startReshard(reshard, call.options()));
       case AdminRequest.Change _, AdminRequest.OpenWriter _ ->
@@ -246,6 +248,13 @@ public final class Coordinator {
     return surveySource(name)
         .thenCompose(first -> monitor.awaitRowsInFlight(scope, first))
         .thenCompose(evidence -> execute(call, evidence));
+  }
+
+  private CompletableFuture<byte[]> upgradeCluster(AdminEnvelope call) {
+    int version =
+        UpgradePlanner.selectVersion(
+            leader.host.getImage().clusterVersion(), leader.host.listCapabilities());
+    return execute(call, new Command.RaiseClusterVersion(version), leader.createEmptyEvidence());
   }
 
   private CompletableFuture<byte[]> deleteDeployment(AdminEnvelope call, String name) {

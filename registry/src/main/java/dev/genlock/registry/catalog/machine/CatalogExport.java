@@ -16,7 +16,7 @@ import java.util.List;
 
 /** The catalog as a backup holds it: the snapshot, and the image without nodes and rosters. */
 public final class CatalogExport {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
 
   /** A restore commits the catalog as one log entry, of which the rest is far below 64 KiB. */
   private static final int MAX_BYTE_COUNT = ConsensusLog.MAX_ENTRY_BYTES - (64 << 10);

@@ -10,6 +10,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.admin.UpgradeReply;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
@@ -172,9 +173,21 @@ public final class CatalogStateMachine {
           ManifestManager.registerManifest(editor, register.manifest());
       case Command.CompleteBackfills complete ->
           GenerationManager.completeBackfills(editor, complete.reports());
+      case Command.RaiseClusterVersion raise -> {
+        return raiseClusterVersion(editor, raise.version());
+      }
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
+  }
+
+  private UpgradeReply raiseClusterVersion(CatalogEditor editor, int version) {
+    int previousVersion = editor.image.getClusterVersion();
+    host.raiseClusterVersion(editor.image, version);
+    if (version > previousVersion) {
+      editor.recordChange("upgrade cluster", "version " + version, List.of());
+    }
+    return new UpgradeReply(editor.getEpoch(), previousVersion, editor.image.getClusterVersion());
   }
 
   private static boolean isAllowedDuringRestore(Command.Operation operation) {

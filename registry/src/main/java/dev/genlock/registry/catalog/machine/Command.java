@@ -52,6 +52,9 @@ public record Command(
   public record CompleteBackfills(List<NodeMessage.CompletedBackfill> reports)
       implements Operation {}
 
+  /** An upgrade to a version that every registry node has reported to the leader. */
+  public record RaiseClusterVersion(int version) implements Operation {}
+
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}
 

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.state;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewBody;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;

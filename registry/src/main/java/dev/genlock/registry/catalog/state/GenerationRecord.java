@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.state;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.ViewBody;
 
 /**
  * The permanent record of a source or view generation.

@@ -1,8 +1,5 @@
-package dev.genlock.registry.catalog.state;
+package dev.genlock.core.definition;
 
-import dev.genlock.core.definition.FeatureDefinition;
-import dev.genlock.core.definition.SourceDefinition;
-import dev.genlock.core.definition.ViewDefinition;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

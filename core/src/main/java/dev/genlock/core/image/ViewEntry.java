@@ -1,0 +1,51 @@
+package dev.genlock.core.image;
+
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewBody;
+import dev.genlock.core.definition.ViewDefinition;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ViewGeneration} as deltas, snapshots and backups hold it: its source is only an id.
+ *
+ * @param definition replaces {@code body} at {@link ClusterVersion#UNVERSIONED}, where a view keeps
+ *     the source's descriptions as they were when the view was last applied
+ */
+public record ViewEntry(
+    int id,
+    int number,
+    String fingerprint,
+    @Nullable ViewBody body,
+    @Nullable ViewDefinition definition,
+    int sourceId,
+    int keyspaceId,
+    GenerationState state,
+    long backfillEpoch) {
+
+  static ViewEntry of(ViewGeneration view, int clusterVersion) {
+    boolean embedsSource = clusterVersion == ClusterVersion.UNVERSIONED;
+    return new ViewEntry(
+        view.id(),
+        view.number(),
+        view.fingerprint(),
+        embedsSource ? null : ViewBody.of(view.definition()),
+        embedsSource ? view.definition() : null,
+        view.sourceId(),
+        view.keyspaceId(),
+        view.state(),
+        view.backfillEpoch());
+  }
+
+  ViewGeneration toGeneration(SourceDefinition source) {
+    return new ViewGeneration(
+        id,
+        number,
+        fingerprint,
+        definition != null ? definition : Objects.requireNonNull(body).toDefinition(source),
+        sourceId,
+        keyspaceId,
+        state,
+        backfillEpoch);
+  }
+}

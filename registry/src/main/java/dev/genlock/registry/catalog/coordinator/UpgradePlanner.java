@@ -1,0 +1,49 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.control.NodeCapabilities;
+import dev.genlock.registry.catalog.state.Messages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the version to which the cluster is raised. */
+final class UpgradePlanner {
+  private UpgradePlanner() {}
+
+  /**
+   * Returns the highest version that all {@code nodes} support. Refuses if a node's versions are
+   * unknown, or if some nodes keep the others at {@code currentVersion}.
+   */
+  static int selectVersion(int currentVersion, Map<String, @Nullable NodeCapabilities> nodes) {
+    List<String> unknownNames = new ArrayList<>();
+    List<String> outdatedNames = new ArrayList<>();
+    int commonVersion = Integer.MAX_VALUE;
+    for (Map.Entry<String, @Nullable NodeCapabilities> node : nodes.entrySet()) {
+      NodeCapabilities capabilities = node.getValue();
+      if (capabilities == null) {
+        unknownNames.add(node.getKey());
+        continue;
+      }
+      commonVersion = Math.min(commonVersion, capabilities.clusterVersions().max());
+      if (capabilities.clusterVersions().max() <= currentVersion) {
+        outdatedNames.add(node.getKey());
+      }
+    }
+    if (!unknownNames.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the supported versions of %s are unknown; start or remove each node first"
+              .formatted(Messages.formatList(unknownNames)));
+    }
+    if (!outdatedNames.isEmpty() && outdatedNames.size() < nodes.size()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "no cluster version above %d is supported by %s; restart each with the new release first"
+              .formatted(currentVersion, Messages.formatList(outdatedNames)));
+    }
+    return Math.max(currentVersion, commonVersion);
+  }
+}
