@@ -148,6 +148,11 @@ final class ClientContext {
     return new GenlockException(code, "the client is closed");
   }
 
+  /** Returns a future that completes with null, or fails with the exception of {@code source}. */
+  static CompletableFuture<Void> discardResult(CompletableFuture<?> source) {
+    return runFirst(source.thenRun(() -> {}), error -> {});
+  }
+
   /** Starts an operation, and turns a refusal that it throws into a failed future. */
   static <T> CompletableFuture<T> catchFailure(Supplier<CompletableFuture<T>> operation) {
     try {

@@ -11,6 +11,7 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.GarbageReply;
@@ -210,7 +211,7 @@ public final class GenlockClient implements AutoCloseable {
         new ClientRequest.ResolveSource(source, generation),
         ClientReply.Source.class,
         ClientReply.Source::epoch,
-        reply -> new SourceWriter(context, engine.writes, reply.source(), revision));
+        reply -> new SourceWriter(this, context, engine.writes, reply.source(), revision));
   }
 
   /** Opens a writer session, and fences the previous one named {@code writerName}. */
@@ -279,12 +280,13 @@ public final class GenlockClient implements AutoCloseable {
   }
 
   /** Like {@link #writeBlockAsync}, but waits for buffer space and for the result. */
-  public void writeBlock(
+  public WriteResult writeBlock(
       int keyspaceId,
       byte[] rowBlock,
       ClientRequest.WriteKind kind,
       ClientRequest.@Nullable Writer writer) {
-    context.await(() -> engine.writes.submit(keyspaceId, rowBlock, kind, writer, true));
+    return context.await(
+        () -> engine.writes.submit(keyspaceId, rowBlock, new WriteMode(kind, writer), true));
   }
 
   /**
@@ -296,8 +298,22 @@ public final class GenlockClient implements AutoCloseable {
       byte[] rowBlock,
       ClientRequest.WriteKind kind,
       ClientRequest.@Nullable Writer writer) {
+    return ClientContext.discardResult(writeBlockAndCountAsync(keyspaceId, rowBlock, kind, writer));
+  }
+
+  /** Like {@link #writeBlockAsync}, with the result of {@link #writeBlock}. */
+  public CompletableFuture<WriteResult> writeBlockAndCountAsync(
+      int keyspaceId,
+      byte[] rowBlock,
+      ClientRequest.WriteKind kind,
+      ClientRequest.@Nullable Writer writer) {
     return ClientContext.catchFailure(
-        () -> engine.writes.submit(keyspaceId, rowBlock, kind, writer, false));
+        () -> engine.writes.submit(keyspaceId, rowBlock, new WriteMode(kind, writer), false));
+  }
+
+  /** Returns the calls that replace and roll back the data of source generations. */
+  public DataVersionClient getDataVersionClient() {
+    return new DataVersionClient(this, context);
   }
 
   /**
@@ -356,7 +372,7 @@ public final class GenlockClient implements AutoCloseable {
         });
   }
 
-  private String createIdempotencyKey() {
+  String createIdempotencyKey() {
     RandomGenerator random = context.loop.getRandom();
     return "%016x%016x".formatted(random.nextLong(), random.nextLong());
   }
@@ -370,6 +386,8 @@ public final class GenlockClient implements AutoCloseable {
       return definitions.epoch();
     } else if (reply instanceof WriterReply writer) {
       return writer.epoch();
+    } else if (reply instanceof DataChangeReply change) {
+      return change.epoch();
     } else if (reply instanceof SealLoadReply load) {
       return load.epoch();
     }

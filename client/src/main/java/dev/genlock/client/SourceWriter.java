@@ -6,6 +6,8 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * each is saved atomically but the call is not: after a failure, repeat all of it.
  */
 public final class SourceWriter {
+  private final GenlockClient client;
   private final ClientContext context;
   private final WriteDispatcher dispatcher;
   private final SourceGeneration source;
@@ -30,6 +33,7 @@ public final class SourceWriter {
       new ConcurrentLinkedQueue<>();
 
   SourceWriter(
+      GenlockClient client,
       ClientContext context,
       WriteDispatcher dispatcher,
       SourceGeneration source,
@@ -45,6 +49,7 @@ public final class SourceWriter {
                   describeRevision(declared),
                   describeRevision(revision)));
     }
+    this.client = client;
     this.context = context;
     this.dispatcher = dispatcher;
     this.source = source;
@@ -59,12 +64,12 @@ public final class SourceWriter {
   }
 
   /** Pushes rows, and returns once a majority of each row's replicas has it on disk. */
-  public void write(List<? extends Map<String, ?>> rows) {
-    write(rows, ClientRequest.WriteKind.PUSH);
+  public WriteResult write(List<? extends Map<String, ?>> rows) {
+    return write(rows, ClientRequest.WriteKind.PUSH);
   }
 
-  public void write(List<? extends Map<String, ?>> rows, ClientRequest.WriteKind kind) {
-    context.await(() -> dispatcher.submit(source.keyspaceId(), encodeRows(rows), kind, null, true));
+  public WriteResult write(List<? extends Map<String, ?>> rows, ClientRequest.WriteKind kind) {
+    return context.await(() -> submitRows(rows, new WriteMode(kind, null), true));
   }
 
   /** Like {@link #write(List)}, but fails with OVERLOADED instead of waiting for buffer space. */
@@ -74,8 +79,62 @@ public final class SourceWriter {
 
   public CompletableFuture<Void> writeAsync(
       List<? extends Map<String, ?>> rows, ClientRequest.WriteKind kind) {
+    return ClientContext.discardResult(
+        ClientContext.catchFailure(() -> submitRows(rows, new WriteMode(kind, null), false)));
+  }
+
+  /** Like {@link #writeAsync(List)}, with the result of {@link #write(List)}. */
+  public CompletableFuture<WriteResult> writeAndCountAsync(List<? extends Map<String, ?>> rows) {
     return ClientContext.catchFailure(
-        () -> dispatcher.submit(source.keyspaceId(), encodeRows(rows), kind, null, false));
+        () -> submitRows(rows, new WriteMode(ClientRequest.WriteKind.PUSH, null), false));
+  }
+
+  CompletableFuture<WriteResult> submitRows(
+      List<? extends Map<String, ?>> rows, WriteMode mode, boolean waitForSpace) {
+    int rowCount = rows.size();
+    return dispatcher
+        .submit(source.keyspaceId(), encodeRows(rows), mode, waitForSpace)
+        .thenApply(result -> result.includeDroppedRows(rowCount));
+  }
+
+  /**
+   * Writes a correction: each row replaces the stored one whatever their event times, and a replay
+   * of the replaced row does not undo it. The history records the caller and the row count.
+   */
+  public WriteResult overwrite(List<? extends Map<String, ?>> rows) {
+    return overwriteBlock(encodeRows(rows), AdminOptions.DEFAULT).includeDroppedRows(rows.size());
+  }
+
+  /**
+   * Like {@link #overwrite}, for a row block.
+   *
+   * @param options a call that repeats an idempotency key does not undo a later correction
+   */
+  public WriteResult overwriteBlock(byte[] rowBlock, AdminOptions options) {
+    int rowCount = dispatcher.validateBlock(rowBlock, "event time");
+    if (rowCount == 0 || options.dryRun()) {
+      return new WriteResult(rowCount, 0);
+    }
+    long epoch =
+        client
+            .callAdmin(
+                new AdminRequest.RecordCorrection(
+                    source.definition().name(), source.number(), rowCount),
+                options)
+            .epoch();
+    WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, epoch);
+    return context.await(() -> dispatcher.submit(source.keyspaceId(), rowBlock, mode, true));
+  }
+
+  /** Writes the rows of the correction that {@link AdminRequest.RecordCorrection} has begun. */
+  public CompletableFuture<WriteResult> overwriteAsync(
+      List<? extends Map<String, ?>> rows, long correctionEpoch) {
+    return ClientContext.catchFailure(
+        () ->
+            submitRows(
+                rows,
+                new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch),
+                false));
   }
 
   /** Throws what {@link #write(List)} would throw for an invalid row, and writes nothing. */

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the write calls in flight: it splits their rows by shard, queues them in {@link WriteLane}s,
@@ -41,31 +40,28 @@ final class WriteDispatcher {
   private static final long FLUSH_INTERVAL_NANOS = 2_000_000L;
 
   /** The properties that all rows of one message share. */
-  record LaneKey(
-      int shardId, ClientRequest.WriteKind kind, ClientRequest.@Nullable Writer writer) {}
+  record LaneKey(int shardId, WriteMode mode) {}
 
   /** One write call. It succeeds when every fragment of it has been saved. */
   static final class Call {
-    final CompletableFuture<Void> future;
+    final CompletableFuture<WriteResult> future;
     final Topology.ShardMap shardMap;
-    final ClientRequest.WriteKind kind;
-    final ClientRequest.@Nullable Writer writer;
+    final WriteMode mode;
     final long deadlineNanos;
     int rowCount;
     int unsavedFragmentCount;
+    int supersededRowCount;
     boolean sent;
     String lastFailure = "the shard's primary is unknown or has not replied";
 
     private Call(
-        CompletableFuture<Void> future,
+        CompletableFuture<WriteResult> future,
         Topology.ShardMap shardMap,
-        ClientRequest.WriteKind kind,
-        ClientRequest.@Nullable Writer writer,
+        WriteMode mode,
         long deadlineNanos) {
       this.future = future;
       this.shardMap = shardMap;
-      this.kind = kind;
-      this.writer = writer;
+      this.mode = mode;
       this.deadlineNanos = deadlineNanos;
     }
   }
@@ -120,32 +116,23 @@ final class WriteDispatcher {
    *
    * @param waitForSpace true to block while the buffer is full, instead of failing with OVERLOADED
    */
-  CompletableFuture<Void> submit(
-      int keyspaceId,
-      byte[] block,
-      ClientRequest.WriteKind kind,
-      ClientRequest.@Nullable Writer writer,
-      boolean waitForSpace) {
+  CompletableFuture<WriteResult> submit(
+      int keyspaceId, byte[] block, WriteMode mode, boolean waitForSpace) {
     int rowCount = validateBlock(block, "event time");
-    if ((kind == ClientRequest.WriteKind.SESSION) != (writer != null)) {
-      throw GenlockException.invalidArgument(
-          "writer must be given exactly when kind is SESSION, but kind is " + kind);
-    }
     if (rowCount == 0) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(new WriteResult(0, 0));
     }
     reserveSpace(block.length, waitForSpace);
-    CompletableFuture<Void> saved =
+    CompletableFuture<WriteResult> saved =
         context.submit(
             ErrorCode.OUTCOME_UNKNOWN,
             future -> {
-              if (kind == ClientRequest.WriteKind.PUSH && !waitForSpace) {
+              if (mode.kind() == ClientRequest.WriteKind.PUSH && !waitForSpace) {
                 checkBacklogs(keyspaceId, block);
               }
               long deadlineNanos =
                   context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
-              Call call =
-                  new Call(future, topology.getShardMap(keyspaceId), kind, writer, deadlineNanos);
+              Call call = new Call(future, topology.getShardMap(keyspaceId), mode, deadlineNanos);
               call.rowCount = rowCount;
               calls.add(call);
               enqueueRows(call, new RowBlockReader(block));
@@ -248,7 +235,7 @@ final class WriteDispatcher {
         call.unsavedFragmentCount++;
         lanes
             .computeIfAbsent(
-                new LaneKey(shard.id, call.kind, call.writer),
+                new LaneKey(shard.id, call.mode),
                 key -> new WriteLane(key, shard, context, topology, this))
             .add(fragment);
       }
@@ -270,11 +257,12 @@ final class WriteDispatcher {
         fragment.call, new RowBlockReader(fragment.rows.getBuffer(), 0, fragment.rows.size()));
   }
 
-  void markSaved(Fragment fragment) {
+  void markSaved(Fragment fragment, int supersededRowCount) {
     Call call = fragment.call;
+    call.supersededRowCount += supersededRowCount;
     if (--call.unsavedFragmentCount == 0 && calls.remove(call)) {
       writtenRowCount += call.rowCount;
-      call.future.complete(null);
+      call.future.complete(new WriteResult(call.rowCount, call.supersededRowCount));
     }
   }
 
@@ -314,7 +302,7 @@ final class WriteDispatcher {
     return lanes.entrySet().stream()
         .anyMatch(
             entry ->
-                entry.getKey().kind() == ClientRequest.WriteKind.LOAD
+                entry.getKey().mode().isBulk()
                     && entry.getValue().getProgressNanos() - timeNanos <= 0);
   }
 
@@ -338,7 +326,7 @@ final class WriteDispatcher {
     for (Call call :
         calls.stream()
             .takeWhile(c -> refusal != null || nowNanos - c.deadlineNanos >= 0)
-            .filter(c -> !(loadsMayWait && c.kind == ClientRequest.WriteKind.LOAD))
+            .filter(c -> !(loadsMayWait && c.mode.isBulk()))
             .toList()) {
       String timeout = Durations.format(context.options.writeTimeout());
       String cause =
@@ -360,7 +348,7 @@ final class WriteDispatcher {
     overloadedShardIds.clear();
     lanes.forEach(
         (key, lane) -> {
-          if (key.kind() == ClientRequest.WriteKind.PUSH
+          if (key.mode().kind() == ClientRequest.WriteKind.PUSH
               && lane.estimateDrainNanos() > timeoutNanos / BACKLOG_TIMEOUT_DIVISOR) {
             overloadedShardIds.add(key.shardId());
           }

@@ -156,7 +156,12 @@ final class WriteLane {
     WriteWindow.Ticket ticket = window.recordMessage(byteCount, context.loop.getNanoTime());
     link.sendRequest(
         new ClientRequest.Write(
-            shard.id, context.getNewestEpoch(), 0, key.kind(), key.writer(), rows.array()),
+            shard.id,
+            context.getNewestEpoch(),
+            key.mode().correctionEpoch(),
+            key.mode().kind(),
+            key.mode().writer(),
+            rows.array()),
         ATTEMPT_TIMEOUT_NANOS,
         reply -> handleReply(messageNumber, ticket, reply));
   }
@@ -170,7 +175,7 @@ final class WriteLane {
     boolean wasWindowFull = !window.isOpen();
     window.recordReply(ticket, reply instanceof ClientReply.Written, nowNanos);
     scheduleFlush();
-    if (reply instanceof ClientReply.Written) {
+    if (reply instanceof ClientReply.Written written) {
       failureCount = 0;
       progressNanos = nowNanos;
       if (queue.isEmpty()) {
@@ -178,7 +183,13 @@ final class WriteLane {
       } else {
         backlog.recordSavedBytes(ticket.byteCount(), wasWindowFull, nowNanos);
       }
-      fragments.forEach(dispatcher::markSaved);
+      int firstRow = 0;
+      for (WriteDispatcher.Fragment fragment : fragments) {
+        int endRow = firstRow + fragment.rows.getRowCount();
+        dispatcher.markSaved(
+            fragment, written.supersededRows().get(firstRow, endRow).cardinality());
+        firstRow = endRow;
+      }
       return;
     }
     ClientReply.Failure failure = (ClientReply.Failure) reply;

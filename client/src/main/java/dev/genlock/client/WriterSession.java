@@ -29,6 +29,7 @@ public final class WriterSession implements AutoCloseable {
   private final SourceWriter sourceWriter;
   private final SourceGeneration source;
   private final ClientRequest.Writer identity;
+  private final WriteMode mode;
   private final WriterReply opened;
 
   private CompletableFuture<?> earlierWrites = CompletableFuture.completedFuture(null);
@@ -53,6 +54,7 @@ public final class WriterSession implements AutoCloseable {
     this.sourceWriter = sourceWriter;
     this.source = sourceWriter.getSource();
     this.identity = new ClientRequest.Writer(name, opened.token());
+    this.mode = new WriteMode(ClientRequest.WriteKind.SESSION, identity);
     this.opened = opened;
     positions = new TreeMap<>(opened.positions());
     watermark = opened.watermark();
@@ -74,8 +76,8 @@ public final class WriterSession implements AutoCloseable {
   }
 
   /** Writes rows as {@link SourceWriter#write(List)} does. */
-  public void write(List<? extends Map<String, ?>> rows) {
-    context.await(() -> submitBlock(sourceWriter.encodeRows(rows), true));
+  public WriteResult write(List<? extends Map<String, ?>> rows) {
+    return context.await(() -> trackWrite(sourceWriter.submitRows(rows, mode, true)));
   }
 
   /**
@@ -86,23 +88,21 @@ public final class WriterSession implements AutoCloseable {
    *     rows.
    */
   public CompletableFuture<Void> writeAsync(List<? extends Map<String, ?>> rows) {
-    return submitBlock(sourceWriter.encodeRows(rows), false);
+    return ClientContext.discardResult(writeAndCountAsync(rows));
   }
 
-  /** Like {@link #writeAsync}, for a row block. */
-  public CompletableFuture<Void> writeBlockAsync(byte[] rowBlock) {
-    return submitBlock(rowBlock, false);
+  /** Like {@link #writeAsync}, with the result of {@link #write}. */
+  public CompletableFuture<WriteResult> writeAndCountAsync(List<? extends Map<String, ?>> rows) {
+    return trackWrite(sourceWriter.submitRows(rows, mode, false));
   }
 
-  private CompletableFuture<Void> submitBlock(byte[] block, boolean waitForSpace) {
-    CompletableFuture<Void> write =
-        detectFencing(
-            dispatcher.submit(
-                source.keyspaceId(),
-                block,
-                ClientRequest.WriteKind.SESSION,
-                identity,
-                waitForSpace));
+  /** Like {@link #writeAndCountAsync}, for a row block. */
+  public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock) {
+    return trackWrite(dispatcher.submit(source.keyspaceId(), rowBlock, mode, false));
+  }
+
+  private CompletableFuture<WriteResult> trackWrite(CompletableFuture<WriteResult> submitted) {
+    CompletableFuture<WriteResult> write = detectFencing(submitted);
     synchronized (this) {
       earlierWrites = CompletableFuture.allOf(earlierWrites, write);
     }
@@ -174,7 +174,7 @@ public final class WriterSession implements AutoCloseable {
     return checkpointAsync(positions, watermark);
   }
 
-  private CompletableFuture<Void> detectFencing(CompletableFuture<Void> operation) {
+  private <T> CompletableFuture<T> detectFencing(CompletableFuture<T> operation) {
     return ClientContext.runFirst(
         operation,
         error -> {

@@ -41,6 +41,17 @@ public sealed interface AdminRequest<R> {
     int generation();
   }
 
+  /** A step of a replace load or of a rollback of data. */
+  sealed interface DataChangeStep extends AdminRequest<DataChangeReply>, SourceWrite {
+    @Override
+    default Class<DataChangeReply> getReplyType() {
+      return DataChangeReply.class;
+    }
+  }
+
+  /** The first step, which cancels an earlier change of the source that is not sealed yet. */
+  sealed interface BeginDataChange extends DataChangeStep {}
+
   /** A change of the cluster's nodes. */
   sealed interface MembershipChange extends Change {}
 
@@ -289,6 +300,64 @@ public sealed interface AdminRequest<R> {
       return SealLoadReply.class;
     }
   }
+
+  /**
+   * Stages a data version in a source generation and in those that it feeds. The version is
+   * abandoned unless {@link GetDataChange} is sent at least every 30 s until {@link SealReplace}.
+   *
+   * @param asOf the time of the snapshot, or null for {@code newestEventTime}
+   * @param newestEventTime the newest event time of its rows, or null if unknown
+   * @param rowCount as in {@link BeginLoad}
+   * @param byteCount as in {@link BeginLoad}
+   * @param maxDeleteFraction the highest share of the fresh rows that it may delete; null for 0.5
+   * @param files the names that the list of versions shows
+   */
+  record BeginReplace(
+      String source,
+      int generation,
+      @Nullable Instant asOf,
+      @Nullable Instant newestEventTime,
+      long rowCount,
+      long byteCount,
+      @Nullable Double maxDeleteFraction,
+      List<String> files)
+      implements BeginDataChange {}
+
+  /** States that all {@code rowCount} rows are saved. The registry then finishes the load alone. */
+  record SealReplace(String source, int generation, int changeId, long rowCount)
+      implements DataChangeStep {}
+
+  /** Removes the staged versions of a change, unless the shards have begun to switch to them. */
+  record AbandonDataChange(String source, int generation, int changeId) implements DataChangeStep {}
+
+  /**
+   * Starts to restore an archived data version, also in the generations that the undone loads fed.
+   *
+   * @param to the version, or null for the one that the served version replaced
+   */
+  record RollBackSource(String source, int generation, @Nullable Integer to)
+      implements BeginDataChange {}
+
+  /** Returns the state of a replace load or rollback, and shows that its loader is alive. */
+  record GetDataChange(String source, int generation, int changeId)
+      implements Query<DataChangeReply>, SourceWrite {
+    @Override
+    public Class<DataChangeReply> getReplyType() {
+      return DataChangeReply.class;
+    }
+  }
+
+  /** Lists the data versions of a source generation. */
+  record GetDataVersions(String source, int generation) implements Query<DataVersionsReply> {
+    @Override
+    public Class<DataVersionsReply> getReplyType() {
+      return DataVersionsReply.class;
+    }
+  }
+
+  /** Records an overwrite in the history. The reply's epoch orders the rows of the correction. */
+  record RecordCorrection(String source, int generation, long rowCount)
+      implements Change, SourceWrite {}
 
   /** Starts a writer session, and fences the previous session of the same {@code writer}. */
   record OpenWriter(String source, int generation, String writer)

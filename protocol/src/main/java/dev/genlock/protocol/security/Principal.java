@@ -122,6 +122,8 @@ public final class Principal {
       checkWrite(write.source(), write.generation());
     } else if (request instanceof AdminRequest.GetSource get) {
       checkDescribeSource(get.source(), get.generation());
+    } else if (request instanceof AdminRequest.GetDataVersions get) {
+      checkDescribeSource(get.source(), get.generation());
     } else if (request instanceof AdminRequest.GetManifest get) {
       require(roles.contains(MONITOR) || mayUseManifest(get.manifestId()), READER + "DEPLOYMENT");
     } else if (request instanceof AdminRequest.GetStatus

@@ -114,6 +114,11 @@ public record ClientRequest(long requestId, Body body) {
     public Writer {
       Objects.requireNonNull(name, "name");
     }
+
+    /** Returns the identity under which the replace load {@code changeId} writes. */
+    public static Writer ofReplaceLoad(int changeId) {
+      return new Writer("load", changeId);
+    }
   }
 
   /**

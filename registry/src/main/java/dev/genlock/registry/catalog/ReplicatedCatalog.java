@@ -81,4 +81,14 @@ public final class ReplicatedCatalog implements Catalog {
   public void onBackfillsCompleted(String nodeId, List<NodeMessage.CompletedBackfill> backfills) {
     Objects.requireNonNull(coordinator).onBackfillsCompleted(backfills);
   }
+
+  @Override
+  public void onDataVersionReady(NodeMessage.DataVersionReady report) {
+    Objects.requireNonNull(coordinator).onDataVersionReady(report);
+  }
+
+  @Override
+  public void onDataVersionFailed(NodeMessage.WorkFailed failure) {
+    Objects.requireNonNull(coordinator).onDataVersionFailed(failure);
+  }
 }

@@ -39,4 +39,9 @@ public interface Catalog {
 
   /** Receives the non-empty backfill reports of a store node's heartbeat. */
   void onBackfillsCompleted(String nodeId, List<NodeMessage.CompletedBackfill> backfills);
+
+  void onDataVersionReady(NodeMessage.DataVersionReady report);
+
+  /** Receives a failure of the kind DATA_VERSION. */
+  void onDataVersionFailed(NodeMessage.WorkFailed failure);
 }

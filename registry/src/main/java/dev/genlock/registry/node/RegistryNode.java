@@ -360,13 +360,16 @@ public final class RegistryNode implements LogListener {
           catalog.onBackfillsCompleted(request.nodeId(), request.completedBackfills());
         }
       }
+      case NodeMessage.WorkFailed failure
+          when failure.kind() == NodeMessage.WorkKind.DATA_VERSION ->
+          catalog.onDataVersionFailed(failure);
       case NodeMessage.WorkFailed _ -> {}
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
-      case NodeMessage.DataVersionReady _ -> {}
       case NodeMessage.WitnessRequest _,
           NodeMessage.WitnessQuery _,
           NodeMessage.CapabilitiesQuery _ -> {}
+      case NodeMessage.DataVersionReady ready -> catalog.onDataVersionReady(ready);
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);
       case NodeMessage.AdminCall call ->
           catalog.handleAdminRequest(

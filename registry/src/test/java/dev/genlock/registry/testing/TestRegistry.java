@@ -159,6 +159,12 @@ public final class TestRegistry {
     }
     return new Catalog() {
       @Override
+      public void onDataVersionReady(NodeMessage.DataVersionReady report) {}
+
+      @Override
+      public void onDataVersionFailed(NodeMessage.WorkFailed failure) {}
+
+      @Override
       public byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros) {
         catalogCommands.get(MessageCodec.decode(command, Integer.class)).accept(editor);
         return command;

@@ -38,6 +38,7 @@ public final class ProgressEditor {
   private final SortedMap<String, WriterState> writers;
   private boolean complete;
   private List<Interval> covered;
+  private List<Interval> writtenCovered;
   private long snapshotMicros;
   private long replacedMicros;
   private long fullLoadMicros;
@@ -53,6 +54,7 @@ public final class ProgressEditor {
     this.nowMicros = nowMicros;
     complete = progress.complete();
     covered = Interval.merge(progress.covered(), maxLagMicros);
+    writtenCovered = progress.writtenCovered();
     reportedGaps = new ArrayList<>(progress.reportedGaps());
     snapshotMicros = progress.snapshotMicros();
     fullLoadMicros = progress.fullLoadMicros();
@@ -71,6 +73,7 @@ public final class ProgressEditor {
     return new SourceProgress(
         complete,
         covered,
+        writtenCovered,
         List.copyOf(reportedGaps),
         snapshotMicros,
         fullLoadMicros,
@@ -287,19 +290,42 @@ public final class ProgressEditor {
       observedProgressMicros = getLastProgressMicros();
     }
     newestEventMicros = Math.max(newestEventMicros, eventMicros);
-    reportedGaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
     complete = true;
     return current;
   }
 
+  /** Like {@link #addLoad}, for a load whose proofs {@link #restoreProofs} can take back. */
+  public void addReplaceLoad(SealLoad load) {
+    List<Interval> written = writtenCovered;
+    addLoad(load);
+    writtenCovered = written;
+  }
+
+  /** Takes back what replace loads have proved beyond {@code proofs}. Other writes still count. */
+  public void restoreProofs(LoadProofs proofs) {
+    covered = unite(proofs.covered(), writtenCovered);
+    snapshotMicros = proofs.snapshotMicros();
+    fullLoadMicros = proofs.fullLoadMicros();
+    newestEventMicros = proofs.newestEventMicros();
+    provenEventTime = proofs.provenEventTime();
+    lastAsOf = proofs.lastAsOf();
+    observedProgressMicros = Math.min(observedProgressMicros, getLastProgressMicros());
+  }
+
   private void cover(List<Interval> intervals) {
-    List<Interval> all = new ArrayList<>(covered);
-    all.addAll(intervals);
-    covered = Interval.merge(all, maxLagMicros);
+    covered = unite(covered, intervals);
+    writtenCovered = unite(writtenCovered, intervals);
+  }
+
+  private List<Interval> unite(List<Interval> first, List<Interval> second) {
+    List<Interval> all = new ArrayList<>(first);
+    all.addAll(second);
+    List<Interval> merged = Interval.merge(all, maxLagMicros);
     // Dropping an interval joins two old gaps into a longer one, so no gap is forgotten.
-    while (covered.size() > MAX_INTERVAL_COUNT) {
-      covered.remove(1);
+    while (merged.size() > MAX_INTERVAL_COUNT) {
+      merged.remove(1);
     }
+    return merged;
   }
 
   /** Adds a gap. Whatever ends the newest also ends the older ones, so only a few are kept. */
@@ -308,7 +334,9 @@ public final class ProgressEditor {
         reportedGaps.stream()
             .anyMatch(
                 known ->
-                    known.reason().equals(gap.reason()) && known.endMicros() >= gap.startMicros());
+                    known.reason().equals(gap.reason())
+                        && known.endMicros() >= gap.startMicros()
+                        && known.endMicros() > snapshotMicros);
     if (!repeated) {
       reportedGaps.add(gap);
       reportedGaps.sort(Comparator.comparingLong(Gap::endMicros));

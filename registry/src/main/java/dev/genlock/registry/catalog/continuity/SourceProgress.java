@@ -4,6 +4,7 @@ import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * give the same result as if it had known at once.
  *
  * @param complete whether the initial load is sealed or not required
+ * @param writtenCovered {@code covered} without the proofs of replace loads, which a rollback
+ *     undoes
  * @param reportedGaps the gaps that {@code covered} does not show, such as skipped positions
  * @param snapshotMicros the time of the newest full snapshot, which ends every earlier gap
  * @param fullLoadMicros when the last current, full snapshot was sealed
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public record SourceProgress(
     boolean complete,
     List<Interval> covered,
+    List<Interval> writtenCovered,
     List<Gap> reportedGaps,
     long snapshotMicros,
     long fullLoadMicros,
@@ -49,6 +53,11 @@ public record SourceProgress(
   /** The value of a time that does not exist yet. */
   public static final long NONE = Long.MIN_VALUE;
 
+  /** The snapshots of release 0.1.0 have no {@code writtenCovered}. */
+  public SourceProgress {
+    writtenCovered = Objects.requireNonNullElse(writtenCovered, covered);
+  }
+
   /** Data dated {@code dataMicros} was current at the cluster time {@code clusterMicros}. */
   public record Arrival(long dataMicros, long clusterMicros) {
     /** Returns when data dated {@code otherDataMicros} is current, given the same delay. */
@@ -60,6 +69,7 @@ public record SourceProgress(
   public static SourceProgress create(long historyMicros) {
     return new SourceProgress(
         false,
+        List.of(),
         List.of(),
         List.of(),
         NONE,

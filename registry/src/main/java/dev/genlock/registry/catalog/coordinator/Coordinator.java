@@ -6,6 +6,7 @@ import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.KeyspacesReply;
@@ -13,6 +14,8 @@ import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
+import dev.genlock.registry.catalog.generation.DataChangeManager;
+import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.machine.CatalogExport;
@@ -50,12 +53,14 @@ public final class Coordinator {
   private final Leader leader;
   private final ShardMonitor monitor;
   private final BackfillTracker backfills;
+  private final DataChangeTracker dataChanges;
   private int pendingRequestCount;
 
   public Coordinator(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
     leader = new Leader(host, stateMachine, rollbackWindow);
     monitor = new ShardMonitor(leader);
     backfills = new BackfillTracker(leader);
+    dataChanges = new DataChangeTracker(leader, monitor);
   }
 
   /** Ends the term. Requests that are not submitted yet fail with UNAVAILABLE. */
@@ -65,6 +70,14 @@ public final class Coordinator {
 
   public void onBackfillsCompleted(List<NodeMessage.CompletedBackfill> reports) {
     backfills.addReports(reports);
+  }
+
+  public void onDataVersionReady(NodeMessage.DataVersionReady report) {
+    dataChanges.addReport(report);
+  }
+
+  public void onDataVersionFailed(NodeMessage.WorkFailed failure) {
+    dataChanges.addFailure(failure);
   }
 
   /** Passes the encoded reply or failure to {@code sendReply}, exactly once. */
@@ -112,13 +125,21 @@ public final class Coordinator {
               leader.createEmptyEvidence());
       case AdminRequest.SealLoad seal ->
           surveySource(seal.source()).thenCompose(evidence -> execute(call, evidence));
+      case AdminRequest.BeginDataChange begin ->
+          surveySource(begin.source())
+              .thenCompose(
+                  evidence ->
+                      execute(
+                          call,
+                          new Command.StageDataChange(begin, monitor.createMemoryReport()),
+                          evidence));
       case AdminRequest.RetireSource retire -> retireSource(call, retire.source());
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
       case AdminRequest.UpgradeCluster _ ->
           leader.awaitBarrier().thenCompose(_ -> upgradeCluster(call));
       case AdminRequest.ReshardKeyspace reshard ->
           leader.awaitBarrier().thenCompose(_ -> startReshard(reshard, call.options()));
-      case AdminRequest.Change _, AdminRequest.OpenWriter _ ->
+      case AdminRequest.Change _, AdminRequest.DataChangeStep _, AdminRequest.OpenWriter _ ->
           execute(call, leader.createEmptyEvidence());
     };
   }
@@ -127,6 +148,13 @@ public final class Coordinator {
     CatalogEditor editor = leader.createEditor();
     return switch (query) {
       case AdminRequest.GetSource get -> encodeReply(Queries.describeSource(editor, get));
+      case AdminRequest.GetDataVersions get ->
+          encodeReply(DataVersionManager.listVersions(editor, get));
+      case AdminRequest.GetDataChange get -> {
+        DataChangeReply change = DataChangeManager.getChange(editor, get, get.changeId());
+        dataChanges.recordLoaderContact(get.source(), get.changeId());
+        yield encodeReply(change);
+      }
       case AdminRequest.GetView get -> encodeReply(Queries.describeView(editor, get));
       case AdminRequest.Diff diff -> encodeReply(Queries.compareGenerations(editor, diff));
       case AdminRequest.GetManifest get ->

@@ -142,6 +142,7 @@ public final class GenerationManager {
   }
 
   static void removeSource(CatalogEditor editor, int sourceId) {
+    DataChangeManager.removeGeneration(editor, editor.getSource(sourceId));
     for (SourceGeneration successor : editor.getSuccessors(editor.getSource(sourceId))) {
       editor.image.sources.put(
           successor.withProjectionIds(

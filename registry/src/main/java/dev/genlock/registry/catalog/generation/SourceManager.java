@@ -54,25 +54,47 @@ public final class SourceManager {
     SourceGeneration source = editor.getSource(request.source(), request.generation());
     checkSize("row_count", request.rowCount());
     checkSize("byte_count", request.byteCount());
-    MemoryEstimator memory = new MemoryEstimator(editor, report);
     double rowBytes = (double) request.byteCount() / Math.max(1, request.rowCount());
     Map<Integer, Long> newRowCounts = new HashMap<>();
     for (int fedId : getFedIds(source)) {
-      long newRowCount = Math.max(0, request.rowCount() - report.getRowCount(fedId));
-      newRowCounts.put(fedId, newRowCount);
-      memory.addSourceRows(editor.getSource(fedId), newRowCount, rowBytes);
+      newRowCounts.put(fedId, Math.max(0, request.rowCount() - report.getRowCount(fedId)));
     }
-    for (ViewGeneration view : editor.image.views.getAll().values()) {
-      if (view.state().isMaintained()) {
-        memory.addViewRows(view, newRowCounts.getOrDefault(view.sourceId(), 0L));
-      }
-    }
-    memory.checkFits("the load of " + editor.getSourceName(source.id()));
+    MemoryEstimator memory =
+        checkNewRows(
+            editor,
+            report,
+            newRowCounts,
+            rowBytes,
+            "the load of " + editor.getSourceName(source.id()));
     return new BeginLoadReply(
         editor.getEpoch(),
         Timestamps.toInstant(editor.nowMicros),
         memory.getRequiredBytes(),
         memory.getAvailableBytes());
+  }
+
+  /**
+   * Refuses {@code operation} unless new rows fit in memory, with their view rows.
+   *
+   * @param rowCounts by the id of each source generation
+   * @param rowBytes the encoded size of a source row, or 0 if it is unknown
+   */
+  static MemoryEstimator checkNewRows(
+      CatalogEditor editor,
+      MemoryReport report,
+      Map<Integer, Long> rowCounts,
+      double rowBytes,
+      String operation) {
+    MemoryEstimator memory = new MemoryEstimator(editor, report);
+    rowCounts.forEach(
+        (id, rowCount) -> memory.addSourceRows(editor.getSource(id), rowCount, rowBytes));
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      if (view.state().isMaintained()) {
+        memory.addViewRows(view, rowCounts.getOrDefault(view.sourceId(), 0L));
+      }
+    }
+    memory.checkFits(operation);
+    return memory;
   }
 
   public static SealLoadReply sealLoad(
@@ -99,13 +121,29 @@ public final class SourceManager {
         List.of(name));
     GenerationManager.markWaitingViewsReady(editor);
 
-    Continuity continuity = editor.getContinuity(source.id(), editor.nowMicros);
+    return new SealLoadReply(
+        editor.getEpoch(), results.getFirst(), listContinuityWarnings(editor, source.id()));
+  }
+
+  /** Describes the lags and the newest gap of a source generation. */
+  static List<String> listContinuityWarnings(CatalogEditor editor, int sourceId) {
+    Continuity continuity = editor.getContinuity(sourceId, editor.nowMicros);
     List<String> warnings = new ArrayList<>(continuity.describeLags());
     String gap = continuity.describeGap(null);
     if (gap != null) {
       warnings.add(gap);
     }
-    return new SealLoadReply(editor.getEpoch(), results.getFirst(), warnings);
+    return warnings;
+  }
+
+  /** Raises the epoch, which orders the correction after all earlier ones. */
+  public static void recordCorrection(CatalogEditor editor, AdminRequest.RecordCorrection request) {
+    String name =
+        editor.getSourceName(editor.getSource(request.source(), request.generation()).id());
+    checkSize("row_count", request.rowCount());
+    editor.image.requireNewEpoch();
+    editor.recordChange(
+        "overwrite", "%s, %d rows".formatted(name, request.rowCount()), List.of(name));
   }
 
   /** Gives each source generation on a shard a gap, because acknowledged rows may be lost. */
@@ -119,6 +157,7 @@ public final class SourceManager {
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
       if (source.keyspaceId() == keyspaceId) {
         editor.editProgress(source.id(), progress -> progress.addGap(gap));
+        DataChangeManager.failPendingChange(editor, source, gap.reason());
       }
     }
   }
@@ -142,14 +181,14 @@ public final class SourceManager {
     }
   }
 
-  private static void checkSize(String field, long value) {
+  static void checkSize(String field, long value) {
     if (value < 0 || value > MAX_LOAD_SIZE) {
       throw invalidArgument(field + " is " + value + "; expected 0 to " + MAX_LOAD_SIZE);
     }
   }
 
   /** Returns the generations that a write to {@code source} changes, itself first. */
-  private static List<Integer> getFedIds(SourceGeneration source) {
+  static List<Integer> getFedIds(SourceGeneration source) {
     List<Integer> ids = new ArrayList<>(List.of(source.id()));
     ids.addAll(source.projectionIds());
     return ids;

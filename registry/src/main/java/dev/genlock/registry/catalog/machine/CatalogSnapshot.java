@@ -4,6 +4,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.GenerationRecord;
 import dev.genlock.registry.catalog.state.RestoreState;
@@ -25,6 +26,7 @@ record CatalogSnapshot(
     Generations sources,
     Generations views,
     SortedMap<Integer, SourceProgress> progress,
+    @Nullable SortedMap<String, DataHistory> dataHistories,
     SortedMap<Integer, Long> backfilledEpochs,
     List<StoredManifest> manifests,
     List<RouteHistory> routeHistories,
@@ -77,6 +79,7 @@ record CatalogSnapshot(
         Generations.of(state.sources()),
         Generations.of(state.views()),
         state.progress(),
+        state.dataHistories(),
         state.backfilledEpochs(),
         List.copyOf(state.manifests().values()),
         List.copyOf(state.routeHistories().values()),
@@ -93,6 +96,7 @@ record CatalogSnapshot(
         sources.addTo(CatalogState.EMPTY.sources()),
         views.addTo(CatalogState.EMPTY.views()),
         TreePMap.from(progress),
+        dataHistories == null ? TreePMap.empty() : TreePMap.from(dataHistories),
         TreePMap.from(backfilledEpochs),
         indexValues(manifests, StoredManifest::id),
         indexValues(routeHistories, RouteHistory::deployment),

@@ -12,6 +12,9 @@ import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.UpgradeReply;
 import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.registry.catalog.generation.DataChangeManager;
+import dev.genlock.registry.catalog.generation.DataSwitcher;
+import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
@@ -158,9 +161,10 @@ public final class CatalogStateMachine {
       RestoreManager.checkNotRestoring(editor);
     }
     SourceManager.recordObservations(editor, command.evidence().sources());
+    String caller = command.options().caller();
     switch (command.operation()) {
       case Command.Execute execute -> {
-        return executeRequest(execute.request(), editor, command.evidence());
+        return executeRequest(execute.request(), editor, command.evidence(), caller);
       }
       case Command.Define define -> {
         return new DefinitionManager(
@@ -176,6 +180,14 @@ public final class CatalogStateMachine {
       case Command.RaiseClusterVersion raise -> {
         return raiseClusterVersion(editor, raise.version());
       }
+      case Command.StageDataChange stage -> {
+        return DataChangeManager.beginChange(editor, stage.request(), caller, stage.memory());
+      }
+      case Command.AdvanceDataChange advance ->
+          DataSwitcher.advanceChange(editor, advance.reports(), command.evidence());
+      case Command.FailDataChange fail ->
+          DataChangeManager.failChange(editor, fail.source(), fail.changeId(), fail.cause());
+      case Command.ExpireDataVersions _ -> DataVersionManager.expireVersions(editor);
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
@@ -201,10 +213,14 @@ public final class CatalogStateMachine {
     };
   }
 
-  private Object executeRequest(AdminRequest<?> request, CatalogEditor editor, Evidence evidence) {
+  private Object executeRequest(
+      AdminRequest<?> request, CatalogEditor editor, Evidence evidence, String caller) {
     return switch (request) {
       case AdminRequest.Rollout rollout -> RolloutManager.executeRollout(editor, rollout, evidence);
       case AdminRequest.SealLoad seal -> SourceManager.sealLoad(editor, seal, evidence);
+      case AdminRequest.SealReplace seal -> DataChangeManager.sealReplace(editor, seal);
+      case AdminRequest.AbandonDataChange abandon ->
+          DataChangeManager.abandonChange(editor, abandon, caller);
       case AdminRequest.OpenWriter open -> WriterManager.openWriter(editor, open);
       case AdminRequest.CollectGarbage _ -> GarbageCollector.collectGarbage(editor, evidence);
       case AdminRequest.Change change -> {
@@ -225,6 +241,8 @@ public final class CatalogStateMachine {
           RolloutManager.deleteDeployment(editor, delete, evidence);
       case AdminRequest.CheckpointWriter checkpoint ->
           WriterManager.checkpointWriter(editor, checkpoint);
+      case AdminRequest.RecordCorrection correction ->
+          SourceManager.recordCorrection(editor, correction);
       case AdminRequest.CloseWriter close -> WriterManager.closeWriter(editor, close);
       case AdminRequest.BeginRestore begin ->
           RestoreManager.beginRestore(

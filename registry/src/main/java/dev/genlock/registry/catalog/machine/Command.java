@@ -3,9 +3,11 @@ package dev.genlock.registry.catalog.machine;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
+import dev.genlock.registry.catalog.generation.DataSwitcher;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -54,6 +56,19 @@ public record Command(
 
   /** An upgrade to a version that every registry node has reported to the leader. */
   public record RaiseClusterVersion(int version) implements Operation {}
+
+  /** The start of a replace load or of a rollback of data. */
+  public record StageDataChange(AdminRequest.BeginDataChange request, MemoryReport memory)
+      implements Operation {}
+
+  /** A step of a data change that every shard has reported. */
+  public record AdvanceDataChange(DataSwitcher.Reports reports) implements Operation {}
+
+  /** The end of a data change whose loader is silent or which a shard cannot continue. */
+  public record FailDataChange(String source, int changeId, Refusal cause) implements Operation {}
+
+  /** The removal of the data versions that are past the rollback window. */
+  public record ExpireDataVersions() implements Operation {}
 
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}

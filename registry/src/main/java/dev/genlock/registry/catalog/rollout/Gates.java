@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.rollout;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
@@ -98,6 +99,14 @@ public final class Gates {
         refusals.add(createUnavailable(editor.getSourceName(source.id())));
         return;
       }
+    }
+    DataVersion staged = sources.getFirst().findStagedVersion();
+    if (staged != null && staged.state() == DataVersion.State.SWITCHING) {
+      // Some shards may serve a version that the recorded progress does not describe yet.
+      String reason = " is switching to data version " + staged.number() + "; retry";
+      refusals.add(
+          new Refusal(ErrorCode.UNAVAILABLE, editor.getSourceName(view.sourceId()) + reason));
+      return;
     }
     Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
     List<String> problems = new ArrayList<>(continuity.describeLags());

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
@@ -41,6 +42,7 @@ public final class CatalogEditor {
   public GenerationIndex sources;
   public GenerationIndex views;
   public PSortedMap<Integer, SourceProgress> progress;
+  public PSortedMap<String, DataHistory> dataHistories;
   public PSortedMap<Integer, Long> backfilledEpochs;
   public PSortedMap<String, StoredManifest> manifests;
   public PSortedMap<String, RouteHistory> routeHistories;
@@ -85,6 +87,7 @@ public final class CatalogEditor {
     sources = state.sources();
     views = state.views();
     progress = state.progress();
+    dataHistories = state.dataHistories();
     backfilledEpochs = state.backfilledEpochs();
     manifests = state.manifests();
     routeHistories = state.routeHistories();
@@ -97,6 +100,7 @@ public final class CatalogEditor {
         sources,
         views,
         progress,
+        dataHistories,
         backfilledEpochs,
         manifests,
         routeHistories,
@@ -217,6 +221,14 @@ public final class CatalogEditor {
             .map(successor -> getProgress(successor.id()))
             .toList();
     return new Continuity(source, getProgress(sourceId), feeders, atMicros);
+  }
+
+  public DataHistory getDataHistory(String sourceName) {
+    return dataHistories.getOrDefault(sourceName, DataHistory.EMPTY);
+  }
+
+  public void editDataHistory(String sourceName, UnaryOperator<DataHistory> edit) {
+    dataHistories = dataHistories.plus(sourceName, edit.apply(getDataHistory(sourceName)));
   }
 
   public StoredManifest getManifest(String id) {

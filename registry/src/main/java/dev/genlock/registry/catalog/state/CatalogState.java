@@ -12,6 +12,7 @@ import org.pcollections.TreePMap;
  * @param lastTableId the highest table id ever given out
  * @param entities the last applied definition of each entity
  * @param progress by the id of each unretired source generation
+ * @param dataHistories by the name of each source that has had a replace load
  * @param backfilledEpochs for each BACKFILLING view generation that only waits for its source's
  *     initial load, the backfill that every shard has committed
  * @param restore null unless the catalog came from a backup
@@ -22,6 +23,7 @@ public record CatalogState(
     GenerationIndex sources,
     GenerationIndex views,
     PSortedMap<Integer, SourceProgress> progress,
+    PSortedMap<String, DataHistory> dataHistories,
     PSortedMap<Integer, Long> backfilledEpochs,
     PSortedMap<String, StoredManifest> manifests,
     PSortedMap<String, RouteHistory> routeHistories,
@@ -33,6 +35,7 @@ public record CatalogState(
           TreePMap.empty(),
           GenerationIndex.createEmpty("source"),
           GenerationIndex.createEmpty("view"),
+          TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),

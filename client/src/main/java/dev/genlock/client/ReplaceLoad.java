@@ -1,0 +1,186 @@
+package dev.genlock.client;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A replace load in progress. No read sees its rows until it is sealed. It tells the registry that
+ * its process is alive until it is sealed or closed, and closing it unsealed abandons it.
+ * Thread-safe.
+ */
+public final class ReplaceLoad implements AutoCloseable {
+  private static final long KEEP_ALIVE_INTERVAL_NANOS = 5_000_000_000L;
+
+  private final GenlockClient client;
+  private final ClientContext context;
+  private final SourceWriter writer;
+  private final DataChangeReply begun;
+  private final AdminRequest.GetDataChange query;
+  private final AdminOptions options;
+  private final WriteMode mode;
+  private CompletableFuture<Long> savedRowCount = CompletableFuture.completedFuture(0L);
+  private CompletableFuture<?> keepAlive = CompletableFuture.completedFuture(null);
+  private volatile boolean sealing;
+  private volatile boolean ended;
+
+  private ReplaceLoad(
+      GenlockClient client,
+      ClientContext context,
+      SourceWriter writer,
+      DataChangeReply begun,
+      String caller) {
+    this.client = client;
+    this.context = context;
+    this.writer = writer;
+    this.begun = begun;
+    query = DataVersionClient.createQuery(begun);
+    options = AdminOptions.DEFAULT.withCaller(caller);
+    mode =
+        new WriteMode(
+            ClientRequest.WriteKind.REPLACE, ClientRequest.Writer.ofReplaceLoad(begun.changeId()));
+  }
+
+  static ReplaceLoad start(
+      GenlockClient client,
+      ClientContext context,
+      SourceWriter writer,
+      DataChangeReply begun,
+      String caller) {
+    ReplaceLoad load = new ReplaceLoad(client, context, writer, begun, caller);
+    context.loop.execute(load::scheduleKeepAlive);
+    return load;
+  }
+
+  /** Returns the registry's reply to the start of the load, which names its data version. */
+  public DataChangeReply getBeginReply() {
+    return begun;
+  }
+
+  private void scheduleKeepAlive() {
+    context.loop.schedule(
+        KEEP_ALIVE_INTERVAL_NANOS,
+        () -> {
+          if (!ended && !context.isClosed()) {
+            if (keepAlive.isDone()) {
+              keepAlive = client.callAdminAsync(query);
+            }
+            scheduleKeepAlive();
+          }
+        });
+  }
+
+  /** Writes rows of the snapshot, which are dated up to its time. */
+  public WriteResult write(List<? extends Map<String, ?>> rows) {
+    return context.await(() -> trackWrite(() -> writer.submitRows(rows, mode, true)));
+  }
+
+  /** Like {@link #write}, but fails with OVERLOADED instead of waiting for buffer space. */
+  public CompletableFuture<WriteResult> writeAsync(List<? extends Map<String, ?>> rows) {
+    return trackWrite(() -> writer.submitRows(rows, mode, false));
+  }
+
+  /** Like {@link #writeAsync}, for a row block. */
+  public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock) {
+    return trackWrite(
+        () ->
+            client.writeBlockAndCountAsync(
+                writer.getSource().keyspaceId(), rowBlock, mode.kind(), mode.writer()));
+  }
+
+  private CompletableFuture<WriteResult> trackWrite(
+      Supplier<CompletableFuture<WriteResult>> submit) {
+    CompletableFuture<WriteResult> started = new CompletableFuture<>();
+    synchronized (this) {
+      if (sealing) {
+        throw new IllegalStateException("the replace load is sealed or closed");
+      }
+      savedRowCount =
+          savedRowCount.thenCombine(started, (count, result) -> count + result.rowCount());
+    }
+    CompletableFuture<WriteResult> write =
+        ClientContext.runFirst(ClientContext.catchFailure(submit), error -> {})
+            .exceptionallyCompose(this::explainFencing);
+    CompletableFuture<?> unused =
+        write.whenComplete(
+            (result, error) -> {
+              if (error == null) {
+                started.complete(result);
+              } else {
+                started.completeExceptionally(error);
+              }
+            });
+    return started;
+  }
+
+  /** A store node knows only that the load has ended. The registry knows why. */
+  private CompletableFuture<WriteResult> explainFencing(Throwable error) {
+    if (!(error instanceof GenlockException refusal)
+        || refusal.getCode() != ErrorCode.WRITER_FENCED) {
+      return CompletableFuture.failedFuture(error);
+    }
+    return client
+        .callAdminAsync(query)
+        .handle(
+            (change, queryError) -> {
+              Refusal failure = change == null ? null : change.failure();
+              throw failure == null
+                  ? refusal
+                  : new GenlockException(failure.code(), failure.message());
+            });
+  }
+
+  /**
+   * Waits for all writes, and returns once every shard serves the new version. It fails, and the
+   * old version stays, if any write has failed or the load would delete too many rows.
+   */
+  public DataChangeReply seal() {
+    return context.await(this::sealAsync);
+  }
+
+  public synchronized CompletableFuture<DataChangeReply> sealAsync() {
+    sealing = true;
+    DataVersionClient versions = client.getDataVersionClient();
+    return ClientContext.runFirst(
+        savedRowCount
+            .thenCompose(
+                rowCount ->
+                    versions.sendStep(
+                        new AdminRequest.SealReplace(
+                            query.source(), query.generation(), query.changeId(), rowCount),
+                        options))
+            .thenCompose(
+                merging -> {
+                  ended = true;
+                  return versions.whenServed(merging);
+                }),
+        error -> {});
+  }
+
+  /** Abandons the load, unless the registry has accepted its seal. */
+  public synchronized CompletableFuture<Void> closeAsync() {
+    sealing = true;
+    if (ended) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ended = true;
+    return ClientContext.discardResult(
+        client.callAdminAsync(
+            new AdminRequest.AbandonDataChange(
+                query.source(), query.generation(), query.changeId()),
+            options));
+  }
+
+  @Override
+  public void close() {
+    context.await(this::closeAsync);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.genlock.registry.catalog.continuity;
+
+import dev.genlock.protocol.control.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link SourceProgress} that holds only while one data version is served. */
+public record LoadProofs(
+    boolean complete,
+    List<NodeStatus.Interval> covered,
+    long snapshotMicros,
+    long fullLoadMicros,
+    long newestEventMicros,
+    SourceProgress.@Nullable Arrival provenEventTime,
+    SourceProgress.@Nullable Arrival lastAsOf) {
+
+  public static LoadProofs of(SourceProgress progress) {
+    return new LoadProofs(
+        progress.complete(),
+        progress.covered(),
+        progress.snapshotMicros(),
+        progress.fullLoadMicros(),
+        progress.newestEventMicros(),
+        progress.provenEventTime(),
+        progress.lastAsOf());
+  }
+
+  /**
+   * Returns what remains proved under a snapshot of {@code asOfMicros}, which undoes later ones.
+   * The start of the first interval stays, so that the snapshot does not count as an initial load.
+   */
+  public LoadProofs truncate(long asOfMicros) {
+    SourceProgress.Arrival arrival = lastAsOf != null ? lastAsOf : provenEventTime;
+    long currentAtMicros = arrival == null ? asOfMicros : arrival.estimateClusterMicros(asOfMicros);
+    List<NodeStatus.Interval> remaining = new ArrayList<>();
+    for (NodeStatus.Interval interval : covered) {
+      long startMicros = interval.startMicros();
+      if (remaining.isEmpty() || startMicros <= currentAtMicros) {
+        long endMicros = Math.clamp(currentAtMicros, startMicros, interval.endMicros());
+        remaining.add(new NodeStatus.Interval(startMicros, endMicros));
+      }
+    }
+    return new LoadProofs(
+        complete,
+        remaining,
+        Math.min(snapshotMicros, asOfMicros),
+        Math.min(fullLoadMicros, currentAtMicros),
+        Math.min(newestEventMicros, asOfMicros),
+        truncateArrival(provenEventTime, asOfMicros),
+        truncateArrival(lastAsOf, asOfMicros));
+  }
+
+  /** Keeps the delay between data time and cluster time, by which later loads are dated. */
+  private static SourceProgress.@Nullable Arrival truncateArrival(
+      SourceProgress.@Nullable Arrival arrival, long asOfMicros) {
+    return arrival == null || arrival.dataMicros() <= asOfMicros
+        ? arrival
+        : new SourceProgress.Arrival(asOfMicros, arrival.estimateClusterMicros(asOfMicros));
+  }
+}

@@ -1,0 +1,213 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.registry.catalog.continuity.LoadProofs;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.DataChange;
+import dev.genlock.registry.catalog.state.DataHistory;
+import dev.genlock.registry.catalog.state.Evidence;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the two steps of a {@link DataChange} that follow the reports of all shards: the seal, from
+ * MERGING to SWITCHING, and the end, at which its versions are SERVED.
+ */
+public final class DataSwitcher {
+  /**
+   * The reports of {@code shardIds} for the state that began at {@code stateEpoch}.
+   *
+   * @param totals by the id of each source generation
+   */
+  public record Reports(
+      String source, long stateEpoch, List<Integer> shardIds, SortedMap<Integer, Totals> totals) {}
+
+  /** The counts of {@link NodeMessage.DataVersionReady}, summed over the shards. */
+  public record Totals(
+      long freshRowCount, long deletedFreshRowCount, long deletedRowCount, long keptRowCount) {}
+
+  private DataSwitcher() {}
+
+  /** Returns whether a change in {@code state} may advance. A reshard's switch delays the seal. */
+  public static boolean canAdvance(DataVersion.State state, Keyspace keyspace) {
+    Reshard reshard = keyspace.reshard();
+    return state == DataVersion.State.SWITCHING
+        || (state == DataVersion.State.MERGING
+            && (reshard == null || reshard.phase() == Reshard.Phase.COPYING));
+  }
+
+  /** Takes the next step, unless {@code reports} are of an earlier state or of replaced shards. */
+  public static void advanceChange(CatalogEditor editor, Reports reports, Evidence evidence) {
+    DataChange change = editor.getDataHistory(reports.source()).pending();
+    if (change == null) {
+      return;
+    }
+    DataVersion staged = change.listStagedVersions(editor.image.sources.getAll()).getFirst();
+    int keyspaceId = editor.getSource(change.parts().getFirst().sourceId()).keyspaceId();
+    Keyspace keyspace = Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId));
+    if (staged.stateEpoch() != reports.stateEpoch()
+        || !canAdvance(staged.state(), keyspace)
+        || !new HashSet<>(reports.shardIds()).containsAll(keyspace.shardIds())) {
+      return;
+    }
+    SourceManager.requireObserved(editor, evidence, reports.source());
+    if (staged.state() == DataVersion.State.MERGING) {
+      sealChange(editor, change, reports, evidence);
+    } else {
+      finishChange(editor, change, reports.source());
+    }
+  }
+
+  private static void sealChange(
+      CatalogEditor editor, DataChange change, Reports reports, Evidence evidence) {
+    DataChange.Load load = change.load();
+    List<DataChange.Part> parts = new ArrayList<>();
+    for (DataChange.Part part : change.parts()) {
+      Totals totals = Objects.requireNonNull(reports.totals().get(part.sourceId()));
+      DataChangeReply.Generation summary = part.summary();
+      if (load != null
+          && (double) totals.deletedFreshRowCount() / Math.max(1, totals.freshRowCount())
+              > load.maxDeleteFraction()) {
+        String reason =
+            ("it would delete %d of the %d fresh rows of %s, more than the fraction %s;"
+                    + " if that is intended, raise --max-delete-fraction")
+                .formatted(
+                    totals.deletedFreshRowCount(),
+                    totals.freshRowCount(),
+                    summary.source(),
+                    load.maxDeleteFraction());
+        DataChangeManager.failChange(
+            editor, reports.source(), change.id(), new Refusal(ErrorCode.CONFLICT, reason));
+        return;
+      }
+      parts.add(
+          new DataChange.Part(
+              part.sourceId(),
+              new DataChangeReply.Generation(
+                  summary.source(),
+                  summary.version(),
+                  summary.replacedVersion(),
+                  summary.asOf(),
+                  totals.deletedRowCount(),
+                  totals.keptRowCount())));
+    }
+    DataHistory history =
+        editor.getDataHistory(reports.source()).withPending(change.withParts(parts));
+    for (DataChange.Part part : parts) {
+      int sourceId = part.sourceId();
+      int replacedNumber = part.summary().replacedVersion();
+      long rowCount =
+          evidence.sources().stream()
+              .filter(report -> report.sourceId() == sourceId)
+              .mapToLong(NodeStatus.Source::rowCount)
+              .sum();
+      DataHistory.Archive archive =
+          new DataHistory.Archive(
+              editor.nowMicros, rowCount, LoadProofs.of(editor.getProgress(sourceId)));
+      history =
+          history.withVersion(history.getVersion(sourceId, replacedNumber).withArchive(archive));
+      if (load != null) {
+        history =
+            history.withVersion(
+                new DataHistory.Version(
+                    sourceId, part.summary().version(), replacedNumber, load, null));
+      }
+      DataChangeManager.editVersions(
+          editor,
+          sourceId,
+          version ->
+              version.state().isStaged()
+                  ? version.withState(DataVersion.State.SWITCHING, editor.image.getNextEpoch())
+                  : version);
+    }
+    editor.dataHistories = editor.dataHistories.plus(reports.source(), history);
+  }
+
+  private static void finishChange(CatalogEditor editor, DataChange change, String sourceName) {
+    for (DataChange.Part part : change.parts()) {
+      updateProgress(editor, editor.getSource(part.sourceId()), change.load());
+      int number = part.summary().version();
+      long epoch = editor.image.getNextEpoch();
+      DataChangeManager.editVersions(
+          editor,
+          part.sourceId(),
+          version ->
+              switch (version.state()) {
+                case ARCHIVED -> version.number() == number ? null : version;
+                case SERVED -> version.withState(DataVersion.State.ARCHIVED, epoch);
+                default -> version.withState(DataVersion.State.SERVED, epoch);
+              });
+      editor.editDataHistory(
+          sourceName,
+          history ->
+              history.withVersion(history.getVersion(part.sourceId(), number).withArchive(null)));
+    }
+    recordInHistory(editor, change);
+    GenerationManager.markWaitingViewsReady(editor);
+    List<String> warnings = new ArrayList<>(RollbackTargets.listWarnings(editor, change));
+    warnings.addAll(
+        SourceManager.listContinuityWarnings(editor, change.parts().getFirst().sourceId()));
+    DataChangeReply result =
+        DataChangeManager.createReply(editor, change, DataChangeReply.State.SERVED, null, warnings);
+    editor.editDataHistory(sourceName, history -> history.withResult(result));
+    DataVersionManager.expireVersions(editor, sourceName);
+  }
+
+  /** Makes the progress of {@code source} that of its staged version. */
+  private static void updateProgress(
+      CatalogEditor editor, SourceGeneration source, DataChange.@Nullable Load load) {
+    DataVersion staged = Objects.requireNonNull(source.findStagedVersion());
+    if (load == null) {
+      LoadProofs proofs = DataVersionManager.getArchive(editor, source, staged).proofs();
+      editor.editProgress(source.id(), progress -> progress.restoreProofs(proofs));
+      return;
+    }
+    if (staged.asOfMicros() < source.getServedVersion().asOfMicros()) {
+      LoadProofs proofs =
+          LoadProofs.of(editor.getProgress(source.id())).truncate(staged.asOfMicros());
+      editor.editProgress(source.id(), progress -> progress.restoreProofs(proofs));
+    }
+    long rowCount = Objects.requireNonNull(load.rowCount());
+    AdminRequest.SealLoad seal =
+        new AdminRequest.SealLoad(
+            source.definition().name(),
+            source.number(),
+            rowCount,
+            rowCount,
+            load.asOf(),
+            load.newestEventTime(),
+            true);
+    editor.editProgress(source.id(), progress -> progress.addReplaceLoad(seal));
+  }
+
+  private static void recordInHistory(CatalogEditor editor, DataChange change) {
+    DataChangeReply.Generation first = change.parts().getFirst().summary();
+    List<String> names = change.parts().stream().map(part -> part.summary().source()).toList();
+    DataChange.Load load = change.load();
+    if (load == null) {
+      editor.recordChange(
+          "rollback source",
+          "%s, from data version %d to %d"
+              .formatted(first.source(), first.replacedVersion(), first.version()),
+          names);
+    } else {
+      editor.recordChange(
+          "load",
+          "%s, %d rows, replace, data version %d"
+              .formatted(first.source(), load.rowCount(), first.version()),
+          names);
+    }
+  }
+}

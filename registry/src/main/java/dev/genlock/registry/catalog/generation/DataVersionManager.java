@@ -1,0 +1,114 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataVersionsReply;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.DataChange;
+import dev.genlock.registry.catalog.state.DataHistory;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Owns the list of a source generation's data versions, and the expiry of the archived ones. */
+public final class DataVersionManager {
+  /** Bounds a generation's record in the image. Hourly loads fill a week's window with 168. */
+  static final int MAX_ARCHIVED_VERSION_COUNT = 200;
+
+  private DataVersionManager() {}
+
+  public static DataVersionsReply listVersions(
+      CatalogEditor editor, AdminRequest.GetDataVersions request) {
+    GenerationName name = editor.sources.get(request.source(), request.generation()).name();
+    SourceGeneration source = editor.getSource(name.name(), name.number());
+    return new DataVersionsReply(
+        editor.getEpoch(),
+        name.toString(),
+        source.dataVersions().reversed().stream()
+            .sorted(Comparator.comparingInt(DataVersion::number).reversed())
+            .map(version -> describeVersion(editor, source, version))
+            .toList());
+  }
+
+  private static DataVersionsReply.Version describeVersion(
+      CatalogEditor editor, SourceGeneration source, DataVersion version) {
+    DataHistory history = editor.getDataHistory(source.definition().name());
+    DataChange pending = history.pending();
+    DataChange.Load load =
+        version.state().isStaged() && pending != null && pending.load() != null
+            ? pending.load()
+            : history.getVersion(source.id(), version.number()).load();
+    Instant expiresAt =
+        version.state() == DataVersion.State.ARCHIVED
+            ? Timestamps.toInstant(getArchive(editor, source, version).timeMicros())
+                .plus(editor.rollbackWindowMicros, ChronoUnit.MICROS)
+            : null;
+    return load == null
+        ? new DataVersionsReply.Version(
+            version.number(), version.state(), null, null, List.of(), 0, null, null, expiresAt)
+        : new DataVersionsReply.Version(
+            version.number(),
+            version.state(),
+            Timestamps.toInstant(load.timeMicros()),
+            load.caller(),
+            load.files(),
+            load.fileCount(),
+            load.rowCount(),
+            Timestamps.toInstant(version.asOfMicros()),
+            expiresAt);
+  }
+
+  /** Removes the archived versions of all sources that are past the rollback window. */
+  public static void expireVersions(CatalogEditor editor) {
+    editor.dataHistories.keySet().forEach(name -> expireVersions(editor, name));
+  }
+
+  /**
+   * An archive also holds rows that earlier archives and a staged version need, so archives expire
+   * in the order in which they were made, and none while a version is staged.
+   */
+  static void expireVersions(CatalogEditor editor, String sourceName) {
+    if (editor.getDataHistory(sourceName).pending() != null) {
+      return;
+    }
+    for (int sourceId : editor.sources.getUnretiredIds(sourceName)) {
+      SourceGeneration source = editor.getSource(sourceId);
+      List<DataVersion> archived = listArchivedVersions(source);
+      int remainingCount = archived.size();
+      for (DataVersion oldest : archived) {
+        long ageMicros = editor.nowMicros - getArchive(editor, source, oldest).timeMicros();
+        if (remainingCount-- <= MAX_ARCHIVED_VERSION_COUNT
+            && ageMicros < editor.rollbackWindowMicros) {
+          break;
+        }
+        DataChangeManager.editVersions(
+            editor, sourceId, version -> version.equals(oldest) ? null : version);
+        editor.editDataHistory(
+            sourceName,
+            history ->
+                history.withoutVersions(
+                    version ->
+                        version.sourceId() == sourceId && version.number() == oldest.number()));
+      }
+    }
+  }
+
+  /** Returns the archived versions in the order in which they were archived. */
+  static List<DataVersion> listArchivedVersions(SourceGeneration source) {
+    return source.dataVersions().stream()
+        .filter(version -> version.state() == DataVersion.State.ARCHIVED)
+        .sorted(Comparator.comparingLong(DataVersion::stateEpoch))
+        .toList();
+  }
+
+  static DataHistory.Archive getArchive(
+      CatalogEditor editor, SourceGeneration source, DataVersion version) {
+    DataHistory history = editor.getDataHistory(source.definition().name());
+    return Objects.requireNonNull(history.getVersion(source.id(), version.number()).archive());
+  }
+}

@@ -1,0 +1,116 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.DataChange;
+import dev.genlock.registry.catalog.state.DataHistory;
+import dev.genlock.registry.catalog.state.Messages;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which archived data version a rollback restores in each source generation. */
+final class RollbackTargets {
+  private RollbackTargets() {}
+
+  /**
+   * Returns the archived version to restore for each source id, {@code source} first. A generation
+   * that {@code source} feeds follows it, unless it has had a load or rollback of its own since.
+   *
+   * @param to the requested version, or null for the one that the served version replaced
+   */
+  static Map<Integer, DataVersion> select(
+      CatalogEditor editor, SourceGeneration source, @Nullable Integer to) {
+    DataHistory history = editor.getDataHistory(source.definition().name());
+    String name = editor.getSourceName(source.id());
+    int servedNumber = source.getServedVersion().number();
+    if (to == null && servedNumber == 0) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT, name + " serves data version 0, so there is no replace load to undo");
+    }
+    int number = to != null ? to : history.getVersion(source.id(), servedNumber).replacedNumber();
+    if (number == servedNumber) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT, "%s already serves data version %d".formatted(name, number));
+    }
+    Map<Integer, DataVersion> targets = new LinkedHashMap<>();
+    targets.put(source.id(), getRestorableVersion(editor, source, number));
+    for (int fedId : source.projectionIds()) {
+      SourceGeneration fed = editor.getSource(fedId);
+      int fedNumber = fed.getServedVersion().number();
+      if (fedNumber == resolveNumber(history, source, fed, servedNumber)) {
+        int fedTarget = resolveNumber(history, source, fed, number);
+        if (fedTarget != fedNumber) {
+          targets.put(fedId, getRestorableVersion(editor, fed, fedTarget));
+        }
+      }
+    }
+    return targets;
+  }
+
+  /**
+   * Returns the version of {@code fed} that belongs with version {@code number} of {@code source}.
+   * For version 0, that is what {@code fed} served before the first load of {@code source}.
+   */
+  private static int resolveNumber(
+      DataHistory history, SourceGeneration source, SourceGeneration fed, int number) {
+    if (number != 0) {
+      return number;
+    }
+    DataHistory.Version version = history.getVersion(fed.id(), fed.getServedVersion().number());
+    while (version.load() != null && version.load().sourceId() >= source.id()) {
+      version = history.getVersion(fed.id(), version.replacedNumber());
+    }
+    return version.number();
+  }
+
+  private static DataVersion getRestorableVersion(
+      CatalogEditor editor, SourceGeneration source, int number) {
+    String name = editor.getSourceName(source.id());
+    List<DataVersion> archived = DataVersionManager.listArchivedVersions(source);
+    DataVersion target =
+        archived.stream()
+            .filter(version -> version.number() == number)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new GenlockException(
+                        ErrorCode.NOT_FOUND,
+                        "data version %d of %s has expired or never existed; the archived versions are [%s]"
+                            .formatted(
+                                number,
+                                name,
+                                Messages.formatList(
+                                    archived.reversed().stream()
+                                        .map(DataVersion::number)
+                                        .toList()))));
+    if (!DataVersionManager.getArchive(editor, source, target).proofs().complete()) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_NOT_READY,
+          ("data version %d of %s never had its initial load, so its rows would be served as missing;"
+                  + " load a good snapshot, or roll back an older generation by itself")
+              .formatted(number, name));
+    }
+    return target;
+  }
+
+  /** Names the other generations that go on serving a version which a rollback leaves. */
+  static List<String> listWarnings(CatalogEditor editor, DataChange change) {
+    DataChange.Part first = change.parts().getFirst();
+    int leftNumber = first.summary().replacedVersion();
+    if (change.load() != null || leftNumber == 0) {
+      return List.of();
+    }
+    return editor.getSuccessors(editor.getSource(first.sourceId())).stream()
+        .filter(successor -> successor.getServedVersion().number() == leftNumber)
+        .map(
+            successor ->
+                "%s still serves data version %d; roll it back too"
+                    .formatted(editor.getSourceName(successor.id()), leftNumber))
+        .toList();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.registry.catalog.continuity.LoadProofs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the registry knows of the data versions of one source name, beyond the image.
+ *
+ * @param lastNumber the highest number of a sealed version
+ * @param versions the served and archived versions of the unretired generations. A version 0 that
+ *     was never replaced has no record.
+ * @param pending the change in progress, if any
+ * @param results the last changes that ended, for their callers
+ */
+public record DataHistory(
+    int lastNumber,
+    List<Version> versions,
+    @Nullable DataChange pending,
+    List<DataChangeReply> results) {
+  public static final DataHistory EMPTY = new DataHistory(0, List.of(), null, List.of());
+
+  private static final int MAX_RESULT_COUNT = 16;
+
+  /**
+   * One data version of one source generation.
+   *
+   * @param replacedNumber the version that was served when its load was sealed
+   * @param load null for version 0
+   * @param archive null until a later version is sealed
+   */
+  public record Version(
+      int sourceId,
+      int number,
+      int replacedNumber,
+      DataChange.@Nullable Load load,
+      @Nullable Archive archive) {
+
+    public Version withArchive(@Nullable Archive newArchive) {
+      return new Version(sourceId, number, replacedNumber, load, newArchive);
+    }
+  }
+
+  /** A version at {@code timeMicros}, when the one that replaces it was sealed. */
+  public record Archive(long timeMicros, long rowCount, LoadProofs proofs) {}
+
+  /** Returns the record of a version, or an empty one if there is none. */
+  public Version getVersion(int sourceId, int number) {
+    return versions.stream()
+        .filter(version -> version.sourceId() == sourceId && version.number() == number)
+        .findFirst()
+        .orElseGet(() -> new Version(sourceId, number, 0, null, null));
+  }
+
+  /** Adds or replaces a record. */
+  public DataHistory withVersion(Version version) {
+    List<Version> all = new ArrayList<>(versions);
+    all.removeIf(old -> old.sourceId() == version.sourceId() && old.number() == version.number());
+    all.add(version);
+    return new DataHistory(
+        Math.max(lastNumber, version.number()), List.copyOf(all), pending, results);
+  }
+
+  public DataHistory withoutVersions(Predicate<Version> isRemoved) {
+    return new DataHistory(
+        lastNumber, versions.stream().filter(isRemoved.negate()).toList(), pending, results);
+  }
+
+  public DataHistory withPending(DataChange change) {
+    return new DataHistory(lastNumber, versions, change, results);
+  }
+
+  /** Ends the pending change. */
+  public DataHistory withResult(DataChangeReply result) {
+    return new DataHistory(
+        lastNumber,
+        versions,
+        null,
+        Stream.concat(Stream.of(result), results.stream()).limit(MAX_RESULT_COUNT).toList());
+  }
+}
