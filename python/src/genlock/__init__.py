@@ -6,6 +6,7 @@ from genlock._client import Client, FeatureReader, connect
 from genlock._errors import GenlockError
 from genlock._manifest import Manifest
 from genlock._training import build_training_set
+from genlock._writes import WriteResult
 
 __all__ = [
     "AsyncClient",
@@ -16,6 +17,7 @@ __all__ = [
     "FeatureStatus",
     "GenlockError",
     "Manifest",
+    "WriteResult",
     "build_training_set",
     "connect",
     "connect_async",

@@ -7,13 +7,13 @@ from typing import Self
 
 import pandas as pd
 
-from genlock import _writes
 from genlock._batch import BatchLayout, FeatureBatch
 from genlock._columns import Columns, convert_columns, pack_column
 from genlock._connection import Connection
 from genlock._errors import GenlockError, create_argument_error
 from genlock._manifest import Manifest
 from genlock._proto import feature_service_pb2 as messages
+from genlock._writes import WriteResult, write_rows
 
 DEFAULT_READ_TIMEOUT = 5.0
 DEFAULT_TIMEOUT = 60.0
@@ -95,9 +95,10 @@ class AsyncClient:
         rows: Columns,
         *,
         revision: str | None = None,
+        overwrite: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
-    ) -> int:
-        return await _writes.write_rows(self._connection, source, rows, revision, timeout)
+    ) -> WriteResult:
+        return await write_rows(self._connection, source, rows, revision, overwrite, timeout)
 
     async def close(self) -> None:
         await self._connection.close()

@@ -14,6 +14,7 @@ from genlock._batch import FeatureBatch
 from genlock._columns import Columns
 from genlock._connection import Connection
 from genlock._manifest import Manifest
+from genlock._writes import WriteResult
 
 _Result = TypeVar("_Result")
 
@@ -85,9 +86,10 @@ class Client:
         rows: Columns,
         *,
         revision: str | None = None,
+        overwrite: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
-    ) -> int:
-        """Writes rows, and returns their count once all are saved.
+    ) -> WriteResult:
+        """Writes rows, and returns their count and ``superseded_row_count`` once all are saved.
 
         One invalid row fails the call before any is written. After another failure some rows may
         be saved: repeat the call.
@@ -98,10 +100,14 @@ class Client:
                 ``_created_time``. None, NaN, NaT and ``pd.NA`` are null. Times without a zone
                 are UTC.
             revision: Required if the source generation declares one.
+            overwrite: Makes it a correction, whose rows replace the stored ones whatever their
+                event times. It is recorded in the history.
             timeout: In seconds, for each request of up to 4 MiB.
         """
         return _run_coroutine(
-            self._client.write_rows(source, rows, revision=revision, timeout=timeout)
+            self._client.write_rows(
+                source, rows, revision=revision, overwrite=overwrite, timeout=timeout
+            )
         )
 
     def close(self) -> None:

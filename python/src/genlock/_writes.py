@@ -14,26 +14,50 @@ _WRITE_VALUE_COUNT = 200_000
 _WRITE_BYTE_COUNT = 4 << 20
 
 
+class WriteResult(int):
+    """The number of saved rows, as an ``int`` that also has the counts as attributes.
+
+    Attributes:
+        superseded_row_count: The rows that are not served, because they lost to a newer row of
+            their key or are dated before a replace load, the retention or an erasure.
+    """
+
+    superseded_row_count: int = 0
+
+    @property
+    def row_count(self) -> int:
+        return int(self)
+
+
 async def write_rows(
-    connection: Connection, source: str, rows: Columns, revision: str | None, timeout: float
-) -> int:
+    connection: Connection,
+    source: str,
+    rows: Columns,
+    revision: str | None,
+    overwrite: bool,
+    timeout: float,
+) -> WriteResult:
     name = re.fullmatch(r"([^@]+)@([0-9]{1,9})", source)
     if name is None:
         raise create_argument_error(f"source is {source!r}; expected name@number")
-    template = messages.WriteRowsRequest(source=name[1], generation=int(name[2]), revision=revision)
+    template = messages.WriteRowsRequest(
+        source=name[1], generation=int(name[2]), revision=revision, overwrite=overwrite
+    )
     table = pa.table(convert_columns(rows))
     requests = list(_split_rows(template, table))
+    result = WriteResult(table.num_rows)
     # A single request is validated as a whole by the gateway. Several are validated first.
     for dry_run in (True, False) if len(requests) > 1 else (False,):
         first_index = 0
         for request in requests:
             request.dry_run = dry_run
             try:
-                await connection.call("WriteRows", request, timeout, is_change=not dry_run)
+                reply = await connection.call("WriteRows", request, timeout, is_change=not dry_run)
             except GenlockError as error:
                 raise _locate_write_error(error, first_index, dry_run) from None
             first_index += request.row_count
-    return int(table.num_rows)
+            result.superseded_row_count += reply.superseded_row_count
+    return result
 
 
 def _split_rows(

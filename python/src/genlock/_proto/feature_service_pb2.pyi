@@ -114,23 +114,27 @@ class GetVectorsResponse(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., lease_micros: _Optional[int] = ..., generations: _Optional[_Iterable[int]] = ..., statuses: _Optional[bytes] = ..., values: _Optional[_Iterable[_Union[Values, _Mapping]]] = ..., event_times: _Optional[bytes] = ...) -> None: ...
 
 class WriteRowsRequest(_message.Message):
-    __slots__ = ("source", "generation", "revision", "row_count", "columns", "dry_run")
+    __slots__ = ("source", "generation", "revision", "row_count", "columns", "dry_run", "overwrite")
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    OVERWRITE_FIELD_NUMBER: _ClassVar[int]
     source: str
     generation: int
     revision: str
     row_count: int
     columns: _containers.RepeatedCompositeFieldContainer[Column]
     dry_run: bool
-    def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., revision: _Optional[str] = ..., row_count: _Optional[int] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., dry_run: bool = ...) -> None: ...
+    overwrite: bool
+    def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., revision: _Optional[str] = ..., row_count: _Optional[int] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., dry_run: bool = ..., overwrite: bool = ...) -> None: ...
 
 class WriteRowsResponse(_message.Message):
-    __slots__ = ("row_count",)
+    __slots__ = ("row_count", "superseded_row_count")
     ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SUPERSEDED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     row_count: int
-    def __init__(self, row_count: _Optional[int] = ...) -> None: ...
+    superseded_row_count: int
+    def __init__(self, row_count: _Optional[int] = ..., superseded_row_count: _Optional[int] = ...) -> None: ...

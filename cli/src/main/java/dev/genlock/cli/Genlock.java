@@ -25,6 +25,7 @@ import dev.genlock.cli.rollout.RollbackCommand;
 import dev.genlock.cli.row.GetCommand;
 import dev.genlock.cli.row.LoadCommand;
 import dev.genlock.cli.row.PushCommand;
+import dev.genlock.cli.row.SourceCommand;
 import dev.genlock.cli.security.CredentialsCommand;
 import dev.genlock.cli.security.TokenCommand;
 import dev.genlock.cli.simulation.SimulateCommand;
@@ -72,6 +73,7 @@ import tools.jackson.databind.node.ObjectNode;
       ApplyCommand.class,
       LoadCommand.class,
       PushCommand.class,
+      SourceCommand.class,
       ManifestCommand.class,
       TrainingSetCommand.class,
       AdmitCommand.class,

@@ -102,14 +102,17 @@ public final class SourceWriter {
    * of the replaced row does not undo it. The history records the caller and the row count.
    */
   public WriteResult overwrite(List<? extends Map<String, ?>> rows) {
-    return overwriteBlock(encodeRows(rows), AdminOptions.DEFAULT).includeDroppedRows(rows.size());
+    return overwrite(rows, AdminOptions.DEFAULT);
   }
 
   /**
-   * Like {@link #overwrite}, for a row block.
-   *
-   * @param options a call that repeats an idempotency key does not undo a later correction
+   * With an idempotency key in {@code options}, a repeated call does not undo a later correction.
    */
+  public WriteResult overwrite(List<? extends Map<String, ?>> rows, AdminOptions options) {
+    return overwriteBlock(encodeRows(rows), options).includeDroppedRows(rows.size());
+  }
+
+  /** Like {@link #overwrite(List, AdminOptions)}, for a row block. */
   public WriteResult overwriteBlock(byte[] rowBlock, AdminOptions options) {
     int rowCount = dispatcher.validateBlock(rowBlock, "event time");
     if (rowCount == 0 || options.dryRun()) {

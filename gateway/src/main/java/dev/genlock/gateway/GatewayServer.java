@@ -1,5 +1,7 @@
 package dev.genlock.gateway;
 
+import dev.genlock.gateway.api.DataVersionRoutes;
+
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.Server;
@@ -136,6 +138,7 @@ public final class GatewayServer implements AutoCloseable {
     ReaderCache readers = new ReaderCache(client);
     new AdminRoutes(client).register(router);
     new SourceRoutes(client).register(router);
+new DataVersionRoutes(client).register(router);
     new VectorRoutes(client, readers).register(router);
     FeastReaders feastReaders = new FeastReaders(readers);
     new FeastReadRoutes(feastReaders).register(router);

@@ -60,6 +60,12 @@ public final class PushCommand extends GatewayCommand {
       description = "Required if the source declares one.")
   private @Nullable String revision;
 
+  @Option(
+      names = "--overwrite",
+      description =
+          "Correct the stored rows, whatever their event times. It is recorded in the history.")
+  private boolean overwrite;
+
   @Option(names = "--dry-run", description = "Validate the rows and write nothing.")
   private boolean dryRun;
 
@@ -79,16 +85,25 @@ public final class PushCommand extends GatewayCommand {
     if (revision != null) {
       body.put("revision", revision);
     }
+    if (overwrite) {
+      body.put("overwrite", true);
+    }
     JsonNode reply = sendRows(generation, body);
     long rowCount = reply.path("row_count").asLong();
+    long supersededRowCount = reply.path("superseded_row_count").asLong(0);
+    SupersededRows.printWarning(
+        output, supersededRowCount, overwrite ? "" : " To correct a stored row, use --overwrite.");
     output.printResult(
         reply,
         () ->
-            "%s %s to %s."
+            "%s %s to %s%s."
                 .formatted(
                     dryRun ? "Would save" : "Saved",
                     Output.formatCount(rowCount, "row"),
-                    generation));
+                    generation,
+                    supersededRowCount == 0
+                        ? ""
+                        : ", " + supersededRowCount + " of them superseded"));
   }
 
   private JsonNode sendRows(GenerationName generation, ObjectNode body) {

@@ -1,5 +1,8 @@
 package dev.genlock.gateway.api;
 
+import dev.genlock.client.WriteResult;
+import dev.genlock.protocol.admin.DataChangeReply;
+
 import static dev.genlock.gateway.api.AdminRoutes.SOURCE_PATH;
 import static dev.genlock.gateway.http.ApiRequest.requireField;
 
@@ -32,9 +35,7 @@ public final class SourceRoutes {
   private static final int MAX_IDEMPOTENCY_KEY_COUNT = 100_000;
 
   private record RowsBody(
-      List<Map<String, Object>> rows, @Nullable String revision, @Nullable Long token) {}
-
-  private record RowsReply(int rowCount) {}
+      List<Map<String, Object>> rows, @Nullable String revision, @Nullable Long token, boolean overwrite) {}
 
   private record OpenBody(@Nullable String revision) {}
 
@@ -79,6 +80,7 @@ public final class SourceRoutes {
     router.addChange(SOURCE_PATH + "/load/begin", this::beginLoad);
     addRowsRoute(router, SOURCE_PATH + "/load/rows", ClientRequest.WriteKind.LOAD);
     router.addChange(SOURCE_PATH + "/load/seal", this::sealLoad);
+addRowsRoute(router, DataVersionRoutes.CHANGE_PATH + "/rows", ClientRequest.WriteKind.REPLACE);
   }
 
   private void addRowsRoute(Router router, String path, ClientRequest.WriteKind kind) {
@@ -86,39 +88,49 @@ public final class SourceRoutes {
   }
 
   /** Returns the generation in the path, which the caller must be permitted to write. */
-  private static GenerationName authorizeSource(ApiRequest request) {
+  static GenerationName authorizeSource(ApiRequest request) {
     GenerationName source = request.getGeneration();
     request.getPrincipal().checkWrite(source.name(), source.number());
     return source;
   }
 
-  private RowsReply writeRows(ApiRequest request, ClientRequest.WriteKind kind) {
+  private WriteResult writeRows(ApiRequest request, ClientRequest.WriteKind kind) {
     GenerationName source = authorizeSource(request);
     AdminOptions options = request.getAdminOptions();
     RowsBody body = request.parseBody(RowsBody.class);
     List<Map<String, Object>> rows = requireField("rows", body.rows());
-    ClientRequest.Writer session = null;
+    if (body.overwrite() && kind != ClientRequest.WriteKind.PUSH) {
+      throw GenlockException.invalidArgument("field overwrite applies only to " + SOURCE_PATH + "/rows");
+    }
+    ClientRequest.Writer identity = null;
     if (kind == ClientRequest.WriteKind.SESSION) {
-      session =
+      identity =
           new ClientRequest.Writer(
               request.getPathParameter("writer"), requireField("token", body.token()));
     } else if (body.token() != null) {
       throw GenlockException.invalidArgument(
           "field token applies only to " + WRITER_PATH + "/rows");
+    } else if (kind == ClientRequest.WriteKind.REPLACE) {
+      // The query keeps the load alive, and makes this client's writes wait for its epoch.
+      DataChangeReply change = DataVersionRoutes.fetchChange(client, request).requireNotFailed();
+      client.requireEpoch(change.epoch());
+      identity = ClientRequest.Writer.ofReplaceLoad(change.changeId());
     }
     SourceWriter writer = client.openWriter(source.name(), source.number(), body.revision());
     long createdTimeMicros = writer.reserveCreatedTimes(rows.size());
     byte[] block = writer.encodeRows(rows, createdTimeMicros);
-    if (options.dryRun()) {
-      return new RowsReply(rows.size());
+    if (options.dryRun()) { return new WriteResult(rows.size(), 0);
     }
     if (options.idempotencyKey() != null) {
       long firstMicros =
           recordAttempt(new WriteKey(source, options.idempotencyKey()), request, createdTimeMicros);
       block = firstMicros == createdTimeMicros ? block : writer.encodeRows(rows, firstMicros);
     }
-    client.writeBlock(writer.getSource().keyspaceId(), block, kind, session);
-    return new RowsReply(rows.size());
+    WriteResult result =
+        body.overwrite()
+            ? writer.overwriteBlock(block, options)
+            : client.writeBlock(writer.getSource().keyspaceId(), block, kind, identity);
+    return result.includeDroppedRows(rows.size());
   }
 
   /**
@@ -202,7 +214,7 @@ public final class SourceRoutes {
         request.getAdminOptions());
   }
 
-  private static @Nullable Instant parseTime(String field, @Nullable String text) {
+  static @Nullable Instant parseTime(String field, @Nullable String text) {
     try {
       return text == null ? null : Timestamps.toInstant(Timestamps.parseMicros(text));
     } catch (GenlockException e) {

@@ -1,5 +1,7 @@
 package dev.genlock.gateway.feast;
 
+import dev.genlock.client.WriteResult;
+
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static dev.genlock.gateway.http.ApiRequest.requireField;
@@ -47,7 +49,7 @@ public final class FeastWriteRoutes {
 
   private record ViewOfSource(String view, String source) {}
 
-  private record WriteReply(int rowCount) {}
+  
 
   private final GenlockClient client;
   private final Cache<ViewOfSource, Boolean> knownViews =
@@ -95,7 +97,7 @@ public final class FeastWriteRoutes {
     return source;
   }
 
-  private WriteReply pushRows(ApiRequest request, Target target) {
+  private WriteResult pushRows(ApiRequest request, Target target) {
     PushBody body = request.parseBody(PushBody.class);
     if (body.to() != null && !body.to().equals("online")) {
       throw invalidArgument(
@@ -110,7 +112,7 @@ public final class FeastWriteRoutes {
     return writeRows(request, target, requireField("df", body.df()));
   }
 
-  private WriteReply writeView(ApiRequest request, Target target) {
+  private WriteResult writeView(ApiRequest request, Target target) {
     WriteBody body = request.parseBody(WriteBody.class);
     String name = requireField("feature_view_name", body.featureViewName());
     if (!name.equals(target.source().name()) && !isViewOfSource(name, target.source().name())) {
@@ -139,7 +141,7 @@ public final class FeastWriteRoutes {
     return found;
   }
 
-  private WriteReply writeRows(ApiRequest request, Target target, Map<String, List<Object>> frame) {
+  private WriteResult writeRows(ApiRequest request, Target target, Map<String, List<Object>> frame) {
     int rowCount = FeastRead.countRows("df", frame);
     request.reserveMemory(rowCount * (frame.size() + 1L) * HEAP_BYTES_PER_VALUE);
     SourceWriter writer =
@@ -155,8 +157,7 @@ public final class FeastWriteRoutes {
       }
       rows.add(row);
     }
-    writer.write(rows);
-    return new WriteReply(rowCount);
+    return writer.write(rows);
   }
 
   /** Feast's clients use fixed names for the time columns. A field of the source keeps its name. */

@@ -1,5 +1,8 @@
 package dev.genlock.gateway.grpc;
 
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.client.WriteResult;
+
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
@@ -158,12 +161,16 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     SourceWriter writer =
         client.openWriter(
             source.name(), source.number(), request.hasRevision() ? request.getRevision() : null);
+    List<Map<String, @Nullable Object>> rows = convertRows(request);
+    WriteRowsResponse.Builder response = WriteRowsResponse.newBuilder().setRowCount(request.getRowCount());
     if (request.getDryRun()) {
-      writer.validate(convertRows(request));
-    } else {
-      writer.write(convertRows(request));
+      writer.validate(rows);
+      return response.build();
     }
-    return WriteRowsResponse.newBuilder().setRowCount(request.getRowCount()).build();
+    String caller = call.principal().resolveCaller(AdminOptions.DEFAULT.caller());
+    WriteResult result =
+        request.getOverwrite() ? writer.overwrite(rows, AdminOptions.DEFAULT.withCaller(caller)) : writer.write(rows);
+    return response.setSupersededRowCount((int) result.supersededRowCount()).build();
   }
 
   private static List<Map<String, @Nullable Object>> convertRows(WriteRowsRequest request) {

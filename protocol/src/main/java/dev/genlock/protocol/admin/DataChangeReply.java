@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import dev.genlock.core.error.GenlockException;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,14 @@ public record DataChangeReply(
     List<Generation> generations,
     @Nullable Refusal failure,
     List<String> warnings) {
+
+  /** Returns this reply, or throws its {@code failure}. */
+  public DataChangeReply requireNotFailed() {
+    if (failure != null) {
+      throw new GenlockException(failure.code(), failure.message());
+    }
+    return this;
+  }
 
   /** The states in order. A rollback begins as MERGING, and a SWITCHING change cannot fail. */
   public enum State {

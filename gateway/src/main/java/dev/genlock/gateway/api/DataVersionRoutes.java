@@ -1,0 +1,139 @@
+package dev.genlock.gateway.api;
+
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.DataVersionsReply;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.Durations;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.DataChangeReply;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import dev.genlock.core.error.ErrorCode;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import dev.genlock.gateway.http.Router;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.concurrent.CompletionException;
+import dev.genlock.gateway.http.ApiRequest;
+
+/** The routes that list, replace and roll back the data versions of a source generation. */
+public final class DataVersionRoutes {
+  static final String CHANGE_PATH = AdminRoutes.SOURCE_PATH + "/data-changes/{id}";
+
+  /** With the request timeout of the first step, this stays below that of the server. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(25);
+
+  private record EmptyBody() {}
+
+  private record ReplaceBody(
+      @Nullable String revision,
+      @Nullable String asOf,
+      @Nullable String newestEventTime,
+      Long rowCount,
+      long byteCount,
+      @Nullable Double maxDeleteFraction,
+      @Nullable List<String> files) {}
+
+  private record SealBody(Long rowCount, boolean detach) {}
+
+  private record RollbackBody(@Nullable Integer to, boolean detach) {}
+
+  private final GenlockClient client;
+
+  public DataVersionRoutes(GenlockClient client) {
+    this.client = client;
+  }
+
+  public void register(Router adminRouter) {
+    Router router = adminRouter.allowAnyRole();
+    router.addGet(AdminRoutes.SOURCE_PATH + "/versions", List.of(), this::listVersions);
+    router.addChange(AdminRoutes.SOURCE_PATH + "/replace", this::beginReplace);
+    router.addChange(AdminRoutes.SOURCE_PATH + "/rollback", this::rollBackSource);
+    router.addGet(CHANGE_PATH, List.of(), request -> fetchChange(client, request));
+    router.addChange(CHANGE_PATH + "/seal", this::sealReplace);
+    router.addChange(CHANGE_PATH + "/abandon", this::abandonChange);
+  }
+
+  private DataVersionsReply listVersions(ApiRequest request) {
+    GenerationName source = request.getGeneration();
+    AdminRequest.GetDataVersions query = new AdminRequest.GetDataVersions(source.name(), source.number());
+    request.getPrincipal().checkRequest(query);
+    return client.callAdmin(query);
+  }
+
+  /** Returns the state of the change in the path, and keeps it alive. */
+  static DataChangeReply fetchChange(GenlockClient client, ApiRequest request) {
+    GenerationName source = SourceRoutes.authorizeSource(request);
+    return client.callAdmin(
+        new AdminRequest.GetDataChange(source.name(), source.number(), request.getPathInteger("id")));
+  }
+
+  private DataChangeReply beginReplace(ApiRequest request) {
+    GenerationName source = SourceRoutes.authorizeSource(request);
+    ReplaceBody body = request.parseBody(ReplaceBody.class);
+    // The revision is checked first, so that a mismatched producer does not cancel a running load.
+    client.openWriter(source.name(), source.number(), body.revision());
+    return client.callAdmin(
+        new AdminRequest.BeginReplace(
+            source.name(),
+            source.number(),
+            SourceRoutes.parseTime("as_of", body.asOf()),
+            SourceRoutes.parseTime("newest_event_time", body.newestEventTime()),
+            ApiRequest.requireField("row_count", body.rowCount()),
+            body.byteCount(),
+            body.maxDeleteFraction(),
+            ApiRequest.requireField("files", Objects.requireNonNullElse(body.files(), List.of()))),
+        request.getAdminOptions());
+  }
+
+  private DataChangeReply sealReplace(ApiRequest request) {
+    GenerationName source = SourceRoutes.authorizeSource(request);
+    SealBody body = request.parseBody(SealBody.class);
+    long rowCount = ApiRequest.requireField("row_count", body.rowCount());
+    return runChange(
+        request,
+        new AdminRequest.SealReplace(source.name(), source.number(), request.getPathInteger("id"), rowCount),
+        body.detach());
+  }
+
+  private DataChangeReply rollBackSource(ApiRequest request) {
+    GenerationName source = SourceRoutes.authorizeSource(request);
+    RollbackBody body = request.parseBody(RollbackBody.class);
+    return runChange(request, new AdminRequest.RollBackSource(source.name(), source.number(), body.to()), body.detach());
+  }
+
+  private DataChangeReply abandonChange(ApiRequest request) {
+    GenerationName source = SourceRoutes.authorizeSource(request);
+    request.parseBody(EmptyBody.class);
+    return client.callAdmin(
+        new AdminRequest.AbandonDataChange(source.name(), source.number(), request.getPathInteger("id")),
+        request.getAdminOptions());
+  }
+
+  /** Sends {@code step} and, unless {@code detach} is set, waits until its change is SERVED. */
+  private DataChangeReply runChange(ApiRequest request, AdminRequest.DataChangeStep step, boolean detach) {
+    AdminOptions options = request.getAdminOptions();
+    DataChangeReply change = client.callAdmin(step, options).requireNotFailed();
+    if (detach || options.dryRun()) {
+      return change;
+    }
+    try {
+      return client
+          .getDataVersionClient()
+          .whenServed(change)
+          .orTimeout(WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        throw new GenlockException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "the change is still running after %s; GET /v1/sources/%s/generations/%d/data-changes/%d shows its state"
+                .formatted(Durations.format(WAIT_TIMEOUT), step.source(), step.generation(), change.changeId()));
+      }
+      throw e;
+    }
+  }
+}
