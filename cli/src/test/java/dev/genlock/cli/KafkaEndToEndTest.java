@@ -112,14 +112,9 @@ class KafkaEndToEndTest extends KafkaFixture {
   void logThatEndsBeforeTheCheckpointIsAGapAndIsReadFromItsStart() throws Exception {
     createTopic(1, Map.of());
     sendRow(0, 1, 10);
-    String partition =
-        topic
-            + "/"
-            + admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId()
-            + "/0";
     client
         .openSession(client.openWriter(topic + "_stats", 1, null), "kafka")
-        .checkpoint(Map.of(partition, 5L), null);
+        .checkpoint(Map.of(getFirstPartitionName(), 5L), null);
 
     startIngester(null);
 
@@ -243,6 +238,51 @@ class KafkaEndToEndTest extends KafkaFixture {
   }
 
   @Test
+  void laterOffsetWinsDespiteEarlierTimestampsAndRemovedRecords() throws Exception {
+    createTopic(1, Map.of());
+    sendRowAt(-5000, 1, 9);
+    sendRowAt(-4000, 2, 9);
+    sendRowAt(-5000, 1, 8);
+    sendRowAt(600_000, 3, 9);
+    sendRowAt(-60_000, 2, 7);
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(5);
+    }
+    assertThat(List.of(readValue(1), readValue(2))).containsExactly(8.0, 7.0);
+    cluster.runForJson("push", topic + "_stats@1", formatRow(2, now, 1));
+    try (KafkaIngester _ = KafkaIngester.start(client, createSettings("replay", null), meters)) {
+      waitUntil(() -> assertThat(meters.get("genlock.ingest.rows").counter().count()).isEqualTo(8));
+    }
+    assertThat(List.of(readValue(1), readValue(2))).containsExactly(8.0, 1.0);
+
+    deleteRecordsBefore(5);
+    sendRowAt(-90_000, 1, 6);
+    startIngester(null);
+
+    waitUntil(() -> assertThat(readValue(1)).isEqualTo(6.0));
+  }
+
+  @Test
+  void laterOffsetWinsOverARowThatWasSavedWithItsTimestampAsCreatedTime() throws Exception {
+    createTopic(1, Map.of());
+    sendRowAt(-1000, 1, 9);
+    sendRowAt(-60_000, 1, 8);
+    String createdTime = now.minusSeconds(1).plusNanos(999_000).toString();
+    cluster.runForJson(
+        "push",
+        topic + "_stats@1",
+        formatRow(1, now, 9).replace("}", ", \"_created_time\": \"" + createdTime + "\"}"));
+    client
+        .openSession(client.openWriter(topic + "_stats", 1, null), "kafka")
+        .checkpoint(Map.of(getFirstPartitionName(), 1L), null);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(2);
+    assertThat(readValue(1)).isEqualTo(8.0);
+  }
+
+  @Test
   void undecodableTopicStopsTheIngesterBeforeItsPositionPassesTheRecords() throws Exception {
     createTopic(1, Map.of());
     for (int key = 0; key < 200; key++) {
@@ -317,6 +357,9 @@ class KafkaEndToEndTest extends KafkaFixture {
     assertThatThrownBy(start::run).hasMessageContainingAll("fetch.min.bytes", "many");
     properties.put("auto.offset.reset", "latest");
     assertThatThrownBy(start::run).hasMessageContainingAll("auto.offset.reset", "latest");
+    properties.remove("auto.offset.reset");
+    properties.put("isolation.level", "read_uncommitted");
+    assertThatThrownBy(start::run).hasMessageContainingAll("isolation.level", "read_committed");
 
     assertThat(getSourceStatus().path("writers")).isEmpty();
   }

@@ -117,6 +117,19 @@ abstract class KafkaFixture {
     sendValue(partition, formatRow(key, now, value));
   }
 
+  /** Sends a row of event time {@code now}, whose record timestamp is {@code skewMillis} later. */
+  void sendRowAt(long skewMillis, long key, double value) throws Exception {
+    long timestampMillis = now.toEpochMilli() + skewMillis;
+    producer
+        .send(new ProducerRecord<>(topic, 0, timestampMillis, null, formatRow(key, now, value)))
+        .get();
+  }
+
+  String getFirstPartitionName() throws Exception {
+    var description = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic);
+    return topic + "/" + description.topicId() + "/0";
+  }
+
   void sendValue(int partition, String value) throws Exception {
     producer.send(new ProducerRecord<>(topic, partition, null, value)).get();
   }

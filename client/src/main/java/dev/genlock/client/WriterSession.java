@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class WriterSession implements AutoCloseable {
   private final List<AdminRequest.SkippedPositions> unreportedSkips = new ArrayList<>();
   private long rejectedRecordCount;
   private @Nullable String lastRejection;
+  private @Nullable Map<String, Long> createdTimeBases;
   private volatile boolean fenced;
 
   WriterSession(
@@ -114,6 +116,19 @@ public final class WriterSession implements AutoCloseable {
     unreportedSkips.add(new AdminRequest.SkippedPositions(partition, fromPosition, toPosition));
   }
 
+  /** Returns what the previous session last passed to {@link #setCreatedTimeBases} and saved. */
+  public Map<String, Long> getResumeCreatedTimeBases() {
+    return Objects.requireNonNullElse(opened.createdTimeBases(), Map.of());
+  }
+
+  /**
+   * Saves one number for each partition with the next checkpoint, for a writer that computes a
+   * record's created time in microseconds as that number plus the record's position.
+   */
+  public synchronized void setCreatedTimeBases(Map<String, Long> bases) {
+    createdTimeBases = Map.copyOf(bases);
+  }
+
   /** Reports an undecodable record with the next checkpoint. */
   public synchronized void recordRejected(String reason) {
     rejectedRecordCount++;
@@ -147,7 +162,8 @@ public final class WriterSession implements AutoCloseable {
             watermark,
             skips,
             rejectedRecordCount,
-            lastRejection);
+            lastRejection,
+            createdTimeBases);
     CompletableFuture<Void> checkpoint =
         CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
             .thenCompose(none -> client.callAdminAsync(request))

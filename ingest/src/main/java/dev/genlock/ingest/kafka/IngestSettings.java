@@ -28,11 +28,15 @@ public record IngestSettings(
   public static final String DEFAULT_WRITER_NAME = "kafka";
   public static final long DEFAULT_MAX_CONSECUTIVE_REJECTIONS = 100;
 
-  /** Any other value would move a position without a checkpoint, or create a mistyped topic. */
+  /**
+   * Any other value would move a position without a checkpoint, serve aborted records, or create a
+   * mistyped topic.
+   */
   private static final Map<String, String> REQUIRED_PROPERTIES =
       Map.of(
           "enable.auto.commit", "false",
           "auto.offset.reset", "none",
+          "isolation.level", "read_committed",
           "allow.auto.create.topics", "false");
 
   public IngestSettings {
@@ -58,7 +62,6 @@ public record IngestSettings(
 
   Map<String, Object> createConsumerProperties() {
     Map<String, Object> properties = new HashMap<>();
-    properties.put("isolation.level", "read_committed");
     properties.put("max.poll.records", "5000");
     properties.putAll(kafkaProperties);
     properties.putAll(REQUIRED_PROPERTIES);

@@ -76,7 +76,7 @@ private final Counter supersededRows;
     this.settings = settings;
     this.reader = reader;
     session = client.openSession(writer, settings.writerName());
-    reader.setResumePositions(session.getResumePositions());
+    reader.resumeSession(session);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
     decoder = new RecordDecoder(writer.getSource(), settings.epochUnit());
     intervalNanos =
@@ -156,7 +156,7 @@ supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
   private void sampleEndOffsets() {
     long clusterMicros = client.getClusterTimeMicros();
     try {
-      Map<String, Long> endOffsets = reader.refreshPartitions(listener);
+      Map<String, Long> endOffsets = reader.refreshPartitions(listener, clusterMicros);
       watermarks.addSample(clusterMicros, endOffsets);
       Map<String, Long> positions = reader.getPositions();
       lagOffsetCount =
@@ -177,7 +177,7 @@ supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
       LockSupport.parkNanos(intervalNanos);
     }
     while (!stopping && reader.hasValidPositions() && System.nanoTime() - deadlineNanos < 0) {
-      reader.pollRecords(POLL_TIMEOUT, listener);
+      reader.pollRecords(POLL_TIMEOUT, listener, client.getClusterTimeMicros());
       submitBlock();
     }
   }
@@ -208,6 +208,7 @@ supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
       return;
     }
     try {
+      session.setCreatedTimeBases(reader.getCreatedTimeBases());
       session.checkpoint(positions, watermark);
       savedPositions = positions;
       savedWatermark = watermark;
@@ -249,10 +250,11 @@ supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
 
   private final class RecordListener implements TopicReader.Listener {
     @Override
-    public void onRecord(ConsumerRecord<byte[], byte[]> record, long createdMicros) {
+    public void onRecord(
+        ConsumerRecord<byte[], byte[]> record, long createdMicros, long clusterMicros) {
       watermarks.observeRecord(record.timestamp());
       try {
-        decoder.appendRecord(block, record, createdMicros, client.getClusterTimeMicros());
+        decoder.appendRecord(block, record, createdMicros, clusterMicros);
         consecutiveRejectionCount = 0;
       } catch (GenlockException error) {
         rejectRecord(record, error);

@@ -3,23 +3,24 @@ package dev.genlock.ingest.kafka;
 /**
  * The position in one partition, and the created times of its records.
  *
- * <p>A created time is the record's timestamp in milliseconds, plus one microsecond for each offset
- * since the timestamp last changed. So the later of two records of one millisecond wins, and every
- * replay computes the same times, provided that it starts at {@link #getFetchOffset}.
+ * <p>A created time is a base plus one microsecond for each offset, and the base rises just enough
+ * to keep it at or after the record's timestamp. So a later offset has a later created time, and a
+ * replay computes the same times, or earlier ones if records were removed. Checkpoints hold the
+ * base, because the record that set it can be removed. See journal/kafka-ordering.md.
  */
 final class PartitionCursor {
   private static final long MICROS_PER_MILLI = 1000;
-  private static final long MAX_SEQUENCE = MICROS_PER_MILLI - 1;
 
   private final String name;
   private long nextOffset;
-  private long runTimestampMillis = Long.MIN_VALUE;
-  private long runStartOffset;
+  private long baseMicros;
+  private long endOffset;
 
   /** {@code name} identifies the partition in checkpoints. */
-  PartitionCursor(String name, long nextOffset) {
+  PartitionCursor(String name, long nextOffset, long baseMicros) {
     this.name = name;
     this.nextOffset = nextOffset;
+    this.baseMicros = baseMicros;
   }
 
   String getName() {
@@ -30,24 +31,35 @@ final class PartitionCursor {
     return nextOffset;
   }
 
-  /**
-   * Returns where a consumer starts. It reads the records before the position only for timestamps.
-   */
-  long getFetchOffset(long logStartOffset) {
-    return Math.max(logStartOffset, nextOffset - MAX_SEQUENCE);
+  long getBaseMicros() {
+    return baseMicros;
+  }
+
+  void setEndOffset(long endOffset) {
+    this.endOffset = endOffset;
   }
 
   void advanceTo(long offset) {
     nextOffset = Math.max(nextOffset, offset);
   }
 
-  /** Must be called for every fetched record, in offset order. */
-  long assignCreatedMicros(long offset, long timestampMillis) {
-    if (timestampMillis != runTimestampMillis) {
-      runTimestampMillis = timestampMillis;
-      runStartOffset = offset;
+  /**
+   * Must be called in offset order. A timestamp after {@code maxCreatedMicros} is returned as it
+   * is, so that its record is rejected, and has no effect on later records.
+   */
+  long assignCreatedMicros(long offset, long timestampMillis, long maxCreatedMicros) {
+    long timestampMicros =
+        Math.clamp(timestampMillis, 0, Long.MAX_VALUE / MICROS_PER_MILLI) * MICROS_PER_MILLI;
+    if (timestampMicros > maxCreatedMicros) {
+      return timestampMicros;
     }
-    long boundedMillis = Math.clamp(timestampMillis, 0, Long.MAX_VALUE / MICROS_PER_MILLI - 1);
-    return boundedMillis * MICROS_PER_MILLI + Math.min(MAX_SEQUENCE, offset - runStartOffset);
+    raiseBase(offset, timestampMicros, maxCreatedMicros);
+    return baseMicros + offset;
+  }
+
+  /** Gives {@code offset} at least {@code createdMicros}, if the rest of the log stays in range. */
+  void raiseBase(long offset, long createdMicros, long maxCreatedMicros) {
+    long maxBaseMicros = maxCreatedMicros - Math.max(offset, endOffset);
+    baseMicros = Math.max(baseMicros, Math.min(createdMicros - offset, maxBaseMicros));
   }
 }

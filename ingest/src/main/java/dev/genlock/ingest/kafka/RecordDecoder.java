@@ -98,8 +98,13 @@ final class RecordDecoder {
     block.append(source.id(), key, 0, key.length, encoder.getOutput(), 0, length);
   }
 
+  /** Returns the latest event time or created time that a record may have. */
+  static long computeMaxTimeMicros(long clusterMicros) {
+    return clusterMicros + TimeLimits.MAX_FUTURE_MICROS - CLOCK_MARGIN_MICROS;
+  }
+
   private static void checkTime(String name, long timeMicros, long clusterMicros) {
-    if (timeMicros > clusterMicros + TimeLimits.MAX_FUTURE_MICROS - CLOCK_MARGIN_MICROS) {
+    if (timeMicros > computeMaxTimeMicros(clusterMicros)) {
       throw invalidArgument(
           "%s: %s is too far in the future; cluster time is %s"
               .formatted(name, Timestamps.format(timeMicros), Timestamps.format(clusterMicros)));

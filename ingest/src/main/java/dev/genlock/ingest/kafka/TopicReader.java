@@ -1,6 +1,8 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.client.WriterSession;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,9 +11,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -23,6 +27,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +43,7 @@ final class TopicReader implements AutoCloseable {
 
   /** Receives each record once, in the order of its partition, and each range of lost offsets. */
   interface Listener {
-    void onRecord(ConsumerRecord<byte[], byte[]> record, long createdMicros);
+    void onRecord(ConsumerRecord<byte[], byte[]> record, long createdMicros, long clusterMicros);
 
     void onLoss(String partition, long fromOffset, long toOffset, String cause);
   }
@@ -54,6 +59,8 @@ final class TopicReader implements AutoCloseable {
   private final Set<TopicPartition> truncatedPartitions = new HashSet<>();
   private KafkaConsumer<byte[], byte[]> consumer;
   private Map<String, Long> resumePositions = Map.of();
+  private Map<String, Long> resumeBases = Map.of();
+  private long resumeWatermarkMillis;
   private @Nullable String namePrefix;
   private boolean positionsValid;
 
@@ -69,8 +76,11 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
-  void setResumePositions(Map<String, Long> positions) {
-    resumePositions = positions;
+  void resumeSession(WriterSession session) {
+    resumePositions = session.getResumePositions();
+    resumeBases = session.getResumeCreatedTimeBases();
+    resumeWatermarkMillis =
+        Objects.requireNonNullElse(session.getResumeWatermark(), Instant.EPOCH).toEpochMilli();
   }
 
   /**
@@ -79,12 +89,15 @@ final class TopicReader implements AutoCloseable {
    *
    * @return the end offset of each partition, by name
    */
-  Map<String, Long> refreshPartitions(Listener listener) {
+  Map<String, Long> refreshPartitions(Listener listener, long clusterMicros) {
     TopicDescription topic = describeTopic();
     Map<TopicPartition, LogRange> ranges = fetchLogRanges(topic);
     String prefix = topic.name() + "/" + topic.topicId() + "/";
+    Map<TopicPartition, ListOffsetsResultInfo> newestRecords =
+        namePrefix == null && lacksBase(prefix) ? fetchNewestRecords(topic) : Map.of();
     if (namePrefix != null && !namePrefix.equals(prefix)) {
       resumePositions = getPositions();
+      resumeBases = getCreatedTimeBases();
       cursors.clear();
       closeConsumer();
       consumer = createConsumer();
@@ -110,8 +123,20 @@ final class TopicReader implements AutoCloseable {
             // A partition that was added later starts at 0, so that its expired records are
             // noticed.
             long offset = resumePositions.getOrDefault(name, resumed ? 0 : range.startOffset());
-            cursors.put(partition, new PartitionCursor(name, offset));
+            cursors.put(
+                partition, new PartitionCursor(name, offset, resumeBases.getOrDefault(name, 0L)));
             positionsValid = false;
+          }
+          PartitionCursor cursor = getCursor(partition);
+          cursor.setEndOffset(range.endOffset());
+          ListOffsetsResultInfo newest = newestRecords.get(partition);
+          if (newest != null && cursor.getNextOffset() > 0) {
+            // Stored rows have created times within the millisecond of their record's timestamp.
+            long boundMillis = Math.max(newest.timestamp(), resumeWatermarkMillis);
+            cursor.raiseBase(
+                cursor.getNextOffset(),
+                TimeUnit.MILLISECONDS.toMicros(Math.min(boundMillis, Long.MAX_VALUE - 1) + 1),
+                RecordDecoder.computeMaxTimeMicros(clusterMicros));
           }
           endOffsets.put(name, range.endOffset());
         });
@@ -127,7 +152,7 @@ final class TopicReader implements AutoCloseable {
     return positionsValid;
   }
 
-  void pollRecords(Duration timeout, Listener listener) {
+  void pollRecords(Duration timeout, Listener listener, long clusterMicros) {
     ConsumerRecords<byte[], byte[]> records;
     try {
       records = consumer.poll(timeout);
@@ -141,11 +166,13 @@ final class TopicReader implements AutoCloseable {
     for (TopicPartition partition : records.partitions()) {
       PartitionCursor cursor = getCursor(partition);
       for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-        long createdMicros = cursor.assignCreatedMicros(record.offset(), record.timestamp());
-        if (record.offset() >= cursor.getNextOffset()) {
-          listener.onRecord(record, createdMicros);
-          cursor.advanceTo(record.offset() + 1);
-        }
+        long createdMicros =
+            cursor.assignCreatedMicros(
+                record.offset(),
+                record.timestamp(),
+                RecordDecoder.computeMaxTimeMicros(clusterMicros));
+        listener.onRecord(record, createdMicros, clusterMicros);
+        cursor.advanceTo(record.offset() + 1);
       }
     }
     // These also pass transaction markers, aborted records and compacted offsets.
@@ -161,6 +188,13 @@ final class TopicReader implements AutoCloseable {
     return positions;
   }
 
+  /** Returns the base of each partition's created times, by name. */
+  Map<String, Long> getCreatedTimeBases() {
+    Map<String, Long> bases = new HashMap<>();
+    cursors.values().forEach(cursor -> bases.put(cursor.getName(), cursor.getBaseMicros()));
+    return bases;
+  }
+
   @Override
   public void close() {
     closeConsumer();
@@ -170,17 +204,35 @@ final class TopicReader implements AutoCloseable {
   private void seekPartition(TopicPartition partition, LogRange range, Listener listener) {
     String name = getCursor(partition).getName();
     long offset = getCursor(partition).getNextOffset();
+    long baseMicros = getCursor(partition).getBaseMicros();
     if (truncatedPartitions.remove(partition) || offset > range.endOffset()) {
       listener.onLoss(
           name, Math.min(offset, range.endOffset()), offset, "the broker truncated its log");
       offset = range.startOffset();
+      baseMicros = 0;
     } else if (offset < range.startOffset()) {
       listener.onLoss(name, offset, range.startOffset(), "the broker deleted them");
       offset = range.startOffset();
     }
-    PartitionCursor cursor = new PartitionCursor(name, offset);
+    PartitionCursor cursor = new PartitionCursor(name, offset, baseMicros);
+    cursor.setEndOffset(range.endOffset());
     cursors.put(partition, cursor);
-    consumer.seek(partition, cursor.getFetchOffset(range.startOffset()));
+    consumer.seek(partition, offset);
+  }
+
+  /** Returns whether version 0.1, which saved no bases, wrote this topic's checkpoint. */
+  private boolean lacksBase(String prefix) {
+    return resumeBases.isEmpty()
+        && resumePositions.keySet().stream().anyMatch(name -> name.startsWith(prefix));
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> fetchNewestRecords(TopicDescription topic) {
+    try {
+      return fetchOffsets(topic, OffsetSpec.maxTimestamp());
+    } catch (UnsupportedVersionException error) {
+      // Brokers before 3.0 cannot tell. These results have no timestamp, so the watermark decides.
+      return fetchOffsets(topic, OffsetSpec.latest());
+    }
   }
 
   private TopicDescription describeTopic() {
@@ -191,12 +243,14 @@ final class TopicReader implements AutoCloseable {
   }
 
   private Map<TopicPartition, LogRange> fetchLogRanges(TopicDescription topic) {
-    Map<TopicPartition, Long> startOffsets = fetchOffsets(topic, OffsetSpec.earliest());
+    Map<TopicPartition, ListOffsetsResultInfo> startOffsets =
+        fetchOffsets(topic, OffsetSpec.earliest());
     Map<TopicPartition, LogRange> ranges = new HashMap<>();
     fetchOffsets(topic, OffsetSpec.latest())
         .forEach(
-            (partition, endOffset) -> {
-              long startOffset = Objects.requireNonNull(startOffsets.get(partition));
+            (partition, end) -> {
+              long endOffset = end.offset();
+              long startOffset = Objects.requireNonNull(startOffsets.get(partition)).offset();
               ranges.put(partition, new LogRange(startOffset, endOffset));
               PartitionCursor cursor = cursors.get(partition);
               if (cursor != null && cursor.getNextOffset() > endOffset) {
@@ -206,16 +260,14 @@ final class TopicReader implements AutoCloseable {
     return ranges;
   }
 
-  private Map<TopicPartition, Long> fetchOffsets(TopicDescription topic, OffsetSpec offset) {
+  private Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(
+      TopicDescription topic, OffsetSpec offset) {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     topic
         .partitions()
         .forEach(info -> request.put(new TopicPartition(topic.name(), info.partition()), offset));
     ListOffsetsOptions options = new ListOffsetsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
-    Map<TopicPartition, Long> offsets = new HashMap<>();
-    awaitResult(admin.listOffsets(request, options).all())
-        .forEach((partition, info) -> offsets.put(partition, info.offset()));
-    return offsets;
+    return awaitResult(admin.listOffsets(request, options).all());
   }
 
   private PartitionCursor getCursor(TopicPartition partition) {

@@ -377,6 +377,8 @@ public sealed interface AdminRequest<R> {
    * @param skipped records that were lost, which make a gap
    * @param rejectedRecordCount the undecodable records since this session was opened
    * @param lastRejection the reason for the newest of them
+   * @param createdTimeBases for a writer that derives created times from positions: the created
+   *     time of position 0 in each partition, in microseconds. Null keeps the previous ones.
    */
   record CheckpointWriter(
       String source,
@@ -387,8 +389,32 @@ public sealed interface AdminRequest<R> {
       @Nullable Instant watermark,
       List<SkippedPositions> skipped,
       long rejectedRecordCount,
-      @Nullable String lastRejection)
-      implements Change, SourceWrite {}
+      @Nullable String lastRejection,
+      @Nullable Map<String, Long> createdTimeBases)
+      implements Change, SourceWrite {
+    public CheckpointWriter(
+        String source,
+        int generation,
+        String writer,
+        long token,
+        Map<String, Long> positions,
+        @Nullable Instant watermark,
+        List<SkippedPositions> skipped,
+        long rejectedRecordCount,
+        @Nullable String lastRejection) {
+      this(
+          source,
+          generation,
+          writer,
+          token,
+          positions,
+          watermark,
+          skipped,
+          rejectedRecordCount,
+          lastRejection,
+          null);
+    }
+  }
 
   /** The positions of a partition from {@code from}, inclusive, to {@code to}, exclusive. */
   record SkippedPositions(String partition, long from, long to) {}

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the epoch that writes must name, so that their shard knows {@code token}
  * @param positions where the previous session's last checkpoint left each partition
+ * @param createdTimeBases as in that checkpoint, or null if it had none
  */
 public record WriterReply(
-    long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {}
+    long epoch,
+    long token,
+    Map<String, Long> positions,
+    @Nullable Instant watermark,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> createdTimeBases) {
+  public WriterReply(
+      long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {
+    this(epoch, token, positions, watermark, null);
+  }
+}

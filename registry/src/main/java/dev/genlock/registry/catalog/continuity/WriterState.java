@@ -33,7 +33,8 @@ public record WriterState(
       @Nullable Instant watermark,
       SortedMap<String, Long> positions,
       long rejectedRecordCount,
-      @Nullable String lastRejection) {}
+      @Nullable String lastRejection,
+      @Nullable SortedMap<String, Long> createdTimeBases) {}
 
   public SortedMap<String, Long> getPositions() {
     return checkpoint == null ? new TreeMap<>() : checkpoint.positions();
@@ -63,7 +64,10 @@ public record WriterState(
     long earlierCount = earlierRejectedCount;
     long sessionCount = request.rejectedRecordCount();
     String lastRejection = request.lastRejection();
+    SortedMap<String, Long> bases =
+        request.createdTimeBases() == null ? null : new TreeMap<>(request.createdTimeBases());
     if (checkpoint != null) {
+      bases = bases == null ? checkpoint.createdTimeBases() : bases;
       provenMicros = Math.max(provenMicros, checkpoint.provenMicros());
       lastRejection = lastRejection == null ? checkpoint.lastRejection() : lastRejection;
       if (checkpoint.token() == token) {
@@ -74,7 +78,14 @@ public record WriterState(
     }
     Checkpoint next =
         new Checkpoint(
-            token, nowMicros, provenMicros, watermark, positions, sessionCount, lastRejection);
+            token,
+            nowMicros,
+            provenMicros,
+            watermark,
+            positions,
+            sessionCount,
+            lastRejection,
+            bases);
     return new WriterState(name, token, open, openedMicros, next, earlierCount);
   }
 }

@@ -49,7 +49,8 @@ public final class WriterManager {
         editor.getEpoch(),
         token,
         writer.getPositions(),
-        checkpoint == null ? null : checkpoint.watermark());
+        checkpoint == null ? null : checkpoint.watermark(),
+        checkpoint == null ? null : checkpoint.createdTimeBases());
   }
 
   public static void checkpointWriter(CatalogEditor editor, AdminRequest.CheckpointWriter request) {
@@ -163,6 +164,10 @@ public final class WriterManager {
       throw limitExceeded(
           "writer %s has %d partitions; the limit is %d"
               .formatted(writer.name(), partitions.size(), MAX_PARTITION_COUNT));
+    }
+    if (request.createdTimeBases() != null
+        && !partitions.containsAll(request.createdTimeBases().keySet())) {
+      throw invalidArgument("created_time_bases names a partition that has no position");
     }
     if (request.rejectedRecordCount() < 0) {
       throw invalidArgument(

@@ -1,0 +1,50 @@
+package dev.genlock.ingest.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PartitionCursorTest {
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+  private static final long MAX_CREATED_MICROS = (NOW_MILLIS + 299_000) * 1000;
+
+  @Test
+  void createdTimesRiseWithTheOffsetAndNoReplayComputesALaterOne() {
+    Random random = new Random(20270108);
+    PartitionCursor original = new PartitionCursor("p", 0, 0);
+    PartitionCursor compactedReplay = new PartitionCursor("p", 0, 0);
+    long previousMicros = -1;
+    for (long offset = 0; offset < 100_000; offset += 1 + random.nextInt(3)) {
+      if (random.nextInt(100) == 0) {
+        original = new PartitionCursor("p", offset, original.getBaseMicros());
+      }
+      long timestampMillis =
+          random.nextInt(50) == 0 ? -1 : NOW_MILLIS + offset / 5000 - random.nextInt(5);
+      long createdMicros =
+          original.assignCreatedMicros(offset, timestampMillis, MAX_CREATED_MICROS);
+      assertThat(createdMicros)
+          .isGreaterThan(previousMicros)
+          .isGreaterThanOrEqualTo(timestampMillis * 1000);
+      if (random.nextBoolean()) {
+        assertThat(compactedReplay.assignCreatedMicros(offset, timestampMillis, MAX_CREATED_MICROS))
+            .isLessThanOrEqualTo(createdMicros);
+      }
+      previousMicros = createdMicros;
+    }
+  }
+
+  @Test
+  void futureTimestampsPushNoOtherRecordPastTheLimit() {
+    PartitionCursor cursor = new PartitionCursor("p", 0, 0);
+    cursor.setEndOffset(50_000_000);
+
+    assertThat(cursor.assignCreatedMicros(0, Long.MAX_VALUE, MAX_CREATED_MICROS))
+        .isGreaterThan(MAX_CREATED_MICROS);
+    assertThat(cursor.assignCreatedMicros(1, NOW_MILLIS, MAX_CREATED_MICROS))
+        .isEqualTo(NOW_MILLIS * 1000);
+    long skewedMicros = cursor.assignCreatedMicros(2, NOW_MILLIS + 298_000, MAX_CREATED_MICROS);
+    assertThat(cursor.assignCreatedMicros(49_999_999, NOW_MILLIS, MAX_CREATED_MICROS))
+        .isBetween(skewedMicros + 1, MAX_CREATED_MICROS);
+  }
+}
