@@ -45,7 +45,7 @@ public final class RowBlockReader {
     keyOffset = position + RowBlockWriter.ENTRY_HEADER_SIZE;
     if (keyLength > KeyCodec.MAX_KEY_SIZE
         || rowLength < 0
-        || rowLength > RowLayout.MAX_ROW_SIZE
+        || rowLength > RowLayout.MAX_ROW_SIZE + RowTrailer.SIZE
         || keyLength + rowLength > end - keyOffset) {
       throw createError("keyLength " + keyLength + " and rowLength " + rowLength);
     }
@@ -75,6 +75,15 @@ public final class RowBlockReader {
 
   public int getRowLength() {
     return rowLength;
+  }
+
+  /** Returns the offset at which the next entry starts. */
+  public int getEndOffset() {
+    return position;
+  }
+
+  public long computeKeyHash() {
+    return KeyHash.compute(block, keyOffset, keyLength);
   }
 
   private GenlockException createError(String defect) {

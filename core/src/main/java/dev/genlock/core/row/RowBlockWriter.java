@@ -37,7 +37,7 @@ public final class RowBlockWriter {
       int rowLength) {
     long end = (long) size + ENTRY_HEADER_SIZE + keyLength + rowLength;
     if (keyLength > KeyCodec.MAX_KEY_SIZE
-        || rowLength > RowLayout.MAX_ROW_SIZE
+        || rowLength > RowLayout.MAX_ROW_SIZE + RowTrailer.SIZE
         || end > MAX_BLOCK_SIZE) {
       throw GenlockException.limitExceeded(
           "keyLength %d, rowLength %d or block size %d exceeds its limit"
@@ -54,6 +54,28 @@ public final class RowBlockWriter {
     System.arraycopy(row, rowOffset, buffer, size + ENTRY_HEADER_SIZE + keyLength, rowLength);
     size = (int) end;
     rowCount++;
+  }
+
+  /** Appends the key and row at the position of {@code row}. */
+  public void append(int tableId, RowBlockReader row) {
+    append(tableId, row, row.getBuffer(), row.getRowOffset(), row.getRowLength());
+  }
+
+  /** Appends the key at the position of {@code key}, with another row. */
+  public void append(int tableId, RowBlockReader key, byte[] row, int rowOffset, int rowLength) {
+    append(
+        tableId,
+        key.getBuffer(),
+        key.getKeyOffset(),
+        key.getKeyLength(),
+        row,
+        rowOffset,
+        rowLength);
+  }
+
+  /** Returns a reader of the block, which is valid until the block changes. */
+  public RowBlockReader createReader() {
+    return new RowBlockReader(buffer, 0, size);
   }
 
   /** Returns the size of the block in bytes. */

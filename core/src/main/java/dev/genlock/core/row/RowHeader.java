@@ -6,7 +6,7 @@ package dev.genlock.core.row;
  * <pre>
  * offset 0   int   tag: the first 4 bytes of the generation's fingerprint
  * offset 4   long  event time, in microseconds
- * offset 12  byte  flags: 1 = tombstone, 2 = source row; a later format sets another bit
+ * offset 12  byte  flags: 1 = tombstone, 2 = source row, 4 = ends with a {@link RowTrailer}
  * offset 13  long  created time, in microseconds; source rows only
  * </pre>
  */
@@ -19,6 +19,7 @@ public final class RowHeader {
   public static final int SOURCE_HEADER_SIZE = 21;
   public static final int TOMBSTONE_FLAG = 1;
   public static final int SOURCE_FLAG = 2;
+  public static final int TRAILER_FLAG = 4;
 
   private RowHeader() {}
 

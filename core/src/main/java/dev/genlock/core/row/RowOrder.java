@@ -5,6 +5,9 @@ import java.util.Arrays;
 /**
  * The total order of one key's source rows: event time, created time, then unsigned bytes. The
  * greatest row wins, so writes commute. With equal times a tombstone is the greatest.
+ *
+ * <p>A correction takes the position of the row that it replaced, just above it: see {@link
+ * RowTrailer}.
  */
 public final class RowOrder {
   private RowOrder() {}
@@ -14,7 +17,17 @@ public final class RowOrder {
       byte[] a, int aOffset, int aLength, byte[] b, int bOffset, int bLength) {
     int order =
         Long.compare(
-            RowHeader.getEventTimeMicros(a, aOffset), RowHeader.getEventTimeMicros(b, bOffset));
+            RowTrailer.getOrderMicros(a, aOffset, aLength),
+            RowTrailer.getOrderMicros(b, bOffset, bLength));
+    if (order == 0) {
+      order =
+          Long.compare(getBarrierEpoch(a, aOffset, aLength), getBarrierEpoch(b, bOffset, bLength));
+    }
+    if (order == 0) {
+      order =
+          Long.compare(
+              RowHeader.getEventTimeMicros(a, aOffset), RowHeader.getEventTimeMicros(b, bOffset));
+    }
     if (order == 0) {
       order =
           Long.compare(
@@ -22,8 +35,28 @@ public final class RowOrder {
               RowHeader.getCreatedTimeMicros(b, bOffset));
     }
     if (order == 0) {
-      order = Arrays.compareUnsigned(a, aOffset, aOffset + aLength, b, bOffset, bOffset + bLength);
+      order = Boolean.compare(RowHeader.isTombstone(a, aOffset), RowHeader.isTombstone(b, bOffset));
+    }
+    if (order == 0) {
+      // Equal values have equal lengths, so a trailer decides only between equal values.
+      int valueOffset = RowHeader.FLAGS_OFFSET + 1;
+      order =
+          Arrays.compareUnsigned(
+              a,
+              aOffset + valueOffset,
+              aOffset + aLength,
+              b,
+              bOffset + valueOffset,
+              bOffset + bLength);
     }
     return order;
+  }
+
+  /** Returns the epoch of the correction that gives the row its position, or 0. */
+  private static long getBarrierEpoch(byte[] row, int offset, int length) {
+    return RowTrailer.getBarrierMicros(row, offset, length)
+            >= RowHeader.getEventTimeMicros(row, offset)
+        ? RowTrailer.getEpoch(row, offset, length)
+        : 0;
   }
 }

@@ -4,8 +4,8 @@ import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.harness.simulation.machine.Scheduler;
 import dev.genlock.harness.simulation.machine.SimulatedHost;
 import dev.genlock.harness.simulation.machine.WriteFault;
-import org.jspecify.annotations.Nullable;
 import dev.genlock.protocol.control.NodeCapabilities;
+import org.jspecify.annotations.Nullable;
 
 /** A node of the simulated cluster, which can be stopped and started again. */
 interface Server {

@@ -10,7 +10,9 @@ import dev.genlock.harness.simulation.machine.WriteFault;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.materialization.TransformCompiler;
+import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.state.BatchLimits;
@@ -33,6 +35,7 @@ final class SimulatedStoreServer implements Server {
   private static final int ZONE_COUNT = 3;
   private static final long MEMORY_LIMIT_BYTES = 1L << 32;
   private static final long MAX_COMPILE_NANOS = 100_000_000;
+  private static final long MAX_WORKER_NANOS = 20_000_000;
   private static final long RESTART_DELAY_NANOS = 100_000_000;
 
   /** Compiled transforms are immutable, so all simulations share them. */
@@ -103,10 +106,28 @@ final class SimulatedStoreServer implements Server {
         (view, onCompiled) ->
             loop.schedule(
                 loop.getRandom().nextLong(MAX_COMPILE_NANOS),
-                () -> onCompiled.accept(TRANSFORMS.computeIfAbsent(view, ViewTransform::compile)));
+                () ->
+                    onCompiled.accept(
+                        TRANSFORMS.computeIfAbsent(view, ViewTransform::compile), null));
+    WorkerPool workers =
+        (task, onDone) ->
+            loop.schedule(
+                loop.getRandom().nextLong(MAX_WORKER_NANOS),
+                () -> {
+                  task.run();
+                  onDone.run();
+                });
     StoreNode.Host environment =
         new StoreNode.Host(
-            loop, sockets, disk.open(loop), memory, compiler, meters, this::restartRejected);
+            loop,
+            sockets,
+            disk.open(loop),
+            memory,
+            HeapArchive::new,
+            compiler,
+            workers,
+            meters,
+            this::restartRejected);
     loop.execute(
         () -> {
           StoreNode node = new StoreNode(settings, environment);

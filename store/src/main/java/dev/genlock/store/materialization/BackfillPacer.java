@@ -1,8 +1,8 @@
 package dev.genlock.store.materialization;
 
 /**
- * Limits the share of a node's protocol loop that computes backfill rows. Applying them takes each
- * replica about half as long again, and is limited through this share.
+ * Limits the share of a node's protocol loop that computes one kind of background rows. Applying
+ * them takes each replica about half as long again, and is limited through this share.
  *
  * <p>Credit accumulates while entries commit, so the rate does not depend on the commit latency.
  * The share starts low and grows while backfills continue: a small backfill then barely disturbs
@@ -10,8 +10,6 @@ package dev.genlock.store.materialization;
  * so backfills slow down on a busy machine. See journal/rollout-cost.md.
  */
 final class BackfillPacer {
-  private static final double INITIAL_SHARE = 1 / 32.0;
-  private static final double MAX_SHARE = 1 / 5.0;
   private static final long RAMP_NANOS = 10_000_000_000L;
 
   /** Longer than the stall of a failover, which must not restart the ramp. */
@@ -23,11 +21,20 @@ final class BackfillPacer {
   /** The time of a page may include a pause of the process. */
   private static final long MAX_CHARGE_NANOS = 4_000_000;
 
+  private final double initialShare;
+  private final double maxShare;
   private long rampStartNanos;
   private long refillNanos;
   private long creditNanos;
 
+  /** Creates a pacer for backfills or sweeps, for which nobody is waiting with bad data. */
   BackfillPacer(long nowNanos) {
+    this(nowNanos, 1 / 32.0, 1 / 5.0);
+  }
+
+  BackfillPacer(long nowNanos, double initialShare, double maxShare) {
+    this.initialShare = initialShare;
+    this.maxShare = maxShare;
     rampStartNanos = nowNanos;
     refillNanos = nowNanos;
   }
@@ -39,7 +46,7 @@ final class BackfillPacer {
       creditNanos = 0;
     } else {
       double rampFraction = Math.min(1, (double) (nowNanos - rampStartNanos) / RAMP_NANOS);
-      double share = INITIAL_SHARE + rampFraction * (MAX_SHARE - INITIAL_SHARE);
+      double share = initialShare + rampFraction * (maxShare - initialShare);
       creditNanos =
           Math.min(MAX_CREDIT_NANOS, creditNanos + (long) (share * (nowNanos - refillNanos)));
     }

@@ -1,48 +1,53 @@
 package dev.genlock.store.materialization;
 
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
-import dev.genlock.core.row.RowOrder;
-import dev.genlock.core.row.RowProjector;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableCommand;
-import dev.genlock.store.table.RowPrefetcher;
+import dev.genlock.store.state.TableIds;
 import dev.genlock.store.table.RowTable;
-import dev.genlock.transform.TransformEvaluator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Computes the rows of one log entry. The shard has no uncommitted entry, so its tables hold the
+ * Collects the content of one log entry. The shard has no uncommitted entry, so its tables hold the
  * current source rows, apart from those that this entry writes.
+ *
+ * <p>Rows of one table take effect in the order of their addition, except that the backfill rows of
+ * a served view come first. Callers therefore add backfill rows before any others.
  */
 final class EntryBuilder {
-  private final GenerationIndex generations;
-  private final RowBlockWriter backfillRows = new RowBlockWriter();
-  private final RowBlockWriter viewRows = new RowBlockWriter();
-  private final RowBlockWriter sourceRows = new RowBlockWriter();
-  private final RowBlockWriter scannedRows = new RowBlockWriter();
+  private static final int MAX_RETAINED_BLOCK_BYTES = 2 << 20;
+
   private final List<TableCommand> commands = new ArrayList<>();
   private final BitSet advancedSourceIds = new BitSet();
   private final WrittenRows writtenRows = new WrittenRows();
+  private RowBlockWriter backfillRows = new RowBlockWriter();
+  private RowBlockWriter viewRows = new RowBlockWriter();
+  private RowBlockWriter sourceRows = new RowBlockWriter();
   private byte[] storedRow = new byte[256];
 
-  private final RowPrefetcher prefetcher = new RowPrefetcher();
+  /** The result of {@link #findCurrentRow}. */
+  byte[] currentRow = storedRow;
 
-  EntryBuilder(GenerationIndex generations) {
-    this.generations = generations;
+  int currentOffset;
+  int currentLength;
+
+  /** Returns {@code block} emptied, or a new one if a large row has made it grow. */
+  static RowBlockWriter clearBlock(RowBlockWriter block) {
+    block.clear();
+    return block.getBuffer().length > MAX_RETAINED_BLOCK_BYTES ? new RowBlockWriter() : block;
   }
 
   void begin() {
-    backfillRows.clear();
-    viewRows.clear();
-    sourceRows.clear();
+    backfillRows = clearBlock(backfillRows);
+    viewRows = clearBlock(viewRows);
+    sourceRows = clearBlock(sourceRows);
     commands.clear();
     advancedSourceIds.clear();
     writtenRows.clear();
@@ -53,107 +58,87 @@ final class EntryBuilder {
     return new LogEntry.Content(timeMicros, commands, backfillRows, viewRows, sourceRows);
   }
 
+  int getRowBytes() {
+    return backfillRows.size() + viewRows.size() + sourceRows.size();
+  }
+
   void addCommand(TableCommand command) {
     commands.add(command);
   }
 
-  /** Adds the validated source rows that are newer than the current ones. */
-  void addWrite(ShardState state, byte[] block, boolean provesProgress) {
-    prefetchRows(state, block);
-    for (RowBlockReader rows = new RowBlockReader(block); rows.next(); ) {
-      GenerationIndex.Source source = generations.findSource(rows.getTableId());
-      if (source == null) {
-        // The source was retired after the write arrived, and its rows are being dropped.
-        continue;
-      }
-      addSourceRow(
-          state, source, rows, block, rows.getRowOffset(), rows.getRowLength(), provesProgress);
-      for (GenerationIndex.Projection projection : source.projections()) {
-        GenerationIndex.Source older = generations.findSource(projection.sourceId());
-        if (older != null) {
-          RowProjector projector = projection.projector();
-          int length = projector.apply(block, rows.getRowOffset(), rows.getRowLength());
-          addSourceRow(state, older, rows, projector.getOutput(), 0, length, provesProgress);
-        }
-      }
+  void addProgress(IndexedSource source) {
+    if (!advancedSourceIds.get(source.getId())) {
+      advancedSourceIds.set(source.getId());
+      commands.add(
+          new TableCommand(TableCommand.Kind.PROGRESS, source.getId(), source.maxLagMicros()));
     }
   }
 
-  /** Adds the view's missing rows for one page of its source, and returns the next cursor. */
-  long addBackfill(ShardTable.Source source, ShardTable.View view, long cursor, int maxBytes) {
-    scannedRows.clear();
-    long nextCursor = source.getRows().scan(cursor, maxBytes, source.getId(), scannedRows);
-    byte[] block = scannedRows.getBuffer();
-    TransformEvaluator evaluator = getEvaluator(view);
-    for (RowBlockReader rows = new RowBlockReader(block, 0, scannedRows.size()); rows.next(); ) {
-      prefetcher.addKey(view.getRows(), computeKeyHash(rows));
-    }
-    prefetcher.flush();
-    for (RowBlockReader rows = new RowBlockReader(block, 0, scannedRows.size()); rows.next(); ) {
-      if (!view.getRows()
-          .contains(computeKeyHash(rows), block, rows.getKeyOffset(), rows.getKeyLength())) {
-        int length = evaluator.apply(block, rows.getRowOffset(), rows.getRowLength());
-        appendRow(backfillRows, view.getId(), rows, evaluator.getOutput(), 0, length);
-      }
-    }
-    return nextCursor;
-  }
-
-  private void prefetchRows(ShardState state, byte[] block) {
-    for (RowBlockReader rows = new RowBlockReader(block); rows.next(); ) {
-      ShardTable table = state.findTable(rows.getTableId());
-      if (table != null) {
-        prefetcher.addKey(table.getRows(), computeKeyHash(rows));
-      }
-    }
-    prefetcher.flush();
-  }
-
-  /** {@code key} is positioned on the row's key. */
-  private void addSourceRow(
-      ShardState state,
-      GenerationIndex.Source source,
-      RowBlockReader key,
-      byte[] row,
-      int offset,
-      int length,
-      boolean provesProgress) {
-    int sourceId = source.generation().id();
-    long keyHash = computeKeyHash(key);
-    ShardTable.Source table = (ShardTable.Source) state.findTable(sourceId);
-    int slot = writtenRows.findSlot(sourceId, keyHash, key, sourceRows.getBuffer());
-    byte[] current = sourceRows.getBuffer();
-    int currentOffset = writtenRows.getRowOffset(slot);
-    int currentLength = writtenRows.getRowLength(slot);
-    if (currentLength < 0 && table != null) {
-      currentLength = copyStoredRow(table.getRows(), keyHash, key);
-      current = storedRow;
+  /** Looks up the key's row in a served or staged source table, and returns whether it has one. */
+  boolean findCurrentRow(ShardState state, int tableId, long keyHash, RowBlockReader key) {
+    currentRow = sourceRows.getBuffer();
+    int slot = writtenRows.findSlot(tableId, keyHash, key, currentRow);
+    currentOffset = writtenRows.getRowOffset(slot);
+    currentLength = writtenRows.getRowLength(slot);
+    RowTable rows = currentLength < 0 ? state.findRows(tableId) : null;
+    if (rows != null) {
+      currentLength = copyStoredRow(rows, keyHash, key);
+      currentRow = storedRow;
       currentOffset = 0;
     }
-    if (currentLength >= 0
-        && RowOrder.compare(row, offset, length, current, currentOffset, currentLength) <= 0) {
+    return currentLength > 0;
+  }
+
+  /** Adds a row of a served or staged source table. An empty one removes the key. */
+  void addSourceRow(
+      int tableId, long keyHash, RowBlockReader key, byte[] row, int offset, int length) {
+    int slot = writtenRows.findSlot(tableId, keyHash, key, sourceRows.getBuffer());
+    sourceRows.append(tableId, key, row, offset, length);
+    writtenRows.put(slot, tableId, keyHash, key.getKeyLength(), sourceRows.size() - length, length);
+  }
+
+  void addArchivedRow(int versionId, RowBlockReader key, byte[] row, int offset, int length) {
+    sourceRows.append(TableIds.toArchive(versionId), key, row, offset, length);
+  }
+
+  /** Adds the row at the reader's position to a view, as the effect of a write. */
+  void addViewRow(int viewId, boolean isStaged, RowBlockReader row) {
+    addViewRow(viewId, isStaged, row, row.getRowLength());
+  }
+
+  void addBackfillRow(int tableId, RowBlockReader row) {
+    backfillRows.append(tableId, row);
+  }
+
+  /**
+   * Removes the row at the reader's position from a source table or archive, and from its views.
+   */
+  void removeRow(ShardState state, int tableId, RowBlockReader row) {
+    int baseId = TableIds.getBaseId(tableId);
+    if (TableIds.isArchive(tableId)) {
+      sourceRows.append(
+          TableIds.toArchiveRemoval(baseId),
+          row,
+          row.getBuffer(),
+          row.getRowOffset(),
+          RowHeader.SOURCE_HEADER_SIZE);
       return;
     }
-    if (provesProgress
-        && !RowHeader.isTombstone(row, offset)
-        && !advancedSourceIds.get(sourceId)
-        && (currentLength < 0
-            || RowHeader.getEventTimeMicros(row, offset)
-                > RowHeader.getEventTimeMicros(current, currentOffset))) {
-      advancedSourceIds.set(sourceId);
-      commands.add(
-          new TableCommand(TableCommand.Kind.PROGRESS, sourceId, 0, source.maxLagMicros()));
+    addSourceRow(tableId, row.computeKeyHash(), row, row.getBuffer(), 0, 0);
+    ShardTable.Source source = (ShardTable.Source) Objects.requireNonNull(state.findTable(baseId));
+    for (ShardTable.View view : source.getViews()) {
+      addViewRow(view.getId(), TableIds.isStaged(tableId), row, 0);
     }
-    appendRow(sourceRows, sourceId, key, row, offset, length);
-    writtenRows.put(
-        slot, sourceId, keyHash, key.getKeyLength(), sourceRows.size() - length, length);
-    if (table != null) {
-      for (ShardTable.View view : table.getViews()) {
-        TransformEvaluator evaluator = getEvaluator(view);
-        int viewLength = evaluator.apply(row, offset, length);
-        appendRow(viewRows, view.getId(), key, evaluator.getOutput(), 0, viewLength);
-      }
-    }
+  }
+
+  private void addViewRow(int viewId, boolean isStaged, RowBlockReader row, int length) {
+    RowBlockWriter block = isStaged ? backfillRows : viewRows;
+    block.append(
+        isStaged ? TableIds.toStaged(viewId) : viewId,
+        row,
+        row.getBuffer(),
+        row.getRowOffset(),
+        length);
   }
 
   private int copyStoredRow(RowTable rows, long keyHash, RowBlockReader key) {
@@ -165,20 +150,5 @@ final class EntryBuilder {
     }
     storedRow = new byte[2 * length];
     return copyStoredRow(rows, keyHash, key);
-  }
-
-  private TransformEvaluator getEvaluator(ShardTable.View view) {
-    return Objects.requireNonNull(
-        Objects.requireNonNull(generations.findView(view.getId())).evaluator);
-  }
-
-  private static long computeKeyHash(RowBlockReader rows) {
-    return KeyHash.compute(rows.getBuffer(), rows.getKeyOffset(), rows.getKeyLength());
-  }
-
-  private static void appendRow(
-      RowBlockWriter block, int tableId, RowBlockReader key, byte[] row, int offset, int length) {
-    block.append(
-        tableId, key.getBuffer(), key.getKeyOffset(), key.getKeyLength(), row, offset, length);
   }
 }

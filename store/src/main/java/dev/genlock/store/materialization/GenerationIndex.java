@@ -1,22 +1,22 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewEntry;
 import dev.genlock.core.image.ViewGeneration;
-import dev.genlock.core.row.KeyCodec;
-import dev.genlock.core.row.RowLayout;
-import dev.genlock.core.row.RowProjector;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.transform.TransformEvaluator;
+import dev.genlock.store.state.TableIds;
+import dev.genlock.transform.ViewTransform;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -33,32 +33,24 @@ final class GenerationIndex {
   private final EventLoop loop;
   private final TransformCompiler compiler;
   private final Runnable onChanged;
-  private final IntObjectMap<Source> sources = new IntObjectHashMap<>();
+  private final IntObjectMap<IndexedSource> sources = new IntObjectHashMap<>();
+  private final IntObjectMap<IndexedSource> sourcesByVersionId = new IntObjectHashMap<>();
+  private final IntObjectMap<TransformPlan> plans = new IntObjectHashMap<>();
+  private final IntObjectMap<TransformPlan> copyPlans = new IntObjectHashMap<>();
+  private final IntObjectMap<List<TransformPlan.View>> compiledViews = new IntObjectHashMap<>();
   private final TreeMap<Integer, View> views = new TreeMap<>();
 
-  /** Repeats {@link #views} for the lookup of each written row. */
-  private final IntObjectMap<View> viewsById = new IntObjectHashMap<>();
-
   private final ArrayDeque<Integer> unfencedViewIds = new ArrayDeque<>();
+  private List<View> uncompilableViews = List.of();
   private boolean unknownViewsAreFenced;
   private long wholeImageCount;
   private int compilingCount;
 
-  /** A source generation and the older ones that its writes feed. */
-  record Source(
-      SourceGeneration generation,
-      KeyCodec keyCodec,
-      RowLayout layout,
-      long maxLagMicros,
-      List<Projection> projections) {}
-
-  /** Converts rows to an older source generation. */
-  record Projection(int sourceId, RowProjector projector) {}
-
   /** A view generation that is maintained, or whose fence time is running. */
   static final class View {
     ViewGeneration generation;
-    @Nullable TransformEvaluator evaluator;
+    @Nullable ViewTransform transform;
+    @Nullable GenlockException compilationFailure;
     boolean stopping;
 
     View(ViewGeneration generation) {
@@ -73,16 +65,52 @@ final class GenerationIndex {
     this.onChanged = onChanged;
   }
 
-  @Nullable Source findSource(int sourceId) {
+  @Nullable IndexedSource findSource(int sourceId) {
     return sources.get(sourceId);
   }
 
+  /** Returns the source generation that has the data version with this table id. */
+  @Nullable IndexedSource findSourceOfVersion(int versionId) {
+    return sourcesByVersionId.get(versionId);
+  }
+
+  Collection<IndexedSource> getSources() {
+    return sources.values();
+  }
+
+  /** Returns what a write to the source computes, or null if it is retired. */
+  @Nullable TransformPlan findPlan(int sourceId) {
+    TransformPlan plan = plans.get(sourceId);
+    return plan != null ? plan : createPlan(sourceId);
+  }
+
+  @Nullable TransformPlan findPlanWithoutProjections(int sourceId) {
+    IndexedSource source = sources.get(sourceId);
+    return source == null ? null : findCopyPlan(source.served().tableId());
+  }
+
+  /** Returns what a copy of a data version's rows computes, or null if the version has ended. */
+  @Nullable TransformPlan findCopyPlan(int versionId) {
+    TransformPlan plan = copyPlans.get(versionId);
+    IndexedSource source = plan == null ? sourcesByVersionId.get(versionId) : null;
+    if (source != null) {
+      boolean hasViews = !TableIds.isArchive(source.getTableId(versionId));
+      plan = Objects.requireNonNull(findPlan(source.getId())).selectViews(_ -> hasViews);
+      copyPlans.put(versionId, plan);
+    }
+    return plan;
+  }
+
   @Nullable View findView(int viewId) {
-    return viewsById.get(viewId);
+    return views.get(viewId);
   }
 
   Collection<View> getViews() {
     return views.values();
+  }
+
+  List<View> getUncompilableViews() {
+    return uncompilableViews;
   }
 
   boolean isCompiling() {
@@ -109,7 +137,7 @@ final class GenerationIndex {
     sourceIds.forEach(sourceId -> updateSource(image, sourceId));
     viewIds.forEach(viewId -> updateView(viewId, image.views().get(viewId)));
     if (!sourceIds.isEmpty() || !viewIds.isEmpty()) {
-      onChanged.run();
+      handleChange();
     }
   }
 
@@ -120,32 +148,68 @@ final class GenerationIndex {
         LeaseTimes.FENCE_NANOS,
         () -> {
           unknownViewsAreFenced = count == wholeImageCount;
-          onChanged.run();
+          handleChange();
         });
   }
 
-  private void updateSource(ClusterImage image, int sourceId) {
-    SourceGeneration source = image.sources().get(sourceId);
+  private void handleChange() {
+    uncompilableViews =
+        views.values().stream().filter(view -> view.compilationFailure != null).toList();
+    plans.clear();
+    copyPlans.clear();
+    compiledViews.clear();
+    onChanged.run();
+  }
+
+  private @Nullable TransformPlan createPlan(int sourceId) {
+    IndexedSource source = sources.get(sourceId);
     if (source == null) {
-      sources.remove(sourceId);
-      return;
+      return null;
     }
-    List<Projection> projections = new ArrayList<>();
-    for (int olderId : source.projectionIds()) {
-      SourceGeneration older = image.sources().get(olderId);
-      if (older != null) {
-        projections.add(
-            new Projection(olderId, new RowProjector(source.definition(), older.definition())));
+    if (compiledViews.isEmpty()) {
+      for (View view : views.values()) {
+        if (view.transform != null) {
+          compiledViews
+              .computeIfAbsent(view.generation.sourceId(), _ -> new ArrayList<>())
+              .add(TransformPlan.View.create(view.generation, view.transform));
+        }
       }
     }
-    sources.put(
-        sourceId,
-        new Source(
-            source,
-            KeyCodec.of(source.definition().entities()),
-            RowLayout.of(source.definition()),
-            source.getMaxLagMicros(),
-            projections));
+    List<TransformPlan.Target> targets = new ArrayList<>(List.of(createTarget(source)));
+    for (int olderId : source.generation().projectionIds()) {
+      IndexedSource older = sources.get(olderId);
+      if (older != null) {
+        targets.add(createTarget(older));
+      }
+    }
+    TransformPlan plan = new TransformPlan(targets);
+    plans.put(sourceId, plan);
+    return plan;
+  }
+
+  private TransformPlan.Target createTarget(IndexedSource source) {
+    return new TransformPlan.Target(
+        source.getId(),
+        source.generation().definition(),
+        compiledViews.getOrDefault(source.getId(), List.of()));
+  }
+
+  private void updateSource(ClusterImage image, int sourceId) {
+    IndexedSource previous = sources.remove(sourceId);
+    if (previous != null) {
+      previous
+          .generation()
+          .dataVersions()
+          .forEach(version -> sourcesByVersionId.remove(version.tableId()));
+    }
+    SourceGeneration generation = image.sources().get(sourceId);
+    if (generation != null) {
+      IndexedSource source = IndexedSource.create(generation);
+      sources.put(sourceId, source);
+      generation
+          .dataVersions()
+          .forEach(version -> sourcesByVersionId.put(version.tableId(), source));
+    }
   }
 
   private void updateView(int viewId, @Nullable ViewGeneration generation) {
@@ -165,7 +229,7 @@ final class GenerationIndex {
           LeaseTimes.FENCE_NANOS,
           () -> {
             unfencedViewIds.remove(Integer.valueOf(viewId));
-            onChanged.run();
+            handleChange();
           });
     } else if (!known.stopping
         || generation == null
@@ -175,10 +239,8 @@ final class GenerationIndex {
       loop.schedule(
           LeaseTimes.FENCE_NANOS,
           () -> {
-            if (views.remove(viewId, stopped)) {
-              viewsById.remove(viewId);
-            }
-            onChanged.run();
+            views.remove(viewId, stopped);
+            handleChange();
           });
     }
   }
@@ -186,19 +248,20 @@ final class GenerationIndex {
   private View addView(ViewGeneration generation, @Nullable View replaced) {
     View view = new View(generation);
     views.put(generation.id(), view);
-    viewsById.put(generation.id(), view);
     if (replaced != null) {
-      view.evaluator = replaced.evaluator;
+      view.transform = replaced.transform;
+      view.compilationFailure = replaced.compilationFailure;
     } else {
       compilingCount++;
       compiler.compile(
           generation.definition(),
-          transform -> {
+          (transform, failure) -> {
             compilingCount--;
             View current = views.get(generation.id());
             if (current != null) {
-              current.evaluator = transform.createEvaluator();
-              onChanged.run();
+              current.transform = transform;
+              current.compilationFailure = failure;
+              handleChange();
             }
           });
     }

@@ -18,13 +18,13 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.BatchLimits;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +36,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Materializer {
 
-  private static final long MAX_WAITING_BYTES_PER_SHARD = 4 << 20;
-  private static final long MAX_WAITING_BYTES = 64 << 20;
+  private static final long MAX_WAITING_BYTES_PER_QUEUE = 4 << 20;
+
+  /** Sources with costly expressions may fill half of this. */
+  private static final long MAX_WAITING_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
 
   /** Bounds the completed backfills that all nodes together report to 50,000 a second. */
@@ -48,10 +52,9 @@ public final class Materializer {
   private final ReplicaSet replicas;
   private final BatchLimits limits;
   private final EntryBudget entryBudget;
-  private final BooleanSupplier hasFreeMemory;
   private final GenerationIndex generations;
-  private final EntryBuilder builder;
-  private final BackfillPacer backfillPacer;
+  private final NodeContext node;
+  private final WorkReporter reporter;
   private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
   private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
   private final RoundScheduler rounds;
@@ -63,40 +66,51 @@ public final class Materializer {
       RegistrySession session,
       ReplicaSet replicas,
       TransformCompiler compiler,
+      WorkerPool workers,
       BatchLimits limits,
       EntryBudget entryBudget,
-      BooleanSupplier hasFreeMemory) {
+      MemoryGuard memory) {
     this.loop = loop;
     this.session = session;
     this.replicas = replicas;
     this.limits = limits;
     this.entryBudget = entryBudget;
-    this.hasFreeMemory = hasFreeMemory;
-    generations =
-        new GenerationIndex(
-            loop, compiler, () -> writers.values().forEach(ShardWriter::handleGenerationChange));
-    builder = new EntryBuilder(generations);
+    generations = new GenerationIndex(loop, compiler, this::handleImageChange);
+    node = new NodeContext(loop, limits, generations, workers, memory);
+    reporter = new WorkReporter(session, replicas, node);
     rounds = new RoundScheduler(loop, limits.writeBytes(), this::runRound);
     nextReportNanos = loop.getNanoTime();
     earliestReportNanos = nextReportNanos;
-    backfillPacer = new BackfillPacer(nextReportNanos);
   }
 
   /** Follows a new image, after the replicas have. */
   public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
     generations.update(image, deltas);
+    if (node.erasures.update(image, deltas)
+        || deltas.stream().anyMatch(delta -> !delta.keyspaces().isEmpty())) {
+      handleImageChange();
+    }
     for (ShardReplica replica : replicas.getAll()) {
       Primary primary = replica.getPrimary();
       int shardId = replica.getState().getShardId();
       if (primary != null && !writers.containsKey(shardId)) {
         int keyspaceId = Objects.requireNonNull(image.rosters().get(shardId)).keyspaceId();
-        ShardWriter writer =
-            new ShardWriter(this, generations, primary, replica.getState(), keyspaceId);
+        ShardWriter writer = new ShardWriter(this, node, primary, replica.getState(), keyspaceId);
         primary.setListener(writer);
         writers.put(shardId, writer);
         schedule(writer);
       }
     }
+  }
+
+  /** Starts the sweeps that are due, resumes work that waited for memory, and reports on it. */
+  public void tick() {
+    long nowNanos = loop.getNanoTime();
+    for (ShardWriter writer : writers.values()) {
+      writer.producer.background.sweeper.tick(nowNanos);
+      schedule(writer);
+    }
+    reporter.tick(writers.values());
   }
 
   /** Returns whether a view of the image still lacks its compiled transform. */
@@ -118,28 +132,14 @@ public final class Materializer {
     }
   }
 
-  /** Queues a write, or throws. {@code callback} receives null once it is saved, or the failure. */
-  public void write(ClientRequest.Write write, Consumer<@Nullable GenlockException> callback) {
+  /** Queues a write, or throws. {@code onSaved} receives the indexes of its superseded rows. */
+  public void write(
+      ClientRequest.Write write, Consumer<BitSet> onSaved, Consumer<GenlockException> onFailure) {
     ShardWriter writer = writers.get(write.shardId());
     if (writer == null) {
       throw new GenlockException(
           ErrorCode.NOT_PRIMARY,
           "node " + session.getSelf().nodeId() + " is not the primary of shard " + write.shardId());
-    }
-    if (isQueueFull(writer)) {
-      throw new GenlockException(
-          ErrorCode.OVERLOADED,
-          "shard "
-              + write.shardId()
-              + " has "
-              + writer.getWaitingBytes()
-              + " bytes of waiting writes");
-    }
-    if (!hasFreeMemory.getAsBoolean()) {
-      throw new GenlockException(
-          ErrorCode.INSUFFICIENT_MEMORY,
-          "the tables of node %s have reached its memory limit; add nodes or retire generations"
-              .formatted(session.getSelf().nodeId()));
     }
     Keyspace keyspace =
         Objects.requireNonNull(session.getImage().keyspaces().get(writer.getKeyspaceId()));
@@ -149,10 +149,22 @@ public final class Materializer {
           ErrorCode.UNAVAILABLE,
           "the keyspace of shard " + write.shardId() + " is switching to new shards");
     }
-    WriteValidator.validate(write, keyspace, generations, getClusterTimeMicros());
-    writer.add(
-        new ShardWriter.Write(
-            write.rows(), write.kind() == ClientRequest.WriteKind.PUSH, getNanoTime(), callback));
+    WriteValidator.validate(write, keyspace, generations, session.getClusterTimeMicros());
+    node.memory.checkWrite(writer.getState(), write);
+    Write.Callback callback =
+        (supersededRows, failure) -> {
+          if (failure == null) {
+            onSaved.accept(supersededRows);
+          } else {
+            onFailure.accept(failure);
+          }
+        };
+    if (!tryEnqueue(writer, Write.create(write, generations, loop.getNanoTime(), callback))) {
+      throw new GenlockException(
+          ErrorCode.OVERLOADED,
+          "shard %d has %d bytes of waiting writes"
+              .formatted(write.shardId(), writer.producer.waiting.getByteCount()));
+    }
   }
 
   /** Returns the completed backfills that the image still shows as running, if a report is due. */
@@ -197,25 +209,45 @@ public final class Materializer {
     return writers.get(shardId);
   }
 
-  boolean hasCapacity(ShardWriter writer) {
-    return !isQueueFull(writer) && hasFreeMemory.getAsBoolean();
+  /** Queues the rows that an old shard of a reshard exported, unless the node cannot take them. */
+  void importRows(ShardWriter writer, byte[] rows, Runnable onSaved) {
+    Write.Callback callback =
+        (_, failure) -> {
+          if (failure == null) {
+            onSaved.run();
+          } else if (!failure.getCode().isRetryable()) {
+            writer.importFailure = failure;
+          }
+        };
+    if (node.memory.allowsBackgroundWork()) {
+      tryEnqueue(writer, Write.createCopy(rows, generations, loop.getNanoTime(), callback));
+    }
   }
 
-  private boolean isQueueFull(ShardWriter writer) {
+  private boolean tryEnqueue(ShardWriter writer, Write write) {
+    int costlySourceId = write.findCostlySourceId();
     long waitingBytes = 0;
     for (ShardWriter other : writers.values()) {
-      waitingBytes += other.getWaitingBytes();
+      waitingBytes += other.producer.waiting.getByteCount();
     }
-    return writer.getWaitingBytes() > MAX_WAITING_BYTES_PER_SHARD
-        || waitingBytes > MAX_WAITING_BYTES;
+    if (writer.producer.waiting.getByteCount(costlySourceId) > MAX_WAITING_BYTES_PER_QUEUE
+        || waitingBytes > (costlySourceId == 0 ? MAX_WAITING_BYTES : MAX_WAITING_BYTES / 2)) {
+      return false;
+    }
+    writer.producer.waiting.add(costlySourceId, write);
+    schedule(writer);
+    return true;
   }
 
-  long getNanoTime() {
-    return loop.getNanoTime();
+  private void handleImageChange() {
+    node.expander.clear();
+    writers.values().forEach(ShardWriter::handleImageChange);
   }
 
-  long getClusterTimeMicros() {
-    return session.getClusterTimeMicros();
+  /** Returns false for an idle shard of a reshard. */
+  boolean isInUse(ShardWriter writer) {
+    Keyspace keyspace = session.getImage().keyspaces().get(writer.getKeyspaceId());
+    return keyspace != null && keyspace.shardIds().contains(writer.getShardId());
   }
 
   void reportBackfillsSoon() {
@@ -248,14 +280,6 @@ public final class Materializer {
     writer.announceCommit();
   }
 
-  boolean tryBeginBackfillPage() {
-    return backfillPacer.tryBeginPage(loop.getNanoTime()) && hasFreeMemory.getAsBoolean();
-  }
-
-  void endBackfillPage() {
-    backfillPacer.endPage(loop.getNanoTime());
-  }
-
   /**
    * Returns the number of entries. Stops after one batch's worth of work, so that peers' messages
    * are handled in between.
@@ -263,14 +287,18 @@ public final class Materializer {
   private int runRound() {
     int inputBytes = 0;
     int entryCount = 0;
+    long startNanos = loop.getNanoTime();
     for (ShardWriter writer : List.copyOf(scheduled)) {
-      if (inputBytes >= limits.writeBytes()) {
+      long nowNanos = loop.getNanoTime();
+      if (inputBytes >= limits.writeBytes()
+          || (entryCount > 0 && nowNanos - startNanos > EntryProducer.MAX_STEP_NANOS)) {
         rounds.requestImmediateRound();
         break;
       }
       scheduled.remove(writer);
-      if (writer.hasWork() && writer.tryBeginEntry(loop.getNanoTime(), limits)) {
-        int entryBytes = writer.appendEntry(builder, entryBudget.getLimits(), getNanoTime());
+      if (writer.hasWork() && writer.tryBeginEntry(nowNanos, limits)) {
+        int entryBytes =
+            writer.appendEntry(entryBudget.getLimits(), session.getClusterTimeMicros());
         entryBudget.recordEntry(entryBytes);
         inputBytes += entryBytes;
         entryCount++;

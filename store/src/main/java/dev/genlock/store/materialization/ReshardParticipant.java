@@ -17,7 +17,9 @@ import java.util.random.RandomGenerator;
  * for the next phase.
  *
  * <p>An old primary that reports while SEALED has delivered everything, and no later primary
- * accepts a write in that phase, because its image is at least as new.
+ * accepts a write in that phase, because its image is at least as new. Old and new shards report
+ * only after the same switches and erasures, because the registry decides none until the reshard
+ * ends.
  */
 public final class ReshardParticipant {
   private static final int REPORT_INTERVAL_TICKS = 5;
@@ -51,12 +53,17 @@ public final class ReshardParticipant {
         writer.exporter = null;
         continue;
       }
+      if (!writer.isEstablished()) {
+        continue;
+      }
       boolean sealed = reshard.phase() == Reshard.Phase.SEALED;
       boolean ready =
           reshard.idleShardIds().contains(writer.getShardId())
-              ? writer.hasAllViews()
+              ? writer.producer.hasAllViews()
               : export(writer, reshard, sealed);
-      if (ready && (sealed || tickCount % REPORT_INTERVAL_TICKS == 0)) {
+      if (ready
+          && writer.producer.hasExecutedImage()
+          && (sealed || tickCount % REPORT_INTERVAL_TICKS == 0)) {
         session.send(new NodeMessage.ReshardReady(writer.getShardId(), reshard.phaseEpoch()));
       }
     }
@@ -66,20 +73,12 @@ public final class ReshardParticipant {
   public void handleImport(Roster.Reader sender, Import message) {
     ShardWriter writer = materializer.findWriter(message.shardId());
     // With an older image, the writer would take an unknown source for a retired one.
-    if (writer != null
-        && session.getImage().epoch() >= message.epoch()
-        && materializer.hasCapacity(writer)) {
-      writer.add(
-          new ShardWriter.Write(
-              message.rows(),
-              false,
-              materializer.getNanoTime(),
-              failure -> {
-                if (failure == null) {
-                  links.send(
-                      sender.nodeId(), new ImportAck(message.oldShardId(), message.importId()));
-                }
-              }));
+    if (writer != null && session.getImage().epoch() >= message.epoch()) {
+      materializer.importRows(
+          writer,
+          message.rows(),
+          () ->
+              links.send(sender.nodeId(), new ImportAck(message.oldShardId(), message.importId())));
     }
   }
 
@@ -92,9 +91,6 @@ public final class ReshardParticipant {
 
   private boolean export(ShardWriter writer, Reshard reshard, boolean sealed) {
     if (writer.exporter == null) {
-      if (!writer.isEstablished()) {
-        return false;
-      }
       writer.exporter =
           new ShardExporter(
               writer.getState(),
@@ -106,7 +102,7 @@ public final class ReshardParticipant {
     }
     writer.exporter.tick();
     return sealed
-        ? writer.hasNoWrites() && writer.exporter.isDrained()
+        ? writer.producer.hasNoWrites() && writer.exporter.isDrained()
         : writer.exporter.isNearlyDrained();
   }
 }

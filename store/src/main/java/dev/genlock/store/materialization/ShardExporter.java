@@ -2,7 +2,6 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.lease.RegistrySession;
@@ -10,18 +9,21 @@ import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.state.TableIds;
+import dev.genlock.store.state.VersionScan;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the source rows of an old shard to the new shards of a reshard, whose primaries write them
- * like any other rows. It scans the tables once and forwards every write that commits meanwhile or
- * later. Row order makes the two streams commute. A new primary starts again.
+ * Copies the source rows of an old shard to the new shards of a reshard, whose primaries put them
+ * into the same data versions, which the table ids of exported rows name. It scans the tables once
+ * and forwards every write that commits meanwhile or later. Row order makes the two streams
+ * commute. A new primary starts again.
  */
 final class ShardExporter {
   private static final int RETRY_TICKS = 10;
@@ -34,9 +36,8 @@ final class ShardExporter {
   private final RandomGenerator random;
   private final int chunkBytes;
   private final Map<Integer, Destination> destinations = new TreeMap<>();
-  private final ArrayDeque<Integer> unscannedSourceIds = new ArrayDeque<>();
+  private final ArrayDeque<VersionScan> scans = new ArrayDeque<>();
   private final RowBlockWriter scannedRows = new RowBlockWriter();
-  private long cursor;
   private long backlogBytes;
 
   private static final class Destination {
@@ -64,19 +65,27 @@ final class ShardExporter {
 
   /** Returns whether sealing the shard would leave only a little to deliver. */
   boolean isNearlyDrained() {
-    return unscannedSourceIds.isEmpty() && backlogBytes <= 4L * chunkBytes;
+    return scans.isEmpty() && backlogBytes <= 4L * chunkBytes;
   }
 
   /** Returns whether the new shards have saved every committed row. */
   boolean isDrained() {
-    return unscannedSourceIds.isEmpty() && backlogBytes == 0;
+    return scans.isEmpty() && backlogBytes == 0;
   }
 
-  void forward(byte[] committedRows) {
+  /**
+   * Exports the source rows of the entry that was just applied. New shards remove rows themselves.
+   */
+  void forward(RowBlockReader committedRows) {
     if (backlogBytes > MAX_BACKLOG_BYTES) {
       restart();
-    } else {
-      enqueue(new RowBlockReader(committedRows));
+      return;
+    }
+    while (committedRows.next()) {
+      int tableId = committedRows.getTableId();
+      if (committedRows.getRowLength() > 0 && !TableIds.isArchiveRemoval(tableId)) {
+        enqueueRow(getVersionId(tableId), committedRows);
+      }
     }
   }
 
@@ -102,26 +111,25 @@ final class ShardExporter {
 
   private void restart() {
     destinations.clear();
-    unscannedSourceIds.clear();
-    state.getSources().forEach(source -> unscannedSourceIds.add(source.getId()));
-    cursor = 0;
+    scans.clear();
+    scans.addAll(VersionScan.listAll(state));
     backlogBytes = 0;
   }
 
   private void advance() {
     scannedRows.clear();
-    while (!unscannedSourceIds.isEmpty() && backlogBytes + scannedRows.size() < chunkBytes) {
-      ShardTable table = state.findTable(unscannedSourceIds.getFirst());
-      cursor =
-          table == null
-              ? RowTable.SCAN_END
-              : table.getRows().scan(cursor, chunkBytes, table.getId(), scannedRows);
-      if (cursor == RowTable.SCAN_END) {
-        unscannedSourceIds.removeFirst();
-        cursor = 0;
+    while (!scans.isEmpty() && backlogBytes + scannedRows.size() < chunkBytes) {
+      VersionScan scan = scans.getFirst();
+      if (!scan.readPage(chunkBytes, scan.getVersionId(), scannedRows)) {
+        break;
+      }
+      if (scan.isFinished()) {
+        scans.removeFirst();
       }
     }
-    enqueue(new RowBlockReader(scannedRows.getBuffer(), 0, scannedRows.size()));
+    for (RowBlockReader rows = scannedRows.createReader(); rows.next(); ) {
+      enqueueRow(rows.getTableId(), rows);
+    }
     destinations.forEach(
         (shardId, destination) -> {
           if (destination.outstanding == null && !destination.blocks.isEmpty()) {
@@ -139,28 +147,24 @@ final class ShardExporter {
         });
   }
 
-  private void enqueue(RowBlockReader rows) {
-    byte[] bytes = rows.getBuffer();
-    while (rows.next()) {
-      long keyHash = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
-      int shardId = newShardIds.get(Keyspace.getSlotIndex(keyHash, newShardIds.size()));
-      ArrayDeque<RowBlockWriter> blocks =
-          destinations.computeIfAbsent(shardId, _ -> new Destination()).blocks;
-      if (blocks.isEmpty() || blocks.getLast().size() >= chunkBytes) {
-        blocks.add(new RowBlockWriter());
-      }
-      blocks
-          .getLast()
-          .append(
-              rows.getTableId(),
-              bytes,
-              rows.getKeyOffset(),
-              rows.getKeyLength(),
-              bytes,
-              rows.getRowOffset(),
-              rows.getRowLength());
-      backlogBytes += RowBlockWriter.ENTRY_HEADER_SIZE + rows.getKeyLength() + rows.getRowLength();
+  private int getVersionId(int tableId) {
+    int baseId = TableIds.getBaseId(tableId);
+    if (TableIds.isArchive(tableId)) {
+      return baseId;
     }
+    ShardTable.Source source = (ShardTable.Source) Objects.requireNonNull(state.findTable(baseId));
+    return TableIds.isStaged(tableId) ? source.getStagedVersionId() : source.getVersionId();
+  }
+
+  private void enqueueRow(int versionId, RowBlockReader row) {
+    int shardId = newShardIds.get(Keyspace.getSlotIndex(row.computeKeyHash(), newShardIds.size()));
+    ArrayDeque<RowBlockWriter> blocks =
+        destinations.computeIfAbsent(shardId, _ -> new Destination()).blocks;
+    if (blocks.isEmpty() || blocks.getLast().size() >= chunkBytes) {
+      blocks.add(new RowBlockWriter());
+    }
+    blocks.getLast().append(versionId, row);
+    backlogBytes += RowBlockWriter.ENTRY_HEADER_SIZE + row.getKeyLength() + row.getRowLength();
   }
 
   private void send(Import message) {

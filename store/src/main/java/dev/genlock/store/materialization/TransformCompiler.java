@@ -1,11 +1,14 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.transform.ViewTransform;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles transforms without blocking the protocol loop, which also renews the lease. */
 public interface TransformCompiler {
-  /** Calls {@code onCompiled} on the protocol loop, never inline. */
-  void compile(ViewDefinition view, Consumer<ViewTransform> onCompiled);
+  /** Calls {@code onDone} on the protocol loop, never inline, with the transform or the failure. */
+  void compile(
+      ViewDefinition view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone);
 }

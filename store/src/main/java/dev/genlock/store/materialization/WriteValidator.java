@@ -1,17 +1,19 @@
 package dev.genlock.store.materialization;
 
-import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.table.RowTable;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every row of a write before any is accepted. */
@@ -24,8 +26,13 @@ final class WriteValidator {
       GenerationIndex generations,
       long clusterTimeMicros) {
     byte[] block = write.rows();
+    ClientRequest.Writer writer = write.writer();
+    IndexedSource loadedSource =
+        write.kind() == ClientRequest.WriteKind.REPLACE
+            ? checkLoad(generations, writer == null ? 0 : writer.token())
+            : null;
     for (RowBlockReader rows = new RowBlockReader(block); rows.next(); ) {
-      GenerationIndex.Source source = generations.findSource(rows.getTableId());
+      IndexedSource source = generations.findSource(rows.getTableId());
       if (source == null) {
         throw new GenlockException(
             ErrorCode.NOT_FOUND,
@@ -38,7 +45,7 @@ final class WriteValidator {
           || rows.getKeyLength() > RowTable.MAX_KEY_LENGTH) {
         throw GenlockException.invalidArgument(
             "a key of %s with %d bytes does not belong to the keyspace of shard %d"
-                .formatted(getName(generation), rows.getKeyLength(), write.shardId()));
+                .formatted(source.getName(), rows.getKeyLength(), write.shardId()));
       }
       int shardId =
           keyspace.getShardId(KeyHash.compute(block, rows.getKeyOffset(), rows.getKeyLength()));
@@ -48,28 +55,94 @@ final class WriteValidator {
             "a key of shard " + shardId + " was sent to shard " + write.shardId());
       }
       source.keyCodec().validate(block, rows.getKeyOffset(), rows.getKeyLength());
-      source.layout().validate(block, rows.getRowOffset(), rows.getRowLength());
+      validateRow(source, rows, write.kind());
       checkTime(
-          generation,
+          source,
           "event time",
           RowHeader.getEventTimeMicros(block, rows.getRowOffset()),
           clusterTimeMicros);
       checkTime(
-          generation,
+          source,
           "created time",
           RowHeader.getCreatedTimeMicros(block, rows.getRowOffset()),
           clusterTimeMicros);
-      checkWriter(generation, write.writer());
+      if (loadedSource == null) {
+        checkWriter(source, writer);
+      } else {
+        checkLoadedRow(loadedSource, rows);
+      }
+    }
+    if (write.kind() == ClientRequest.WriteKind.OVERWRITE
+        && (write.correctionEpoch() <= 0 || write.correctionEpoch() > write.epoch())) {
+      throw GenlockException.invalidArgument(
+          "correctionEpoch must be from 1 to the write's epoch %d, but is %d"
+              .formatted(write.epoch(), write.correctionEpoch()));
+    }
+  }
+
+  /** Returns the source whose LOADING version has the table id {@code token}, or throws. */
+  static IndexedSource checkLoad(GenerationIndex generations, long token) {
+    IndexedSource source = generations.findSourceOfVersion((int) token);
+    DataVersion staged = source == null ? null : source.staged();
+    if (source == null
+        || staged == null
+        || staged.tableId() != token
+        || staged.state() != DataVersion.State.LOADING) {
+      throw new GenlockException(
+          ErrorCode.WRITER_FENCED,
+          "the load with token %d has ended: it was replaced by a newer load or rollback, failed, or was sealed"
+              .formatted(token));
+    }
+    return source;
+  }
+
+  /** A switch drops the trailers by which the repetition of a correction is recognized. */
+  static void checkCorrection(GenerationIndex generations, RowBlockReader rows, long epoch) {
+    while (rows.next()) {
+      IndexedSource source = generations.findSource(rows.getTableId());
+      if (source != null && source.served().stateEpoch() > epoch) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "%s switched to data version %d during the correction; repeat it"
+                .formatted(source.getName(), source.served().number()));
+      }
+    }
+  }
+
+  private static void validateRow(
+      IndexedSource source, RowBlockReader rows, ClientRequest.WriteKind kind) {
+    if (kind == ClientRequest.WriteKind.RESTORE) {
+      byte[] row =
+          RowTrailer.removeTrailer(rows.getBuffer(), rows.getRowOffset(), rows.getRowLength());
+      source.layout().validate(row, 0, row.length);
+    } else {
+      source.layout().validate(rows.getBuffer(), rows.getRowOffset(), rows.getRowLength());
+    }
+  }
+
+  private static void checkLoadedRow(IndexedSource source, RowBlockReader row) {
+    long asOfMicros = Objects.requireNonNull(source.staged()).asOfMicros();
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset());
+    if (row.getTableId() != source.getId()) {
+      throw GenlockException.invalidArgument(
+          "the load of " + source.getName() + " has a row of table " + row.getTableId());
+    } else if (eventTimeMicros > asOfMicros) {
+      throw GenlockException.invalidArgument(
+          "a row of %s has event time %s, which is after the load's as-of time %s"
+              .formatted(
+                  source.getName(),
+                  Timestamps.format(eventTimeMicros),
+                  Timestamps.format(asOfMicros)));
     }
   }
 
   private static void checkTime(
-      SourceGeneration source, String field, long timeMicros, long clusterTimeMicros) {
+      IndexedSource source, String field, long timeMicros, long clusterTimeMicros) {
     if (timeMicros > clusterTimeMicros + TimeLimits.MAX_FUTURE_MICROS) {
       throw GenlockException.invalidArgument(
           "a row of %s has %s %s, which is more than %d s after cluster time %s"
               .formatted(
-                  getName(source),
+                  source.getName(),
                   field,
                   Timestamps.format(timeMicros),
                   TimeLimits.MAX_FUTURE_MICROS / 1_000_000,
@@ -77,20 +150,16 @@ final class WriteValidator {
     }
   }
 
-  private static void checkWriter(SourceGeneration source, ClientRequest.@Nullable Writer writer) {
+  private static void checkWriter(IndexedSource source, ClientRequest.@Nullable Writer writer) {
     if (writer == null) {
       return;
     }
-    long newestToken = source.writerTokens().getOrDefault(writer.name(), 0L);
+    long newestToken = source.generation().writerTokens().getOrDefault(writer.name(), 0L);
     if (writer.token() < newestToken) {
       throw new GenlockException(
           ErrorCode.WRITER_FENCED,
           "writer %s of %s has token %d, but a newer session holds token %d"
-              .formatted(writer.name(), getName(source), writer.token(), newestToken));
+              .formatted(writer.name(), source.getName(), writer.token(), newestToken));
     }
-  }
-
-  private static GenerationName getName(SourceGeneration source) {
-    return new GenerationName(source.definition().name(), source.number());
   }
 }

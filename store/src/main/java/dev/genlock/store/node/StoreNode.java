@@ -11,13 +11,16 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.archive.ArchiveFactory;
 import dev.genlock.store.congestion.LinkThrottle;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.materialization.Materializer;
+import dev.genlock.store.materialization.MemoryGuard;
 import dev.genlock.store.materialization.ReshardParticipant;
 import dev.genlock.store.materialization.TransformCompiler;
+import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.replication.ReplicaContext;
@@ -65,7 +68,9 @@ public final class StoreNode {
       Network network,
       ShardDisk disk,
       TableMemory memory,
+      ArchiveFactory archives,
       TransformCompiler compiler,
+      WorkerPool workers,
       MeterRegistry meterRegistry,
       Consumer<String> onRejected) {}
 
@@ -102,6 +107,7 @@ public final class StoreNode {
                 host.loop,
                 host.disk,
                 host.memory,
+                host.archives,
                 links,
                 session,
                 settings.batchLimits(),
@@ -112,9 +118,11 @@ public final class StoreNode {
             session,
             replicas,
             host.compiler,
+            host.workers,
             settings.batchLimits(),
             throttle.entryBudget,
-            () -> host.memory.getUsedBytes() < settings.memoryLimitBytes());
+            new MemoryGuard(
+                settings.nodeId(), host.memory::getUsedBytes, settings.memoryLimitBytes()));
     resharding =
         new ReshardParticipant(
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
@@ -212,6 +220,7 @@ public final class StoreNode {
     host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
     checkFirstCompilation();
     replicas.tick();
+    materializer.tick();
     resharding.tick();
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
       host.memory.reclaim();

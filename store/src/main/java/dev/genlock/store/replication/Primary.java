@@ -130,8 +130,8 @@ public final class Primary {
   }
 
   /** Appends the next entry. The primary must be idle. */
-  public void append(LogEntry.Content content) {
-    appendEntry(content, chooseWitnesses());
+  public LogEntry append(LogEntry.Content content) {
+    return appendEntry(content, chooseWitnesses());
   }
 
   /** Tells idle members the commit index. The next {@link #append} would do so too. */
@@ -301,14 +301,16 @@ public final class Primary {
     listener.onClosed();
   }
 
-  private void appendEntry(LogEntry.Content content, List<CommitWitness> newWitnesses) {
+  private LogEntry appendEntry(LogEntry.Content content, List<CommitWitness> newWitnesses) {
     long index = log.getLastIndex() + 1;
-    log.append(LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content));
+    LogEntry entry = LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content);
+    log.append(entry);
     witnesses = newWitnesses;
     if (!witnesses.isEmpty()) {
       witnessPoll.updateWitnesses(new WitnessList(state.getShardId(), term, index, witnesses));
     }
     streams.values().forEach(PeerStream::sendNewEntries);
+    return entry;
   }
 
   /** Returns no witnesses until every durable member has reported its replica id. */

@@ -1,6 +1,7 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.archive.ArchiveFactory;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
@@ -21,6 +22,7 @@ public final class ReplicaContext {
   final EventLoop loop;
   final ShardDisk disk;
   final TableMemory memory;
+  final ArchiveFactory archives;
   final PeerLinks links;
   final RegistrySession session;
   final BatchLimits limits;
@@ -37,6 +39,7 @@ public final class ReplicaContext {
       EventLoop loop,
       ShardDisk disk,
       TableMemory memory,
+      ArchiveFactory archives,
       PeerLinks links,
       RegistrySession session,
       BatchLimits limits,
@@ -44,6 +47,7 @@ public final class ReplicaContext {
     this.loop = loop;
     this.disk = disk;
     this.memory = memory;
+    this.archives = archives;
     this.links = links;
     this.session = session;
     this.limits = limits;

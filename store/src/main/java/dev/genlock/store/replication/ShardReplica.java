@@ -55,7 +55,9 @@ public final class ShardReplica {
   ShardReplica(int shardId, ReplicaContext context, boolean hasDisk) {
     this.context = context;
     replicaId = context.createId();
-    state = new ShardState(shardId, context.memory, context.loop.getRandom(), hasDisk);
+    state =
+        new ShardState(
+            shardId, context.memory, context.archives, context.loop.getRandom(), hasDisk);
     log = new ShardLog(state, context, hasDisk, this::handleStored);
     readBarrier = new ReadBarrier(log, context, this::sendCommitQuery, this::sendWitnessQueries);
     witnessPoll = new WitnessPoll(log);

@@ -1,26 +1,22 @@
 package dev.genlock.store.server;
 
-import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.serving.JitWarmup;
 import dev.genlock.store.table.TableMemory;
-import dev.genlock.transform.ViewTransform;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +31,7 @@ final class StoreIncarnation implements AutoCloseable {
   private final NettyNetwork network;
   private final EventLoop loop;
   private final TableMemory memory = new TableMemory();
-  private final ExecutorService compilerThread =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("genlock-compiler").daemon().factory());
+  private final WorkerThreads workers;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile @Nullable DiskStorage disk;
   private volatile @Nullable StoreNode node;
@@ -45,6 +39,7 @@ final class StoreIncarnation implements AutoCloseable {
   StoreIncarnation(@Nullable NodeCredentials credentials) {
     network = new NettyNetwork(credentials);
     loop = network.createLoop("genlock-protocol");
+    workers = new WorkerThreads(loop, failure::complete);
   }
 
   /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
@@ -59,7 +54,9 @@ final class StoreIncarnation implements AutoCloseable {
             network,
             storage,
             memory,
-            this::compileTransform,
+            HeapArchive::new,
+            workers,
+            workers,
             meterRegistry,
             reason -> failure.complete(new GenlockException(ErrorCode.CONFLICT, reason)));
     StoreNode created =
@@ -87,7 +84,7 @@ final class StoreIncarnation implements AutoCloseable {
                 Thread.ofPlatform().name("genlock-warmup-start").daemon()::start);
     loop.execute(() -> created.start(warmedUp::join));
     // After a restart of all nodes, this overlaps the registry's start.
-    var _ = warmedUp.thenRunAsync(ViewTransform::loadCompiler, compilerThread);
+    var _ = warmedUp.thenRun(workers::loadCompiler);
   }
 
   /** The warm-up's node is never started, so it reads only the ids of {@code storage}. */
@@ -104,7 +101,9 @@ final class StoreIncarnation implements AutoCloseable {
                           warmupNetwork,
                           storage,
                           warmupMemory,
-                          this::compileTransform,
+                          HeapArchive::new,
+                          workers,
+                          workers,
                           warmup.meterRegistry(),
                           _ -> {}))
                   .getClientService());
@@ -154,23 +153,11 @@ final class StoreIncarnation implements AutoCloseable {
   public void close() {
     node = null;
     network.close();
-    compilerThread.shutdownNow();
+    workers.close();
     DiskStorage storage = disk;
     if (storage != null) {
       storage.close();
     }
     memory.close();
-  }
-
-  private void compileTransform(ViewDefinition view, Consumer<ViewTransform> onCompiled) {
-    compilerThread.execute(
-        () -> {
-          try {
-            ViewTransform transform = ViewTransform.compile(view);
-            loop.execute(() -> onCompiled.accept(transform));
-          } catch (RuntimeException e) {
-            failure.complete(e);
-          }
-        });
   }
 }

@@ -20,6 +20,7 @@ import dev.genlock.store.materialization.Materializer;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
@@ -193,14 +194,7 @@ public final class ClientService {
       case ClientRequest.Write write -> {
         metrics.writeRequests.increment();
         materializer.write(
-            write,
-            failure -> {
-              if (failure == null) {
-                reply.accept(ClientReply.Written.NONE);
-              } else {
-                fail.accept(failure);
-              }
-            });
+            write, supersededRows -> reply.accept(new ClientReply.Written(supersededRows)), fail);
       }
       case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
       case ClientRequest.Ping _ ->
@@ -275,33 +269,39 @@ public final class ClientService {
       throw new GenlockException(
           ErrorCode.NOT_PRIMARY, "the node does not lead shard " + scan.shardId());
     }
+    ShardState state = replica.getState();
+    ShardTable table = state.findTable(scan.tableId());
+    // A cursor holds the data version above the position, because each has its own scan order.
+    int sourceId =
+        table instanceof ShardTable.View viewTable ? viewTable.getSourceId() : scan.tableId();
+    long versionBits =
+        (long)
+                (state.findTable(sourceId) instanceof ShardTable.Source source
+                    ? source.getVersionId()
+                    : sourceId)
+            << Integer.SIZE;
     ClientRequest.ScanCursor cursor = scan.cursor();
-    if (cursor != null
-        && (cursor.term() != replica.getTerm() || cursor.position() == RowTable.SCAN_END)) {
+    long position = cursor == null ? 0 : cursor.position() ^ versionBits;
+    if (cursor != null && (cursor.term() != replica.getTerm() || position >>> Integer.SIZE != 0)) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
-          "the primary of shard " + scan.shardId() + " changed during the scan");
+          "the primary or the data version of shard "
+              + scan.shardId()
+              + " changed during the scan");
     }
-    if (cursor != null && !RowTable.isScanCursor(cursor.position())) {
+    if (cursor != null && !RowTable.isScanCursor(position)) {
       throw GenlockException.invalidArgument(
           "cursor position " + cursor.position() + " did not come from a scan");
     }
-    ShardTable table = replica.getState().findTable(scan.tableId());
     RowBlockWriter rows = new RowBlockWriter();
-    long position =
+    long nextPosition =
         table == null
             ? RowTable.SCAN_END
-            : table
-                .getRows()
-                .scan(
-                    cursor == null ? 0 : cursor.position(),
-                    limits.chunkBytes(),
-                    scan.tableId(),
-                    rows);
+            : table.getRows().scan(position, limits.chunkBytes(), scan.tableId(), rows);
     return new ClientReply.ScanPage(
         rows.toByteArray(),
-        position == RowTable.SCAN_END
+        nextPosition == RowTable.SCAN_END
             ? null
-            : new ClientRequest.ScanCursor(replica.getTerm(), position));
+            : new ClientRequest.ScanCursor(replica.getTerm(), nextPosition | versionBits));
   }
 }

@@ -5,25 +5,37 @@ import dev.genlock.protocol.transport.MessageCodec;
 import java.util.List;
 
 /**
- * Everything in a checkpoint or snapshot except its rows.
+ * Everything in a checkpoint or snapshot except its rows. Format version 1 has no {@code
+ * erasedEpoch}, {@code timeMicros}, {@code versionId} or {@code stagedVersionId}.
  *
  * @param term the term of the entry at {@code index}
  */
 public record CheckpointHeader(
-    int formatVersion, long index, long term, List<Source> sources, List<View> views) {
-  static final int FORMAT_VERSION = 1;
+    int formatVersion,
+    long index,
+    long term,
+    List<Source> sources,
+    List<View> views,
+    long erasedEpoch,
+    long timeMicros) {
+  static final int FORMAT_VERSION = 2;
 
-  /** The metadata of a source table. */
-  public record Source(int id, long newestEventTimeMicros, List<Interval> activity) {}
+  /** The metadata of a source table. A version id of 0 stands for the initial version, or none. */
+  public record Source(
+      int id,
+      long newestEventTimeMicros,
+      List<Interval> activity,
+      int versionId,
+      int stagedVersionId) {}
 
   /** The metadata of a view table. */
   public record View(int id, int sourceId, long backfillEpoch, long completedEpoch) {}
 
   public static CheckpointHeader decode(byte[] bytes) {
     CheckpointHeader header = MessageCodec.decode(bytes, CheckpointHeader.class);
-    if (header.formatVersion != FORMAT_VERSION) {
+    if (header.formatVersion < 1 || header.formatVersion > FORMAT_VERSION) {
       throw new IllegalArgumentException(
-          "checkpoint has format version %d, but this release reads %d"
+          "checkpoint has format version %d, but this release reads 1 to %d"
               .formatted(header.formatVersion, FORMAT_VERSION));
     }
     return header;

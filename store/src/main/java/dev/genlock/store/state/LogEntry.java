@@ -19,9 +19,12 @@ import org.jspecify.annotations.Nullable;
  * i32 commandCount, i32 backfillBytes, i32 viewBytes, i32 sourceBytes,
  * (u8 kind, i32 tableId, i32 sourceId, i64 value)*, backfill rows, view rows, source rows
  * </pre>
+ *
+ * The backfill rows include every row of a staged view, because no read waits for those. An empty
+ * row removes its key. Format 1 has neither of these, and no {@link TableIds} but the plain ones.
  */
 public final class LogEntry {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final int HAS_SOURCE_ROWS_OFFSET = 1;
   private static final int TERM_OFFSET = 2;
   private static final int INDEX_OFFSET = 10;
@@ -34,7 +37,6 @@ public final class LogEntry {
   private static final int SOURCE_BYTES_OFFSET = 54;
   private static final int HEADER_BYTES = 58;
   private static final int COMMAND_BYTES = 17;
-  private static final List<TableCommand.Kind> KINDS = List.of(TableCommand.Kind.values());
 
   private final byte[] bytes;
   private @Nullable LogEntry withoutSourceRows;
@@ -57,17 +59,16 @@ public final class LogEntry {
   }
 
   public LogEntry(byte[] bytes) {
-    if (bytes[0] != FORMAT_VERSION) {
+    if (bytes[0] < 1 || bytes[0] > FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "log entry has format version "
               + bytes[0]
-              + ", but this release reads "
+              + ", but this release reads 1 to "
               + FORMAT_VERSION);
     }
     this.bytes = bytes;
   }
 
-  @SuppressWarnings("EnumOrdinal")
   public static LogEntry create(
       long term, long index, long previousTerm, long commitIndex, Content content) {
     List<RowBlockWriter> blocks =
@@ -84,7 +85,7 @@ public final class LogEntry {
       output.putInt(block.size());
     }
     for (TableCommand command : content.commands) {
-      output.put((byte) command.kind().ordinal()).putInt(command.tableId());
+      output.put(command.kind().number).putInt(command.tableId());
       output.putInt(command.sourceId()).putLong(command.value());
     }
     for (RowBlockWriter block : blocks) {
@@ -147,7 +148,7 @@ public final class LogEntry {
   TableCommand getCommand(int commandIndex) {
     int offset = HEADER_BYTES + commandIndex * COMMAND_BYTES;
     return new TableCommand(
-        KINDS.get(bytes[offset]),
+        TableCommand.Kind.fromNumber(bytes[offset]),
         getInt(offset + 1),
         getInt(offset + 5),
         LittleEndian.getLong(bytes, offset + 9));
@@ -157,7 +158,7 @@ public final class LogEntry {
     return new RowBlockReader(bytes, getRowsOffset(), getInt(BACKFILL_BYTES_OFFSET));
   }
 
-  RowBlockReader readSourceRows() {
+  public RowBlockReader readSourceRows() {
     int length = getInt(SOURCE_BYTES_OFFSET);
     return new RowBlockReader(bytes, bytes.length - length, length);
   }

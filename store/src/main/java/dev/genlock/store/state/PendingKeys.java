@@ -2,34 +2,47 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of the (view, key) pairs that uncommitted entries write. It holds 64-bit hashes
- * in an open-addressing array: a collision only sends a read to the primary needlessly.
+ * in an open-addressing array: a collision only sends a read to the primary needlessly. A switch of
+ * the data version writes every key of its views.
  */
 public final class PendingKeys {
-  public static final PendingKeys NONE = new PendingKeys(new long[1], List.of());
+  public static final PendingKeys NONE = new PendingKeys(new long[1], null, List.of());
 
   private final long[] slots;
+  private final @Nullable BitSet switchedTableIds;
   private final List<LogEntry> entries;
 
-  private PendingKeys(long[] slots, List<LogEntry> entries) {
+  private PendingKeys(long[] slots, @Nullable BitSet switchedTableIds, List<LogEntry> entries) {
+    this.switchedTableIds = switchedTableIds;
     this.entries = entries;
     this.slots = slots;
   }
 
   public static PendingKeys collect(List<LogEntry> entries) {
     int rowCount = 0;
+    BitSet switchedTableIds = null;
     for (LogEntry entry : entries) {
       for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
         rowCount++;
       }
+      for (int i = 0; i < entry.getCommandCount(); i++) {
+        TableCommand command = entry.getCommand(i);
+        if (command.kind() == TableCommand.Kind.SWITCH_VERSION) {
+          switchedTableIds = switchedTableIds == null ? new BitSet() : switchedTableIds;
+          switchedTableIds.set(command.tableId());
+        }
+      }
     }
-    if (rowCount == 0) {
+    if (rowCount == 0 && switchedTableIds == null) {
       return NONE;
     }
-    long[] slots = new long[Integer.highestOneBit(rowCount) * 4];
+    long[] slots = new long[Integer.highestOneBit(rowCount | 1) * 4];
     for (LogEntry entry : entries) {
       for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
         long keyHash = KeyHash.compute(entry.getBytes(), rows.getKeyOffset(), rows.getKeyLength());
@@ -37,7 +50,7 @@ public final class PendingKeys {
         slots[findSlot(slots, element)] = element;
       }
     }
-    return new PendingKeys(slots, List.copyOf(entries));
+    return new PendingKeys(slots, switchedTableIds, List.copyOf(entries));
   }
 
   /** Returns the entries whose keys this set holds. */
@@ -46,7 +59,9 @@ public final class PendingKeys {
   }
 
   public boolean contains(int viewId, long keyHash) {
-    return this != NONE && slots[findSlot(slots, combine(viewId, keyHash))] != 0;
+    return this != NONE
+        && (slots[findSlot(slots, combine(viewId, keyHash))] != 0
+            || (switchedTableIds != null && switchedTableIds.get(viewId)));
   }
 
   private static long combine(int viewId, long keyHash) {

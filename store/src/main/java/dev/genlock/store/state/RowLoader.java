@@ -6,13 +6,14 @@ import dev.genlock.store.table.RowPrefetcher;
 import dev.genlock.store.table.RowTable;
 
 /**
- * Puts row blocks into a shard's tables. It works in windows and loads each window's slots and rows
- * before it writes any, so that their cache misses overlap.
+ * Puts row blocks into a shard's tables, where an empty row removes its key. It works in windows
+ * and loads each window's slots and rows before it writes any, so that their cache misses overlap.
  */
 final class RowLoader {
   private static final int WINDOW_ROWS = 32;
 
   private final ShardTable[] tables = new ShardTable[WINDOW_ROWS];
+  private final RowTable[] destinations = new RowTable[WINDOW_ROWS];
   private final long[] hashes = new long[WINDOW_ROWS];
   private final int[] keyOffsets = new int[WINDOW_ROWS];
   private final int[] keyLengths = new int[WINDOW_ROWS];
@@ -38,14 +39,21 @@ final class RowLoader {
     byte[] bytes = rows.getBuffer();
     int rowCount = 0;
     for (; rows.next(); rowCount++) {
-      ShardTable table = state.findTableForRow(rows.getTableId());
+      int tableId = rows.getTableId();
+      if (TableIds.isArchive(tableId)) {
+        state.applyToArchive(rows);
+        continue;
+      }
+      ShardTable table = state.findTableForRow(TableIds.getBaseId(tableId));
       if (table == null) {
         continue;
       }
-      if (table instanceof ShardTable.Source source) {
-        source.recordRow(rows);
+      boolean isStaged = TableIds.isStaged(tableId);
+      if (table instanceof ShardTable.Source source && rows.getRowLength() > 0) {
+        (isStaged ? source.newestStagedRow : source.newestRow).recordRow(rows);
       }
       tables[count] = table;
+      destinations[count] = isStaged ? state.getOrCreateStagedRows(table) : table.getRows();
       hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
       keyOffsets[count] = rows.getKeyOffset();
       keyLengths[count] = rows.getKeyLength();
@@ -63,13 +71,15 @@ final class RowLoader {
     int windowRowCount = count;
     count = 0;
     for (int i = 0; i < windowRowCount; i++) {
-      prefetcher.addKey(tables[i].getRows(), hashes[i]);
+      prefetcher.addKey(destinations[i], hashes[i]);
     }
     prefetcher.flush();
     for (int i = 0; i < windowRowCount; i++) {
-      RowTable rows = tables[i].getRows();
+      RowTable rows = destinations[i];
       long byteCount = rows.getByteCount();
-      if (unshared[i]) {
+      if (rowLengths[i] == 0) {
+        rows.remove(hashes[i], bytes, keyOffsets[i], keyLengths[i]);
+      } else if (unshared[i]) {
         rows.putUnshared(
             hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
       } else {

@@ -1,12 +1,15 @@
 package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.store.archive.ArchiveFactory;
+import dev.genlock.store.archive.RowArchive;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableMemory;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -27,9 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
   private final int shardId;
   private final TableMemory memory;
+  private final ArchiveFactory archiveFactory;
   private final RandomGenerator random;
   private final TreeMap<Integer, ShardTable.Source> sources = new TreeMap<>();
   private final TreeMap<Integer, ShardTable.View> views = new TreeMap<>();
+  private final TreeMap<Integer, RowArchive> archives = new TreeMap<>();
   private final RowLoader loader = new RowLoader(this);
   private final TableDirectory completeViews = new TableDirectory();
   private final LongAdder readKeyCount = new LongAdder();
@@ -38,12 +43,20 @@ public final class ShardState {
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
   private long pendingKeysEpoch;
   private boolean keepsSources;
+  private long erasedEpoch;
+  private long timeMicros;
   private long writtenRowCount;
   private long viewByteCount;
   private long sourceByteCount;
 
   /** A cache passes false for {@code keepsSources}. */
-  public ShardState(int shardId, TableMemory memory, RandomGenerator random, boolean keepsSources) {
+  public ShardState(
+      int shardId,
+      TableMemory memory,
+      ArchiveFactory archiveFactory,
+      RandomGenerator random,
+      boolean keepsSources) {
+    this.archiveFactory = archiveFactory;
     this.shardId = shardId;
     this.memory = memory;
     this.random = random;
@@ -60,11 +73,36 @@ public final class ShardState {
     return tableId >= 0 && tableId < tables.length() ? tables.getAcquire(tableId) : null;
   }
 
-  /** Returns the view's rows if this replica has applied the end of that backfill. Thread-safe. */
+  /** Returns the view's rows if this replica has applied the end of that backfill. */
   public @Nullable RowTable findCompleteRows(int viewId, long backfillEpoch) {
     return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch
         ? view.getRows()
         : null;
+  }
+
+  /** Returns the served or staged rows that a {@link TableIds table id} names. */
+  public @Nullable RowTable findRows(int tableId) {
+    ShardTable table = findTable(TableIds.getBaseId(tableId));
+    return table == null ? null : TableIds.isStaged(tableId) ? table.stagedRows : table.rows;
+  }
+
+  public @Nullable RowArchive findArchive(int versionId) {
+    return archives.get(versionId);
+  }
+
+  /** Returns the table ids of the data versions that have archived rows. */
+  public Set<Integer> getArchiveIds() {
+    return archives.keySet();
+  }
+
+  /** Returns the epoch of the newest erasure whose rows the shard has removed, or 0. */
+  public long getErasedEpoch() {
+    return erasedEpoch;
+  }
+
+  /** Returns the newest cluster time of any entry, which a change of primary cannot turn back. */
+  public long getTimeMicros() {
+    return timeMicros;
   }
 
   /** Returns the views whose backfill has ended, with its epoch as their version. Thread-safe. */
@@ -121,6 +159,7 @@ public final class ShardState {
     writtenRowCount += loader.addRows(entry.readViewRows(), areViewRowsUnshared);
     loader.addRows(entry.readSourceRows(), true);
     loader.flush(entry.getBytes());
+    timeMicros = Math.max(timeMicros, entry.getTimeMicros());
     for (int i = 0; i < entry.getCommandCount(); i++) {
       TableCommand command = entry.getCommand(i);
       switch (command.kind()) {
@@ -135,6 +174,10 @@ public final class ShardState {
                 .recordProgress(entry.getTimeMicros(), command.value());
           }
         }
+        case STAGE_VERSION -> stageVersion(command.tableId(), (int) command.value());
+        case SWITCH_VERSION -> switchVersion(command.tableId());
+        case DROP_ARCHIVE -> dropArchive(command.tableId());
+        case COMPLETE_ERASURES -> erasedEpoch = command.value();
       }
     }
   }
@@ -142,11 +185,11 @@ public final class ShardState {
   /** Replaces the state by the empty tables of {@code header}. */
   public void restore(CheckpointHeader header) {
     clear();
+    erasedEpoch = header.erasedEpoch();
+    timeMicros = header.timeMicros();
     if (keepsSources) {
       for (CheckpointHeader.Source saved : header.sources()) {
-        ShardTable.Source source = getOrCreateSource(saved.id());
-        source.newestEventTimeMicros = saved.newestEventTimeMicros();
-        source.activity.addAll(saved.activity());
+        getOrCreateSource(saved.id()).restore(saved);
       }
     }
     for (CheckpointHeader.View saved : header.views()) {
@@ -165,12 +208,13 @@ public final class ShardState {
   /** Turns a voter's state into a cache's. */
   public void dropSources() {
     keepsSources = false;
-    List.copyOf(sources.keySet()).forEach(this::dropTable);
+    dropSourceRows();
   }
 
   public void clear() {
     List.copyOf(views.keySet()).forEach(this::dropTable);
-    List.copyOf(sources.keySet()).forEach(this::dropTable);
+    dropSourceRows();
+    erasedEpoch = 0;
   }
 
   /** Records that the keys and rows of {@code table} grew by {@code byteCount}. */
@@ -186,6 +230,88 @@ public final class ShardState {
   @Nullable ShardTable findTableForRow(int tableId) {
     ShardTable table = findTable(tableId);
     return table != null || !keepsSources ? table : getOrCreateSource(tableId);
+  }
+
+  RowTable getOrCreateStagedRows(ShardTable table) {
+    if (table.stagedRows == null) {
+      table.stagedRows = memory.createTable(random.nextLong());
+    }
+    return table.stagedRows;
+  }
+
+  /** Adds or removes the archived row at the reader's position. */
+  void applyToArchive(RowBlockReader row) {
+    if (!keepsSources) {
+      return;
+    }
+    RowArchive archive = getOrCreateArchive(TableIds.getBaseId(row.getTableId()));
+    if (TableIds.isArchiveRemoval(row.getTableId())) {
+      archive.removeRows(row);
+    } else {
+      archive.addRow(row);
+    }
+  }
+
+  private RowArchive getOrCreateArchive(int versionId) {
+    return archives.computeIfAbsent(versionId, _ -> archiveFactory.createArchive());
+  }
+
+  private void stageVersion(int sourceId, int versionId) {
+    for (ShardTable.View view : views.values()) {
+      if (view.getSourceId() == sourceId) {
+        dropStagedRows(view);
+      }
+    }
+    if (keepsSources) {
+      ShardTable.Source source = getOrCreateSource(sourceId);
+      dropStagedRows(source);
+      source.stagedVersionId = versionId;
+      source.newestStagedRow = new NewestRow();
+    }
+  }
+
+  private void switchVersion(int tableId) {
+    ShardTable table = findTable(tableId);
+    if (table == null) {
+      return;
+    }
+    RowTable replacedRows = table.rows;
+    table.rows = getOrCreateStagedRows(table);
+    table.stagedRows = null;
+    addByteCount(table, -replacedRows.getByteCount());
+    switch (table) {
+      case ShardTable.View view -> {
+        completeView(view, view.completedEpoch);
+        replacedRows.drop();
+      }
+      case ShardTable.Source source -> {
+        getOrCreateArchive(source.versionId).adoptTable(replacedRows);
+        source.versionId = source.stagedVersionId;
+        source.stagedVersionId = 0;
+        source.newestRow = source.newestStagedRow;
+      }
+    }
+  }
+
+  private void dropStagedRows(ShardTable table) {
+    RowTable rows = table.stagedRows;
+    if (rows != null) {
+      table.stagedRows = null;
+      addByteCount(table, -rows.getByteCount());
+      rows.drop();
+    }
+  }
+
+  private void dropArchive(int versionId) {
+    RowArchive archive = archives.remove(versionId);
+    if (archive != null) {
+      archive.drop();
+    }
+  }
+
+  private void dropSourceRows() {
+    List.copyOf(sources.keySet()).forEach(this::dropTable);
+    List.copyOf(archives.keySet()).forEach(this::dropArchive);
   }
 
   private ShardTable.Source getOrCreateSource(int sourceId) {
@@ -244,6 +370,7 @@ public final class ShardState {
         && findTable(view.getSourceId()) instanceof ShardTable.Source source) {
       source.views.remove(view);
     }
+    dropStagedRows(table);
     addByteCount(table, -table.getRows().getByteCount());
     table.getRows().drop();
   }

@@ -1,16 +1,19 @@
 package dev.genlock.store.state;
 
-import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.store.table.RowTable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The rows of one generation in one shard. Only {@link ShardState} changes a table. */
+/**
+ * The rows of one generation in one shard: those of the served data version, and those of a staged
+ * one. Only {@link ShardState} changes a table.
+ */
 public abstract sealed class ShardTable {
   private final int id;
-  private final RowTable rows;
+  RowTable rows;
+  @Nullable RowTable stagedRows;
 
   private ShardTable(int id, RowTable rows) {
     this.id = id;
@@ -25,6 +28,15 @@ public abstract sealed class ShardTable {
     return rows;
   }
 
+  /** Returns the rows of the staged data version, or null while it has none. */
+  public final @Nullable RowTable findStagedRows() {
+    return stagedRows;
+  }
+
+  public final long getStagedRowCount() {
+    return stagedRows == null ? 0 : stagedRows.getRowCount();
+  }
+
   /**
    * A source generation's newest rows, and the progress of its writers. Read loops never read its
    * rows.
@@ -34,12 +46,24 @@ public abstract sealed class ShardTable {
 
     final List<View> views = new ArrayList<>();
     final List<Interval> activity = new ArrayList<>();
-    long newestEventTimeMicros = Long.MIN_VALUE;
-    private byte[] newestKey = new byte[0];
-    private long newestKeyMicros = Long.MIN_VALUE;
+    NewestRow newestRow = new NewestRow();
+    NewestRow newestStagedRow = new NewestRow();
+    int versionId;
+    int stagedVersionId;
 
     Source(int id, RowTable rows) {
       super(id, rows);
+      versionId = id;
+    }
+
+    /** Returns the table id of the served data version. */
+    public int getVersionId() {
+      return versionId;
+    }
+
+    /** Returns the table id of the staged data version, or 0. */
+    public int getStagedVersionId() {
+      return stagedVersionId;
     }
 
     /** Returns the views that each write must compute. */
@@ -51,28 +75,26 @@ public abstract sealed class ShardTable {
       return activity;
     }
 
-    /** Returns the newest event time of a row that was not a delete. */
+    /** Returns the newest event time of a served row that was no delete or correction. */
     public long getNewestEventTimeMicros() {
-      return newestEventTimeMicros;
+      return newestRow.eventTimeMicros;
     }
 
     /** Returns the key of the newest such row that this replica has stored, or an empty array. */
     public byte[] getNewestKey() {
-      return newestKey.clone();
+      return newestRow.key.clone();
     }
 
-    /** Records the row on which {@code rows} is positioned. */
-    void recordRow(RowBlockReader rows) {
-      byte[] bytes = rows.getBuffer();
-      long eventMicros = RowHeader.getEventTimeMicros(bytes, rows.getRowOffset());
-      if (eventMicros > newestKeyMicros && !RowHeader.isTombstone(bytes, rows.getRowOffset())) {
-        newestKeyMicros = eventMicros;
-        newestEventTimeMicros = Math.max(newestEventTimeMicros, eventMicros);
-        if (newestKey.length != rows.getKeyLength()) {
-          newestKey = new byte[rows.getKeyLength()];
-        }
-        System.arraycopy(bytes, rows.getKeyOffset(), newestKey, 0, newestKey.length);
-      }
+    CheckpointHeader.Source toHeader() {
+      return new CheckpointHeader.Source(
+          getId(), newestRow.eventTimeMicros, List.copyOf(activity), versionId, stagedVersionId);
+    }
+
+    void restore(CheckpointHeader.Source saved) {
+      newestRow.eventTimeMicros = saved.newestEventTimeMicros();
+      activity.addAll(saved.activity());
+      versionId = saved.versionId() == 0 ? getId() : saved.versionId();
+      stagedVersionId = saved.stagedVersionId();
     }
 
     void recordProgress(long timeMicros, long maxLagMicros) {

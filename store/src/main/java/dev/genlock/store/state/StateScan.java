@@ -10,34 +10,52 @@ import java.util.List;
  * Copies a shard's tables in chunks while entries keep being applied. The copy is fuzzy: a row may
  * be newer than the header's index. Replaying the log from that index makes it exact, because
  * entries are idempotent, and a table that is dropped during the scan is dropped by the replay too.
+ *
+ * <p>Each table keeps the id that it had at the header's index, also if a switch renames it. A
+ * source table that is archived meanwhile is copied as that archive, to which the replay adds it.
  */
 public final class StateScan {
-  private final ShardState state;
   private final CheckpointHeader header;
-  private final ArrayDeque<ShardTable> tables = new ArrayDeque<>();
+  private final ArrayDeque<SourceCopy> sourceCopies = new ArrayDeque<>();
+  private final ArrayDeque<ViewCopy> viewCopies = new ArrayDeque<>();
   private final RowBlockWriter chunk = new RowBlockWriter();
-  private long cursor;
+  private long viewCursor;
+
+  private record SourceCopy(int tableId, VersionScan scan) {}
+
+  private record ViewCopy(int tableId, RowTable rows) {}
 
   /** {@code index} and {@code term} identify the last entry applied to {@code state}. */
   public StateScan(ShardState state, long index, long term, boolean includeSources) {
-    this.state = state;
     List<CheckpointHeader.Source> sources = new ArrayList<>();
     List<CheckpointHeader.View> views = new ArrayList<>();
     if (includeSources) {
       for (ShardTable.Source source : state.getSources()) {
-        tables.add(source);
-        sources.add(
-            new CheckpointHeader.Source(
-                source.getId(), source.newestEventTimeMicros, List.copyOf(source.activity)));
+        sources.add(source.toHeader());
+      }
+      for (VersionScan scan : VersionScan.listAll(state)) {
+        sourceCopies.add(new SourceCopy(scan.getTableId(), scan));
       }
     }
     for (ShardTable.View view : state.getViews()) {
-      tables.add(view);
+      viewCopies.add(new ViewCopy(view.getId(), view.getRows()));
+      RowTable stagedRows = view.findStagedRows();
+      if (stagedRows != null) {
+        viewCopies.add(new ViewCopy(TableIds.toStaged(view.getId()), stagedRows));
+      }
       views.add(
           new CheckpointHeader.View(
               view.getId(), view.getSourceId(), view.backfillEpoch, view.completedEpoch));
     }
-    header = new CheckpointHeader(CheckpointHeader.FORMAT_VERSION, index, term, sources, views);
+    header =
+        new CheckpointHeader(
+            CheckpointHeader.FORMAT_VERSION,
+            index,
+            term,
+            sources,
+            views,
+            state.getErasedEpoch(),
+            state.getTimeMicros());
   }
 
   public CheckpointHeader getHeader() {
@@ -45,21 +63,30 @@ public final class StateScan {
   }
 
   public boolean isFinished() {
-    return tables.isEmpty();
+    return sourceCopies.isEmpty() && viewCopies.isEmpty();
   }
 
-  /** Returns the next row block, which may be empty. */
+  /** Returns the next row block. It is short or empty while an archive waits for the disk. */
   public byte[] readChunk(int maxBytes) {
     chunk.clear();
-    while (!tables.isEmpty() && chunk.size() < maxBytes) {
-      ShardTable table = tables.getFirst();
-      cursor =
-          state.findTable(table.getId()) == table
-              ? table.getRows().scan(cursor, maxBytes - chunk.size(), table.getId(), chunk)
-              : RowTable.SCAN_END;
-      if (cursor == RowTable.SCAN_END) {
-        tables.removeFirst();
-        cursor = 0;
+    while (!sourceCopies.isEmpty() && chunk.size() < maxBytes) {
+      SourceCopy copy = sourceCopies.getFirst();
+      int currentTableId = copy.scan.getTableId();
+      int tableId = TableIds.isArchive(currentTableId) ? currentTableId : copy.tableId;
+      if (!copy.scan.readPage(maxBytes - chunk.size(), tableId, chunk)) {
+        return chunk.toByteArray();
+      }
+      if (copy.scan.isFinished()) {
+        sourceCopies.removeFirst();
+      }
+    }
+    while (!viewCopies.isEmpty() && chunk.size() < maxBytes) {
+      // A dropped table is empty.
+      ViewCopy copy = viewCopies.getFirst();
+      viewCursor = copy.rows.scan(viewCursor, maxBytes - chunk.size(), copy.tableId, chunk);
+      if (viewCursor == RowTable.SCAN_END) {
+        viewCopies.removeFirst();
+        viewCursor = 0;
       }
     }
     return chunk.toByteArray();

@@ -4,19 +4,60 @@ package dev.genlock.store.state;
  * A change to one table, other than its rows, within a log entry.
  *
  * @param sourceId the source of the view for START_VIEW, else 0
- * @param value the backfill epoch for START_VIEW and COMPLETE_VIEW; for PROGRESS the source's
- *     {@code max_lag} in microseconds
+ * @param value described with each kind
  */
 public record TableCommand(Kind kind, int tableId, int sourceId, long value) {
-  /** The position of a constant is its number in the log format. */
+
+  /** The kinds, with their numbers in the log format. */
   public enum Kind {
-    /** From the next entry on, every write to the source also computes this view's row. */
-    START_VIEW,
-    /** The view has a row for every row of its source. */
-    COMPLETE_VIEW,
+    /**
+     * From the next entry on, every write to the source also computes this view's row. The value is
+     * the backfill epoch.
+     */
+    START_VIEW(0),
+    /** The view has a row for every row of its source. The value is the backfill epoch. */
+    COMPLETE_VIEW(1),
     /** Drops a view or source table. */
-    DROP_TABLE,
-    /** A push advanced the event time of a key of the source. */
-    PROGRESS
+    DROP_TABLE(2),
+    /**
+     * A push advanced the event time of a key of the source. The value is its {@code max_lag} in
+     * microseconds.
+     */
+    PROGRESS(3),
+    /**
+     * Discards the staged rows of the source and its views. The value is the id of the data version
+     * that is staged from now on, or 0.
+     */
+    STAGE_VERSION(4),
+    /**
+     * Serves the table's staged rows. A source's served rows are archived, and a view's dropped.
+     */
+    SWITCH_VERSION(5),
+    /** Drops the archive of a data version. */
+    DROP_ARCHIVE(6),
+    /** The shard has executed every erasure up to the epoch in the value. The table id is 0. */
+    COMPLETE_ERASURES(7);
+
+    private static final Kind[] KINDS = values();
+
+    final byte number;
+
+    Kind(int number) {
+      this.number = (byte) number;
+    }
+
+    static Kind fromNumber(byte number) {
+      for (Kind kind : KINDS) {
+        if (kind.number == number) {
+          return kind;
+        }
+      }
+      throw new IllegalArgumentException("a log entry has the unknown command " + number);
+    }
+  }
+
+  /** Creates a command of any kind but START_VIEW. */
+  public TableCommand(Kind kind, int tableId, long value) {
+    this(kind, tableId, 0, value);
   }
 }

@@ -6,6 +6,7 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.control.SourceComparison;
+import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.TableMemory;
 import java.nio.ByteBuffer;
@@ -20,7 +21,8 @@ class ShardComparisonTest {
   private static final long NONE = Long.MIN_VALUE;
 
   private final TableMemory memory = new TableMemory();
-  private final ShardState state = new ShardState(1, memory, new SplittableRandom(1), true);
+  private final ShardState state =
+      new ShardState(1, memory, HeapArchive::new, new SplittableRandom(1), true);
   private final ShardComparison comparison = new ShardComparison();
   private SourceComparison request = new SourceComparison(OLDER_ID, NEWER_ID, NONE, NONE);
   private long nowMicros;

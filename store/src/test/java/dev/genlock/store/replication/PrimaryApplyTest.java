@@ -9,6 +9,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
@@ -93,6 +94,7 @@ class PrimaryApplyTest {
             loop,
             null,
             memory,
+            HeapArchive::new,
             null,
             session,
             BatchLimits.DEFAULT,

@@ -14,6 +14,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableMemory;
@@ -89,6 +90,7 @@ final class ReplicaFixture implements AutoCloseable {
             loop,
             null,
             memory,
+            HeapArchive::new,
             links,
             session,
             BatchLimits.DEFAULT,

@@ -3,6 +3,7 @@ package dev.genlock.store.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.node.StoreNodeSettings;
@@ -51,7 +52,16 @@ class JitWarmupTest {
         (loop, network, memory) ->
             new StoreNode(
                     settings,
-                    new StoreNode.Host(loop, network, disk, memory, (_, _) -> {}, meters, _ -> {}))
+                    new StoreNode.Host(
+                        loop,
+                        network,
+                        disk,
+                        memory,
+                        HeapArchive::new,
+                        (_, _) -> {},
+                        (_, _) -> {},
+                        meters,
+                        _ -> {}))
                 .getClientService());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
 import java.util.Arrays;
@@ -24,7 +25,8 @@ class InPlaceApplyTest {
 
   private final TableMemory memory = new TableMemory();
   private final TableMemory.Reader reader = memory.registerReader();
-  private final ShardState state = new ShardState(1, memory, new SplittableRandom(1), false);
+  private final ShardState state =
+      new ShardState(1, memory, HeapArchive::new, new SplittableRandom(1), false);
   private long initialBytes;
 
   @BeforeEach

@@ -1,6 +1,8 @@
 package dev.genlock.store.testing;
 
 import dev.genlock.protocol.transport.EventLoop;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -34,6 +36,11 @@ public class TestLoop implements EventLoop {
       }
       runStep();
     }
+  }
+
+  /** Moves the clock without running any timer. */
+  public void advanceTime(Duration duration) {
+    nowNanos += duration.toNanos();
   }
 
   /** Runs the next task, or else the next timer, if there is one. */

@@ -1,0 +1,75 @@
+package dev.genlock.core.row;
+
+/**
+ * The fields that store nodes append to the source rows of a key that was corrected or erased.
+ * {@link RowHeader#TRAILER_FLAG} announces them. Writers never send them, and views ignore them.
+ *
+ * <pre>
+ * long  epoch of the newest correction or erasure that preceded the row
+ * long  barrier time: the row is ordered as if it were dated no earlier
+ * long  correction time: later rows dated between it and the barrier time compete with this one
+ * </pre>
+ *
+ * A row without a trailer has the epoch 0, and both times {@code Long.MIN_VALUE}.
+ */
+public final class RowTrailer {
+  public static final int SIZE = 3 * Long.BYTES;
+
+  private RowTrailer() {}
+
+  public static boolean isPresent(byte[] row, int offset) {
+    return (row[offset + RowHeader.FLAGS_OFFSET] & RowHeader.TRAILER_FLAG) != 0;
+  }
+
+  /** Returns the length of the row without its trailer. */
+  public static int getValueLength(byte[] row, int offset, int length) {
+    return isPresent(row, offset) ? length - SIZE : length;
+  }
+
+  public static long getEpoch(byte[] row, int offset, int length) {
+    return getField(row, offset, length, 0, 0);
+  }
+
+  public static long getBarrierMicros(byte[] row, int offset, int length) {
+    return getField(row, offset, length, 1, Long.MIN_VALUE);
+  }
+
+  public static long getCorrectionMicros(byte[] row, int offset, int length) {
+    return getField(row, offset, length, 2, Long.MIN_VALUE);
+  }
+
+  /** Returns the time by which the row is ordered, assigned to a data version and expired. */
+  public static long getOrderMicros(byte[] row, int offset, int length) {
+    return Math.max(
+        RowHeader.getEventTimeMicros(row, offset), getBarrierMicros(row, offset, length));
+  }
+
+  /** Returns a copy of a row that has no trailer, with one. */
+  public static byte[] addTrailer(
+      byte[] row, int offset, int length, long epoch, long barrierMicros, long correctionMicros) {
+    byte[] result = new byte[length + SIZE];
+    System.arraycopy(row, offset, result, 0, length);
+    result[RowHeader.FLAGS_OFFSET] |= RowHeader.TRAILER_FLAG;
+    LittleEndian.putLong(result, length, epoch);
+    LittleEndian.putLong(result, length + Long.BYTES, barrierMicros);
+    LittleEndian.putLong(result, length + 2 * Long.BYTES, correctionMicros);
+    return result;
+  }
+
+  /** Returns a copy of an untrusted row without its trailer, if it is long enough to have one. */
+  public static byte[] removeTrailer(byte[] row, int offset, int length) {
+    boolean hasTrailer = length >= RowHeader.SOURCE_HEADER_SIZE + SIZE && isPresent(row, offset);
+    byte[] result = new byte[hasTrailer ? length - SIZE : length];
+    System.arraycopy(row, offset, result, 0, result.length);
+    if (hasTrailer) {
+      result[RowHeader.FLAGS_OFFSET] ^= RowHeader.TRAILER_FLAG;
+    }
+    return result;
+  }
+
+  private static long getField(byte[] row, int offset, int length, int index, long absentValue) {
+    return isPresent(row, offset)
+        ? LittleEndian.getLong(row, offset + length - SIZE + index * Long.BYTES)
+        : absentValue;
+  }
+}

@@ -1,0 +1,175 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.TableCommand;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The backfills, merges and sweeps of one shard while this node is its primary. */
+final class BackgroundWork {
+  private static final int MAX_PAGES_PER_ENTRY = 8;
+
+  final Sweeper sweeper;
+  private final ShardContext shard;
+  private final NodeContext node;
+  private final List<ShardTable.View> incompleteViews = new ArrayList<>();
+  private final List<Backfill> backfills = new ArrayList<>();
+  private final List<VersionMerge> merges = new ArrayList<>();
+  private final List<IndexedSource> switchedSources = new ArrayList<>();
+
+  BackgroundWork(ShardContext shard) {
+    this.shard = shard;
+    node = shard.node();
+    sweeper = new Sweeper(shard);
+  }
+
+  /**
+   * Starts and ends tasks, once the tables match the image. Running ones keep their progress.
+   *
+   * @param isInUse false for an idle shard of a reshard, which lacks rows that a merge needs
+   */
+  void updateTasks(TableReconciler tables, boolean isInUse, long nowNanos) {
+    incompleteViews.clear();
+    incompleteViews.addAll(tables.incompleteViews);
+    Map<Long, Backfill> running = new HashMap<>();
+    backfills.forEach(
+        backfill -> running.put(getKey(backfill.getView(), backfill.getVersionId()), backfill));
+    backfills.clear();
+    for (ShardTable.View view : incompleteViews) {
+      ShardTable.Source source =
+          (ShardTable.Source) Objects.requireNonNull(shard.state().findTable(view.getSourceId()));
+      for (int versionId : new int[] {source.getVersionId(), source.getStagedVersionId()}) {
+        Backfill backfill = running.get(getKey(view, versionId));
+        if (backfill != null && backfill.getView() == view) {
+          backfills.add(backfill);
+        } else if (versionId != 0) {
+          backfills.add(new Backfill(shard, view, versionId));
+        }
+      }
+    }
+    List<VersionMerge> runningMerges = List.copyOf(merges);
+    merges.clear();
+    switchedSources.clear();
+    for (IndexedSource source : tables.sources) {
+      if (isInUse && source.served().state() == DataVersion.State.SWITCHING) {
+        switchedSources.add(source);
+      }
+      DataVersion staged = source.staged();
+      if (isInUse && staged != null && staged.state() == DataVersion.State.MERGING) {
+        merges.add(
+            runningMerges.stream()
+                .filter(merge -> merge.getVersion().equals(staged))
+                .findFirst()
+                .orElseGet(() -> new VersionMerge(shard, source, staged)));
+      }
+    }
+    sweeper.updateSources(tables.sources, nowNanos);
+  }
+
+  boolean hasIncompleteViews() {
+    return !incompleteViews.isEmpty();
+  }
+
+  List<Backfill> getBackfills() {
+    return backfills;
+  }
+
+  List<VersionMerge> getMerges() {
+    return merges;
+  }
+
+  /** Returns the sources whose switch the shard has committed and the registry still awaits. */
+  List<IndexedSource> getSwitchedSources() {
+    return switchedSources;
+  }
+
+  /** Notes that the shard has no uncommitted entry. */
+  void handleIdleShard() {
+    merges.forEach(VersionMerge::handleIdleShard);
+  }
+
+  boolean hasWork() {
+    for (ShardTable.View view : incompleteViews) {
+      if (Backfill.isComplete(shard.state(), view)) {
+        return true;
+      }
+    }
+    return findReadyTask(backfills) != null || findReadyTask(merges) != null || sweeper.hasWork();
+  }
+
+  /** Adds the ends of complete backfills to the entry, and returns whether there are any. */
+  boolean addCompletions() {
+    boolean hasCompletions = false;
+    for (Iterator<ShardTable.View> views = incompleteViews.iterator(); views.hasNext(); ) {
+      ShardTable.View view = views.next();
+      if (Backfill.isComplete(shard.state(), view)) {
+        node.entry.addCommand(
+            new TableCommand(
+                TableCommand.Kind.COMPLETE_VIEW, view.getId(), view.getBackfillEpoch()));
+        backfills.removeIf(backfill -> backfill.getView() == view);
+        views.remove();
+        hasCompletions = true;
+      }
+    }
+    return hasCompletions;
+  }
+
+  /**
+   * Adds rows to an entry that has none yet, and returns the bytes that it processed. Each kind of
+   * work has its own budget, which ends {@code maxNanos} after it begins.
+   */
+  int addRows(int pageBytes, long maxNanos, long nowMicros) {
+    int byteCount = runTasks(backfills, node.backfillPacer, pageBytes, maxNanos, nowMicros);
+    if (sweeper.hasWork()) {
+      WorkBudget budget = createBudget(pageBytes, maxNanos);
+      sweeper.addRemovals(pageBytes, budget, nowMicros);
+      byteCount += budget.getSpentBytes();
+    }
+    return byteCount + runTasks(merges, node.mergePacer, pageBytes, maxNanos, nowMicros);
+  }
+
+  private int runTasks(
+      List<? extends BackgroundTask> tasks,
+      BackfillPacer pacer,
+      int pageBytes,
+      long maxNanos,
+      long nowMicros) {
+    BackgroundTask task = findReadyTask(tasks);
+    if (task == null) {
+      return 0;
+    }
+    WorkBudget budget = createBudget(pageBytes, maxNanos);
+    while (task != null && !budget.isSpent() && pacer.tryBeginPage(node.loop.getNanoTime())) {
+      task.runStep(pageBytes, budget, nowMicros);
+      long nowNanos = node.loop.getNanoTime();
+      pacer.endPage(nowNanos);
+      budget.checkTime(nowNanos);
+      task = findReadyTask(tasks);
+    }
+    return budget.getSpentBytes();
+  }
+
+  private WorkBudget createBudget(int pageBytes, long maxNanos) {
+    return new WorkBudget(MAX_PAGES_PER_ENTRY * pageBytes, node.loop.getNanoTime() + maxNanos);
+  }
+
+  /** Cheap tasks thus run one after the other, and costly ones beside them on their workers. */
+  private static @Nullable BackgroundTask findReadyTask(List<? extends BackgroundTask> tasks) {
+    for (BackgroundTask task : tasks) {
+      if (task.isReady()) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private static long getKey(ShardTable.View view, int versionId) {
+    return (long) view.getId() << Integer.SIZE | versionId;
+  }
+}

@@ -1,0 +1,126 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the content of a shard's next entry. After each change of the image, entries of commands
+ * make the tables match it. Only then do entries hold rows: those of the background work, and those
+ * of the waiting writes. Each entry must commit before the next one is produced.
+ */
+final class EntryProducer {
+  /** The time that one kind of work may take for one entry. */
+  static final long MAX_STEP_NANOS = 5_000_000;
+
+  final WaitingWrites waiting;
+  final BackgroundWork background;
+  private final NodeContext node;
+  private final ShardState state;
+  private final int keyspaceId;
+  private final List<Write> appended = new ArrayList<>();
+  private boolean awaitsCompilation;
+  private boolean tablesMatchImage;
+  private boolean canCompute;
+  private boolean completesBackfill;
+
+  EntryProducer(ShardContext shard, int keyspaceId) {
+    node = shard.node();
+    state = shard.state();
+    this.keyspaceId = keyspaceId;
+    waiting = new WaitingWrites(shard);
+    background = new BackgroundWork(shard);
+  }
+
+  /** Returns whether every accepted write has committed. */
+  boolean hasNoWrites() {
+    return waiting.isEmpty() && appended.isEmpty();
+  }
+
+  /** Returns whether the shard has committed every switch and erasure of the image. */
+  boolean hasExecutedImage() {
+    return tablesMatchImage && background.sweeper.hasExecutedAllErasures();
+  }
+
+  /** Returns whether every maintained view is complete in this shard. */
+  boolean hasAllViews() {
+    return tablesMatchImage
+        && !awaitsCompilation
+        && !background.hasIncompleteViews()
+        && !completesBackfill;
+  }
+
+  boolean hasWork() {
+    return !tablesMatchImage || (canCompute && (waiting.isReady() || background.hasWork()));
+  }
+
+  void handleImageChange() {
+    tablesMatchImage = false;
+  }
+
+  /**
+   * Fills the node's {@link EntryBuilder}, and returns the bytes of source rows that it processed.
+   *
+   * @param isInUse false for an idle shard of a reshard
+   */
+  int produceEntry(BatchLimits limits, boolean isInUse, long clusterTimeMicros) {
+    node.entry.begin();
+    if (!tablesMatchImage) {
+      reconcileTables(isInUse);
+    }
+    return tablesMatchImage && canCompute
+        ? addRows(limits, Math.max(clusterTimeMicros, state.getTimeMicros()))
+        : 0;
+  }
+
+  /**
+   * Follows the commit of the last entry. An empty one counts as committed at once, because
+   * committed rows supersede its writes.
+   *
+   * @return whether the entry completed a backfill
+   */
+  boolean handleCommit() {
+    completeAppendedWrites(null);
+    background.handleIdleShard();
+    boolean hasCompletedBackfill = completesBackfill;
+    completesBackfill = false;
+    return hasCompletedBackfill;
+  }
+
+  void failWrites(GenlockException failure) {
+    completeAppendedWrites(failure);
+    waiting.failAll(failure);
+  }
+
+  private void reconcileTables(boolean isInUse) {
+    TableReconciler tables = new TableReconciler(node.generations, state, keyspaceId);
+    tables.commands.forEach(node.entry::addCommand);
+    tablesMatchImage = tables.commands.isEmpty();
+    awaitsCompilation = tables.awaitsCompilation;
+    canCompute = tables.canCompute;
+    if (tablesMatchImage) {
+      background.updateTasks(tables, isInUse, node.loop.getNanoTime());
+    }
+  }
+
+  private int addRows(BatchLimits limits, long nowMicros) {
+    completesBackfill |= background.addCompletions();
+    int backgroundBytes = background.addRows(limits.backfillBytes(), MAX_STEP_NANOS, nowMicros);
+    long nowNanos = node.loop.getNanoTime();
+    WorkBudget budget = new WorkBudget(limits.writeBytes(), nowNanos + MAX_STEP_NANOS);
+    waiting.addRows(
+        budget,
+        nowNanos,
+        (write, rows) -> node.merger.addRows(state, write, rows, nowMicros),
+        appended);
+    return backgroundBytes + budget.getSpentBytes();
+  }
+
+  private void completeAppendedWrites(@Nullable GenlockException failure) {
+    appended.forEach(write -> write.complete(failure));
+    appended.clear();
+  }
+}

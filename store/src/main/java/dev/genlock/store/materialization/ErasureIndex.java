@@ -1,0 +1,195 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the newest erasure of a key. It is an open-addressing index into the digests of the image,
+ * and takes 11 to 22 bytes for each erased key.
+ */
+final class ErasureIndex {
+  /** Cluster time may differ between nodes by far less than this. */
+  private static final long CLOCK_MARGIN_MICROS = 60_000_000;
+
+  private static final int DIGEST_LENGTH = ErasureHasher.DIGEST_LENGTH;
+
+  private final List<Erasure> erasures = new ArrayList<>();
+  private final Map<String, Entity> entities = new HashMap<>();
+  private final Map<ByteBuffer, ErasureHasher> hashers = new HashMap<>();
+
+  /** 0, or the position of a digest: the index of its erasure plus 1, and then its own index. */
+  private long[] slots = new long[16];
+
+  private int keyCount;
+  private long newestEpoch;
+
+  /** What all erasures of one entity have in common. */
+  private static final class Entity {
+    final Set<ErasureHasher> hashers = new LinkedHashSet<>();
+    long newestEpoch;
+    long newestTimeMicros = Long.MIN_VALUE;
+  }
+
+  /** Returns whether {@code erasure} removes the row, given that it names the row's key. */
+  static boolean isErased(Erasure erasure, byte[] row, int offset, int length) {
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
+    return eventTimeMicros <= erasure.timeMicros()
+        || (mayPrecede(eventTimeMicros, erasure.timeMicros())
+            && RowTrailer.getEpoch(row, offset, length) < erasure.epoch());
+  }
+
+  /** Returns whether a row with this event time can have been written before the erasure. */
+  static boolean mayPrecede(long eventTimeMicros, long erasureTimeMicros) {
+    return eventTimeMicros
+        <= erasureTimeMicros + TimeLimits.MAX_FUTURE_MICROS + CLOCK_MARGIN_MICROS;
+  }
+
+  /** Returns whether the erasures changed. */
+  boolean update(ClusterImage image, List<ImageDelta> deltas) {
+    boolean hasChanged = false;
+    for (ImageDelta delta : deltas) {
+      if (delta.fromEpoch() == 0 || !delta.erasures().removed().isEmpty()) {
+        clear();
+        image.erasures().values().forEach(this::add);
+        return true;
+      }
+      delta.erasures().updated().forEach(this::add);
+      hasChanged |= !delta.erasures().isEmpty();
+    }
+    return hasChanged;
+  }
+
+  long getNewestEpoch() {
+    return newestEpoch;
+  }
+
+  /** Returns whether an erasure after {@code epoch} names an entity of the source. */
+  boolean hasErasuresAfter(IndexedSource source, long epoch) {
+    for (EntityDefinition definition : source.generation().definition().entities()) {
+      Entity entity = entities.get(definition.name());
+      if (entity != null && entity.newestEpoch > epoch) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the newest erasure of any part of the key at the reader's position. It may return null
+   * if the row there is too new for any erasure to concern it.
+   */
+  @Nullable Erasure findErasure(IndexedSource source, RowBlockReader row) {
+    if (keyCount == 0) {
+      return null;
+    }
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset());
+    List<EntityDefinition> definitions = source.generation().definition().entities();
+    List<Object> parts = null;
+    Erasure newest = null;
+    for (int i = 0; i < definitions.size(); i++) {
+      String name = definitions.get(i).name();
+      Entity entity = entities.get(name);
+      if (entity == null || !mayPrecede(eventTimeMicros, entity.newestTimeMicros)) {
+        continue;
+      }
+      if (parts == null) {
+        parts = source.keyCodec().decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength());
+      }
+      for (ErasureHasher hasher : entity.hashers) {
+        long slot = slots[findSlot(hasher.computeDigest(name, parts.get(i)), 0)];
+        if (slot != 0 && (newest == null || isNewer(getErasure(slot), newest))) {
+          newest = getErasure(slot);
+        }
+      }
+    }
+    return newest;
+  }
+
+  /** A restore adds the erasures of another cluster, whose epochs do not follow their times. */
+  private static boolean isNewer(Erasure erasure, Erasure other) {
+    return erasure.timeMicros() != other.timeMicros()
+        ? erasure.timeMicros() > other.timeMicros()
+        : erasure.epoch() > other.epoch();
+  }
+
+  private void clear() {
+    erasures.clear();
+    entities.clear();
+    slots = new long[16];
+    keyCount = 0;
+    newestEpoch = 0;
+  }
+
+  private void add(Erasure erasure) {
+    erasures.add(erasure);
+    newestEpoch = Math.max(newestEpoch, erasure.epoch());
+    Entity entity = entities.computeIfAbsent(erasure.entityName(), _ -> new Entity());
+    entity.hashers.add(
+        hashers.computeIfAbsent(
+            ByteBuffer.wrap(erasure.hashKey()), key -> new ErasureHasher(key.array())));
+    entity.newestEpoch = Math.max(entity.newestEpoch, erasure.epoch());
+    entity.newestTimeMicros = Math.max(entity.newestTimeMicros, erasure.timeMicros());
+    for (int keyIndex = 0; keyIndex < erasure.getKeyCount(); keyIndex++) {
+      if (keyCount >= slots.length / 4 * 3) {
+        growSlots();
+      }
+      int slotIndex = findSlot(erasure.digests(), keyIndex * DIGEST_LENGTH);
+      if (slots[slotIndex] == 0) {
+        keyCount++;
+      } else if (!isNewer(erasure, getErasure(slots[slotIndex]))) {
+        continue;
+      }
+      slots[slotIndex] = (long) erasures.size() << Integer.SIZE | keyIndex;
+    }
+  }
+
+  private void growSlots() {
+    long[] oldSlots = slots;
+    slots = new long[2 * oldSlots.length];
+    for (long slot : oldSlots) {
+      if (slot != 0) {
+        slots[findSlot(getErasure(slot).digests(), (int) slot * DIGEST_LENGTH)] = slot;
+      }
+    }
+  }
+
+  /** Returns the index of the digest's slot, or of the empty slot for it. */
+  private int findSlot(byte[] digests, int offset) {
+    int mask = slots.length - 1;
+    for (int index = LittleEndian.getInt(digests, offset) & mask; ; index = (index + 1) & mask) {
+      long slot = slots[index];
+      int start = (int) slot * DIGEST_LENGTH;
+      if (slot == 0
+          || Arrays.equals(
+              digests,
+              offset,
+              offset + DIGEST_LENGTH,
+              getErasure(slot).digests(),
+              start,
+              start + DIGEST_LENGTH)) {
+        return index;
+      }
+    }
+  }
+
+  private Erasure getErasure(long slot) {
+    return erasures.get((int) (slot >>> Integer.SIZE) - 1);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.store.state.TableIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source generation, with its data versions in the roles that a primary gives them.
+ *
+ * @param served the newest sealed version. A primary switches to it before it writes any row.
+ * @param staged the version that is LOADING or MERGING
+ * @param archived the others, the most recently replaced first
+ */
+record IndexedSource(
+    SourceGeneration generation,
+    KeyCodec keyCodec,
+    RowLayout layout,
+    long maxLagMicros,
+    DataVersion served,
+    @Nullable DataVersion staged,
+    List<DataVersion> archived) {
+
+  static IndexedSource create(SourceGeneration generation) {
+    List<DataVersion> archived = new ArrayList<>(generation.dataVersions());
+    archived.removeIf(version -> version.state() != DataVersion.State.ARCHIVED);
+    archived.sort(Comparator.comparingLong(DataVersion::stateEpoch).reversed());
+    DataVersion served = generation.getServedVersion();
+    DataVersion staged = generation.findStagedVersion();
+    if (staged != null && staged.state() == DataVersion.State.SWITCHING) {
+      archived.addFirst(served);
+      served = staged;
+      staged = null;
+    }
+    return new IndexedSource(
+        generation,
+        KeyCodec.of(generation.definition().entities()),
+        RowLayout.of(generation.definition()),
+        generation.getMaxLagMicros(),
+        served,
+        staged,
+        archived);
+  }
+
+  int getId() {
+    return generation.id();
+  }
+
+  GenerationName getName() {
+    return new GenerationName(generation.definition().name(), generation.number());
+  }
+
+  /** Returns the table id of the staged version, or 0. */
+  int getStagedVersionId() {
+    return staged == null ? 0 : staged.tableId();
+  }
+
+  /** Returns the {@link TableIds id} under which entries hold the rows of one of its versions. */
+  int getTableId(int versionId) {
+    if (versionId == served.tableId()) {
+      return getId();
+    }
+    return versionId == getStagedVersionId()
+        ? TableIds.toStaged(getId())
+        : TableIds.toArchive(versionId);
+  }
+
+  /**
+   * Returns the archive that keeps a written row which the served version ignores. It outlives
+   * every other archived version that would accept the row.
+   */
+  @Nullable DataVersion findArchiveFor(long orderMicros) {
+    for (DataVersion version : archived) {
+      if (orderMicros > version.asOfMicros()) {
+        return version;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.MemoryLimits;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.table.RowTable;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides what a node may still store. Background work stops first. At the limit, streams can still
+ * overwrite and delete rows, because that takes no more memory.
+ */
+public final class MemoryGuard {
+  /** Tombstones of absent keys may exceed the limit by this factor. */
+  private static final double TOMBSTONE_FRACTION = 1.05;
+
+  private static final byte[] NO_OUTPUT = new byte[0];
+
+  private final String nodeId;
+  private final LongSupplier usedBytes;
+  private final long limitBytes;
+
+  public MemoryGuard(String nodeId, LongSupplier usedBytes, long limitBytes) {
+    this.nodeId = nodeId;
+    this.usedBytes = usedBytes;
+    this.limitBytes = limitBytes;
+  }
+
+  boolean allowsBackgroundWork() {
+    return usedBytes.getAsLong() < MemoryLimits.BACKGROUND_FRACTION * limitBytes;
+  }
+
+  GenlockException createBackgroundFailure() {
+    return new GenlockException(
+        ErrorCode.INSUFFICIENT_MEMORY,
+        "the tables of node %s use %d of %d bytes, and the last %.0f%% are reserved for streams; add nodes or retire generations"
+            .formatted(
+                nodeId,
+                usedBytes.getAsLong(),
+                limitBytes,
+                100 * (1 - MemoryLimits.BACKGROUND_FRACTION)));
+  }
+
+  /** Throws INSUFFICIENT_MEMORY unless the node may store the valid rows of {@code write}. */
+  void checkWrite(ShardState state, ClientRequest.Write write) {
+    if (allowsBackgroundWork()) {
+      return;
+    }
+    boolean isLoad =
+        switch (write.kind()) {
+          case PUSH, SESSION, OVERWRITE -> false;
+          case LOAD, RESTORE -> true;
+          case REPLACE -> throw createBackgroundFailure();
+        };
+    if ((isLoad || usedBytes.getAsLong() >= limitBytes) && needsMemory(state, write.rows())) {
+      throw isLoad
+          ? createBackgroundFailure()
+          : new GenlockException(
+              ErrorCode.INSUFFICIENT_MEMORY,
+              "the tables of node %s have reached its memory limit; add nodes, retire generations or set a retention"
+                  .formatted(nodeId));
+    }
+  }
+
+  private boolean needsMemory(ShardState state, byte[] block) {
+    boolean allowsTombstones = usedBytes.getAsLong() < TOMBSTONE_FRACTION * limitBytes;
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+      RowTable rows = state.findRows(row.getTableId());
+      int storedLength =
+          rows == null
+              ? -1
+              : rows.copyRow(
+                  row.computeKeyHash(),
+                  block,
+                  row.getKeyOffset(),
+                  row.getKeyLength(),
+                  NO_OUTPUT,
+                  0);
+      if (row.getRowLength() > storedLength
+          && !(allowsTombstones && RowHeader.isTombstone(block, row.getRowOffset()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

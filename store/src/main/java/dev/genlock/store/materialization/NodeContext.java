@@ -1,0 +1,61 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.table.RowPrefetcher;
+
+/** What the shard writers of one node share. Only the protocol loop uses it. */
+final class NodeContext {
+  private static final int ROWS_PER_CLOCK_READ = 16;
+
+  final EventLoop loop;
+  final BatchLimits limits;
+  final GenerationIndex generations;
+  final TransformWorkers workers;
+  final MemoryGuard memory;
+  final ErasureIndex erasures = new ErasureIndex();
+  final EntryBuilder entry = new EntryBuilder();
+  final RowPrefetcher prefetcher = new RowPrefetcher();
+  final RowExpander expander;
+  final RowMerger merger;
+  final BackfillPacer backfillPacer;
+  final BackfillPacer sweepPacer;
+
+  /** A rollback waits for its merge while bad data is served, so it gets the largest share. */
+  final BackfillPacer mergePacer;
+
+  private RowBlockWriter expandedRows = new RowBlockWriter();
+  private RowBlockWriter scannedRows = new RowBlockWriter();
+
+  NodeContext(
+      EventLoop loop,
+      BatchLimits limits,
+      GenerationIndex generations,
+      WorkerPool workerPool,
+      MemoryGuard memory) {
+    this.loop = loop;
+    this.limits = limits;
+    this.generations = generations;
+    this.memory = memory;
+    workers = new TransformWorkers(workerPool);
+    expander = new RowExpander(loop::getNanoTime, ROWS_PER_CLOCK_READ);
+    merger = new RowMerger(generations, erasures, entry);
+    long nowNanos = loop.getNanoTime();
+    backfillPacer = new BackfillPacer(nowNanos);
+    sweepPacer = new BackfillPacer(nowNanos);
+    mergePacer = new BackfillPacer(nowNanos, 1 / 4.0, 2 / 5.0);
+  }
+
+  /** Returns an empty block for the expansion of one slice. */
+  RowBlockWriter clearExpandedRows() {
+    expandedRows = EntryBuilder.clearBlock(expandedRows);
+    return expandedRows;
+  }
+
+  /** Returns an empty block for one page of a scan. */
+  RowBlockWriter clearScannedRows() {
+    scannedRows = EntryBuilder.clearBlock(scannedRows);
+    return scannedRows;
+  }
+}

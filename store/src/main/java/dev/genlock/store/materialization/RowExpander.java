@@ -1,0 +1,166 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowProjector;
+import dev.genlock.core.row.RowTrailer;
+import dev.genlock.transform.TransformEvaluator;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the projections and view rows of source rows. The result depends on the input alone, so
+ * any thread may do this before the rows are compared with the stored ones. Not thread-safe.
+ *
+ * <p>The output is a row block. For each input row it has the row itself, then its view rows, then
+ * each projection followed by that one's view rows.
+ */
+final class RowExpander {
+  /** The limit on all rows that follow from one source row, which must share a log entry. */
+  static final int MAX_EXPANDED_ROW_BYTES = 8 << 20;
+
+  private static final int VIEW_BIT = 1 << 30;
+  private static final int PROJECTION_BIT = 1 << 29;
+
+  /** An evaluator's buffer keeps the size of its largest row. */
+  private static final int MAX_RETAINED_ROW_BYTES = 16 << 10;
+
+  private final LongSupplier clock;
+  private final int rowsPerClockRead;
+  private final IntObjectMap<TransformEvaluator> evaluators = new IntObjectHashMap<>();
+  private final LongObjectMap<RowProjector> projectors = new LongObjectHashMap<>();
+
+  RowExpander(LongSupplier clock, int rowsPerClockRead) {
+    this.clock = clock;
+    this.rowsPerClockRead = rowsPerClockRead;
+  }
+
+  static boolean isViewRow(int recordId) {
+    return (recordId & VIEW_BIT) != 0;
+  }
+
+  static boolean isProjection(int recordId) {
+    return (recordId & PROJECTION_BIT) != 0;
+  }
+
+  /** Returns the id of the view or projected source, or else the table id of the input row. */
+  static int getTableId(int recordId) {
+    return recordId & ~(VIEW_BIT | PROJECTION_BIT);
+  }
+
+  /** Forgets the evaluators, some of whose generations may have ended. */
+  void clear() {
+    evaluators.clear();
+    projectors.clear();
+  }
+
+  /**
+   * Expands rows of {@code block} from {@code offset}, at least one, until {@code budget} is spent.
+   * A row without a plan gives only an empty record, so that the output still counts it.
+   *
+   * @return the offset of the first row that was not expanded
+   * @throws GenlockException if a row expands beyond the limit, or its evaluation fails
+   */
+  int expandRows(
+      byte[] block,
+      int offset,
+      IntFunction<@Nullable TransformPlan> plans,
+      WorkBudget budget,
+      RowBlockWriter output) {
+    RowBlockReader rows = new RowBlockReader(block, offset, block.length - offset);
+    for (int rowCount = 1; rows.next(); rowCount++) {
+      int startSize = output.size();
+      TransformPlan plan = plans.apply(rows.getTableId());
+      if (plan == null) {
+        output.append(rows.getTableId(), rows, block, 0, 0);
+      } else {
+        expandRow(rows, plan, output);
+      }
+      budget.spend(
+          rows.getKeyLength() + rows.getRowLength() + RowBlockWriter.ENTRY_HEADER_SIZE,
+          output.size() - startSize);
+      if (rowCount % rowsPerClockRead == 0) {
+        budget.checkTime(clock.getAsLong());
+      }
+      if (budget.isSpent()) {
+        break;
+      }
+    }
+    return rows.getEndOffset();
+  }
+
+  private void expandRow(RowBlockReader row, TransformPlan plan, RowBlockWriter output) {
+    int maxSize = output.size() + MAX_EXPANDED_ROW_BYTES;
+    byte[] block = row.getBuffer();
+    int valueLength = RowTrailer.getValueLength(block, row.getRowOffset(), row.getRowLength());
+    TransformPlan.Target own = plan.targets().getFirst();
+    try {
+      output.append(row.getTableId(), row);
+      appendViewRows(own, row, block, row.getRowOffset(), valueLength, maxSize, output);
+      for (int i = 1; i < plan.targets().size(); i++) {
+        TransformPlan.Target older = plan.targets().get(i);
+        RowProjector projector = getProjector(own, older);
+        int length = projector.apply(block, row.getRowOffset(), valueLength);
+        output.append(older.sourceId() | PROJECTION_BIT, row, projector.getOutput(), 0, length);
+        checkSize(own, maxSize, output);
+        appendViewRows(older, row, projector.getOutput(), 0, length, maxSize, output);
+      }
+    } catch (GenlockException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new GenlockException(
+          ErrorCode.INTERNAL,
+          "a transform of source " + own.definition().name() + " failed: " + e,
+          e);
+    }
+  }
+
+  private void appendViewRows(
+      TransformPlan.Target target,
+      RowBlockReader key,
+      byte[] row,
+      int offset,
+      int length,
+      int maxSize,
+      RowBlockWriter output) {
+    for (int i = 0; i < target.views().size(); i++) {
+      TransformPlan.View view = target.views().get(i);
+      TransformEvaluator evaluator = evaluators.get(view.id());
+      if (evaluator == null) {
+        evaluator = view.transform().createEvaluator();
+        evaluators.put(view.id(), evaluator);
+      }
+      int viewLength = evaluator.apply(row, offset, length);
+      output.append(view.id() | VIEW_BIT, key, evaluator.getOutput(), 0, viewLength);
+      if (viewLength > MAX_RETAINED_ROW_BYTES) {
+        evaluators.remove(view.id());
+      }
+      checkSize(target, maxSize, output);
+    }
+  }
+
+  private static void checkSize(TransformPlan.Target target, int maxSize, RowBlockWriter output) {
+    if (output.size() > maxSize) {
+      throw GenlockException.limitExceeded(
+          "one row of source %s and the rows of its maintained generations exceed %d bytes together"
+              .formatted(target.definition().name(), MAX_EXPANDED_ROW_BYTES));
+    }
+  }
+
+  private RowProjector getProjector(TransformPlan.Target from, TransformPlan.Target to) {
+    long pair = (long) from.sourceId() << Integer.SIZE | to.sourceId();
+    RowProjector projector = projectors.get(pair);
+    if (projector == null) {
+      projector = new RowProjector(from.definition(), to.definition());
+      projectors.put(pair, projector);
+    }
+    return projector;
+  }
+}

@@ -1,0 +1,303 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowOrder;
+import dev.genlock.core.row.RowTrailer;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.TableIds;
+import dev.genlock.store.table.RowPrefetcher;
+import dev.genlock.store.table.RowTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which data versions take each expanded source row, and adds it and its view rows to the
+ * entry. The shard's tables must match the image.
+ *
+ * <p>A row is dropped if it is erased or expired. Otherwise each version that accepts its time
+ * keeps the greater of it and the current row. If the served version does not accept its time, an
+ * archive keeps it for a rollback.
+ */
+final class RowMerger {
+  private final GenerationIndex generations;
+  private final ErasureIndex erasures;
+  private final EntryBuilder entry;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
+
+  // The source row being merged, which may have gained a trailer.
+  private byte[] row = new byte[0];
+  private int offset;
+  private int length;
+  private long keyHash;
+  private @Nullable Erasure erasure;
+  private boolean isInServedTable;
+  private boolean isInStagedTable;
+
+  RowMerger(GenerationIndex generations, ErasureIndex erasures, EntryBuilder entry) {
+    this.generations = generations;
+    this.erasures = erasures;
+    this.entry = entry;
+  }
+
+  /** {@code nowMicros} must not be below the time of any entry of the shard. */
+  void addRows(ShardState state, Write write, RowBlockWriter expandedRows, long nowMicros) {
+    if (write.kind == Write.Kind.SNAPSHOT) {
+      WriteValidator.checkLoad(generations, write.argument);
+    } else if (write.kind == Write.Kind.CORRECTION) {
+      WriteValidator.checkCorrection(generations, write.readRemainingRows(), write.argument);
+    }
+    prefetchRows(state, write, expandedRows);
+    for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
+      int id = RowExpander.getTableId(next.getTableId());
+      if (!RowExpander.isViewRow(next.getTableId())) {
+        isInServedTable = false;
+        isInStagedTable = false;
+        // A source without an entry was retired after the write arrived.
+        IndexedSource source = findSource(write, id);
+        boolean isSuperseded =
+            source != null
+                && next.getRowLength() > 0
+                && !addSourceRow(state, write, source, next, nowMicros);
+        if (!RowExpander.isProjection(next.getTableId())) {
+          write.supersededRows.set(write.rowIndex++, isSuperseded);
+        }
+      } else if (state.findTable(id) != null) {
+        if (isInServedTable) {
+          entry.addViewRow(id, false, next);
+        }
+        if (isInStagedTable) {
+          entry.addViewRow(id, true, next);
+        }
+      }
+    }
+  }
+
+  /**
+   * Skips the leading rows that are stored already, so that the repetition of a write which timed
+   * out does not evaluate its costly expressions again.
+   */
+  void skipSavedRows(ShardState state, Write write) {
+    if (write.kind == Write.Kind.BACKFILL || write.kind == Write.Kind.CORRECTION) {
+      return;
+    }
+    for (RowBlockReader next = write.readRemainingRows(); next.next(); write.rowIndex++) {
+      IndexedSource source = findSource(write, next.getTableId());
+      int tableId = source == null ? 0 : getOwnTableId(write, source, next.getTableId());
+      // The last row is always merged, which checks the write's fence.
+      if (source == null
+          || next.getEndOffset() == write.rows.length
+          || TableIds.isArchive(tableId)
+          || !entry.findCurrentRow(state, tableId, next.computeKeyHash(), next)
+          || compareToCurrentRow(write.rows, next.getRowOffset(), next.getRowLength()) != 0) {
+        return;
+      }
+      write.offset = next.getEndOffset();
+    }
+  }
+
+  private @Nullable IndexedSource findSource(Write write, int id) {
+    return write.kind == Write.Kind.COPY
+        ? generations.findSourceOfVersion(id)
+        : generations.findSource(id);
+  }
+
+  /** Returns the table that a row of {@code write} with this id is meant for. */
+  private static int getOwnTableId(Write write, IndexedSource source, int id) {
+    return switch (write.kind) {
+      case COPY -> source.getTableId(id);
+      case SNAPSHOT -> TableIds.toStaged(id);
+      default -> id;
+    };
+  }
+
+  private void prefetchRows(ShardState state, Write write, RowBlockWriter expandedRows) {
+    for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
+      int id = RowExpander.getTableId(next.getTableId());
+      IndexedSource source =
+          RowExpander.isViewRow(next.getTableId()) ? null : findSource(write, id);
+      int tableId = source == null ? 0 : getOwnTableId(write, source, id);
+      RowTable rows =
+          source == null || TableIds.isArchive(tableId) ? null : state.findRows(tableId);
+      if (rows != null) {
+        prefetcher.addKey(rows, next.computeKeyHash());
+      }
+    }
+    prefetcher.flush();
+  }
+
+  /** Returns false if the row is superseded in the table that it is meant for. */
+  private boolean addSourceRow(
+      ShardState state, Write write, IndexedSource source, RowBlockReader key, long nowMicros) {
+    row = key.getBuffer();
+    offset = key.getRowOffset();
+    length = key.getRowLength();
+    keyHash = key.computeKeyHash();
+    erasure = erasures.findErasure(source, key);
+    long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
+    int tableId = getOwnTableId(write, source, RowExpander.getTableId(key.getTableId()));
+    return switch (write.kind) {
+      case COPY, RESTORE -> isRetained(floorMicros) && addToTable(state, tableId, key);
+      case SNAPSHOT -> {
+        markAsWrittenAfterErasure();
+        yield source.staged() != null && isRetained(floorMicros) && addToTable(state, tableId, key);
+      }
+      default -> addWrittenRow(state, write, source, key, nowMicros);
+    };
+  }
+
+  private boolean addWrittenRow(
+      ShardState state, Write write, IndexedSource source, RowBlockReader key, long nowMicros) {
+    boolean hasCurrentRow = findCurrentRow(state, source.getId(), key);
+    boolean isCorrection = write.kind == Write.Kind.CORRECTION;
+    if (isCorrection) {
+      if (!tryMarkAsCorrection(hasCurrentRow, write.argument, nowMicros)) {
+        return false;
+      }
+    } else if (!hasCurrentRow || !tryInheritTrailer()) {
+      markAsWrittenAfterErasure();
+    }
+    SourceGeneration generation = source.generation();
+    Long expiredBeforeMicros = generation.expiredBeforeMicros();
+    if (!isRetained(generation.getRetentionFloorMicros(nowMicros))
+        || (!isCorrection && expiredBeforeMicros != null && !isRetained(expiredBeforeMicros))) {
+      return false;
+    }
+    long orderMicros = RowTrailer.getOrderMicros(row, offset, length);
+    boolean isLate = orderMicros <= source.served().asOfMicros();
+    boolean isSaved = false;
+    if (!isLate || isCorrection) {
+      boolean advancesKey =
+          !hasCurrentRow
+              || RowHeader.getEventTimeMicros(row, offset)
+                  > RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
+      isSaved = addIfNewer(source.getId(), key, hasCurrentRow);
+      if (write.kind == Write.Kind.PUSH
+          && isInServedTable
+          && advancesKey
+          && !RowHeader.isTombstone(row, offset)) {
+        entry.addProgress(source);
+      }
+    }
+    DataVersion archive = isLate ? source.findArchiveFor(orderMicros) : null;
+    if (archive != null) {
+      entry.addArchivedRow(archive.tableId(), key, row, offset, length);
+    }
+    DataVersion staged = source.staged();
+    if (staged != null && orderMicros > staged.asOfMicros()) {
+      addToTable(state, TableIds.toStaged(source.getId()), key);
+    }
+    return isSaved;
+  }
+
+  private boolean isRetained(long floorMicros) {
+    return RowTrailer.getOrderMicros(row, offset, length) >= floorMicros
+        && (erasure == null || !ErasureIndex.isErased(erasure, row, offset, length));
+  }
+
+  /** An erased row that no sweep has reached yet counts as absent. */
+  private boolean findCurrentRow(ShardState state, int tableId, RowBlockReader key) {
+    return entry.findCurrentRow(state, tableId, keyHash, key)
+        && (erasure == null
+            || !ErasureIndex.isErased(
+                erasure, entry.currentRow, entry.currentOffset, entry.currentLength));
+  }
+
+  private boolean addToTable(ShardState state, int tableId, RowBlockReader key) {
+    if (TableIds.isArchive(tableId)) {
+      entry.addArchivedRow(TableIds.getBaseId(tableId), key, row, offset, length);
+      return true;
+    }
+    return addIfNewer(tableId, key, findCurrentRow(state, tableId, key));
+  }
+
+  /** Returns whether the table holds the row afterwards. */
+  private boolean addIfNewer(int tableId, RowBlockReader key, boolean hasCurrentRow) {
+    int order = hasCurrentRow ? compareToCurrentRow(row, offset, length) : 1;
+    if (order > 0) {
+      entry.addSourceRow(tableId, keyHash, key, row, offset, length);
+      isInStagedTable |= TableIds.isStaged(tableId);
+      isInServedTable |= !TableIds.isStaged(tableId);
+    }
+    return order >= 0;
+  }
+
+  private int compareToCurrentRow(byte[] other, int otherOffset, int otherLength) {
+    return RowOrder.compare(
+        other,
+        otherOffset,
+        otherLength,
+        entry.currentRow,
+        entry.currentOffset,
+        entry.currentLength);
+  }
+
+  /** Returns false if a newer correction or erasure has preceded this one. */
+  private boolean tryMarkAsCorrection(boolean hasCurrentRow, long epoch, long nowMicros) {
+    long barrierMicros = RowHeader.getEventTimeMicros(row, offset);
+    if (hasCurrentRow) {
+      long currentEpoch =
+          RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength);
+      if (currentEpoch > epoch) {
+        return false;
+      } else if (currentEpoch == epoch) {
+        // A repetition must not replace the rows that were written since its first attempt.
+        copyCurrentTrailer();
+        return true;
+      }
+      barrierMicros =
+          Math.max(
+              barrierMicros,
+              RowTrailer.getOrderMicros(
+                  entry.currentRow, entry.currentOffset, entry.currentLength));
+    }
+    addTrailer(epoch, barrierMicros, nowMicros);
+    return true;
+  }
+
+  /**
+   * Passes the current row's trailer on, unless the row may be a replay of one that the correction
+   * replaced: dated before the correction, or exactly at its barrier.
+   */
+  private boolean tryInheritTrailer() {
+    if (!RowTrailer.isPresent(entry.currentRow, entry.currentOffset)) {
+      return false;
+    }
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
+    long barrierMicros =
+        RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
+    long correctionMicros =
+        RowTrailer.getCorrectionMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
+    if (eventTimeMicros == barrierMicros
+        || eventTimeMicros <= Math.min(barrierMicros, correctionMicros)) {
+      return false;
+    }
+    copyCurrentTrailer();
+    return true;
+  }
+
+  private void copyCurrentTrailer() {
+    addTrailer(
+        RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength),
+        RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength),
+        RowTrailer.getCorrectionMicros(entry.currentRow, entry.currentOffset, entry.currentLength));
+  }
+
+  /** Distinguishes the row from one that was written before the erasure with a future date. */
+  private void markAsWrittenAfterErasure() {
+    if (erasure != null
+        && ErasureIndex.mayPrecede(
+            RowHeader.getEventTimeMicros(row, offset), erasure.timeMicros())) {
+      addTrailer(erasure.epoch(), Long.MIN_VALUE, Long.MIN_VALUE);
+    }
+  }
+
+  private void addTrailer(long epoch, long barrierMicros, long correctionMicros) {
+    row = RowTrailer.addTrailer(row, offset, length, epoch, barrierMicros, correctionMicros);
+    offset = 0;
+    length = row.length;
+  }
+}

@@ -1,0 +1,177 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTrailer;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.TableCommand;
+import dev.genlock.store.state.TableIds;
+import dev.genlock.store.state.VersionScan;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Removes a shard's erased and expired rows, by scanning its source tables. {@link RowMerger}
+ * admits no such row, so one scan that starts after an erasure completes it.
+ */
+final class Sweeper {
+  /** Expired rows then take at most an eighth as much memory as the others. */
+  private static final int SCANS_PER_RETENTION = 8;
+
+  private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_SCAN_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final ShardContext shard;
+  private final NodeContext node;
+  private final ArrayDeque<VersionScan> erasureScans = new ArrayDeque<>();
+  private final ArrayDeque<VersionScan> expiryScans = new ArrayDeque<>();
+
+  /** When each source with a retention was last scanned. */
+  private final Map<Integer, Long> scanStartNanosBySourceId = new TreeMap<>();
+
+  /** The epoch that {@link #erasureScans} complete, or 0. */
+  private long erasureEpoch;
+
+  Sweeper(ShardContext shard) {
+    this.shard = shard;
+    node = shard.node();
+  }
+
+  /** Follows the keyspace's sources. */
+  void updateSources(List<IndexedSource> sources, long nowNanos) {
+    Map<Integer, Long> previous = Map.copyOf(scanStartNanosBySourceId);
+    scanStartNanosBySourceId.clear();
+    for (IndexedSource source : sources) {
+      if (source.generation().definition().retention() != null) {
+        scanStartNanosBySourceId.put(
+            source.getId(),
+            previous.getOrDefault(source.getId(), nowNanos - MAX_SCAN_INTERVAL_NANOS));
+      }
+    }
+  }
+
+  /** Starts the expiry scans that are due. */
+  void tick(long nowNanos) {
+    for (Map.Entry<Integer, Long> last : scanStartNanosBySourceId.entrySet()) {
+      IndexedSource source = node.generations.findSource(last.getKey());
+      Duration retention = source == null ? null : source.generation().definition().retention();
+      if (source != null
+          && retention != null
+          && nowNanos - last.getValue() >= computeScanIntervalNanos(retention)
+          && expiryScans.stream()
+              .noneMatch(scan -> scan.getVersionId() == source.served().tableId())) {
+        last.setValue(nowNanos);
+        expiryScans.add(new VersionScan(shard.state(), source.getId(), source.served().tableId()));
+      }
+    }
+  }
+
+  boolean hasExecutedAllErasures() {
+    return shard.state().getErasedEpoch() >= node.erasures.getNewestEpoch();
+  }
+
+  boolean hasWork() {
+    return !expiryScans.isEmpty() || !hasExecutedAllErasures();
+  }
+
+  /** Adds the removals of a few pages to the entry, which must not write any source row yet. */
+  void addRemovals(int pageBytes, WorkBudget budget, long nowMicros) {
+    if (erasureEpoch == 0 && !hasExecutedAllErasures()) {
+      startErasure();
+    }
+    boolean hasRows = true;
+    while (hasRows
+        && !(erasureScans.isEmpty() && expiryScans.isEmpty())
+        && !budget.isSpent()
+        && node.sweepPacer.tryBeginPage(node.loop.getNanoTime())) {
+      hasRows = sweepPage(expiryScans, pageBytes, budget, nowMicros);
+      hasRows &= sweepPage(erasureScans, pageBytes, budget, nowMicros);
+      long nowNanos = node.loop.getNanoTime();
+      node.sweepPacer.endPage(nowNanos);
+      budget.checkTime(nowNanos);
+    }
+    if (erasureEpoch != 0 && erasureScans.isEmpty()) {
+      node.entry.addCommand(new TableCommand(TableCommand.Kind.COMPLETE_ERASURES, 0, erasureEpoch));
+      erasureEpoch = 0;
+    }
+  }
+
+  private static long computeScanIntervalNanos(Duration retention) {
+    return Math.clamp(
+        TimeUnit.NANOSECONDS.convert(retention) / SCANS_PER_RETENTION,
+        MIN_SCAN_INTERVAL_NANOS,
+        MAX_SCAN_INTERVAL_NANOS);
+  }
+
+  /** The rows of a source that the image lacks leave with its table, which must precede the end. */
+  private void startErasure() {
+    erasureEpoch = node.erasures.getNewestEpoch();
+    for (VersionScan scan : VersionScan.listAll(shard.state())) {
+      IndexedSource source = node.generations.findSourceOfVersion(scan.getVersionId());
+      if (source == null
+          || node.erasures.hasErasuresAfter(source, shard.state().getErasedEpoch())) {
+        erasureScans.add(scan);
+      }
+    }
+  }
+
+  /** Sweeps one page of the scan whose turn it is, and returns false if that must wait. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean sweepPage(
+      ArrayDeque<VersionScan> scans, int pageBytes, WorkBudget budget, long nowMicros) {
+    VersionScan scan = scans.pollFirst();
+    if (scan == null) {
+      return true;
+    }
+    ShardState state = shard.state();
+    int tableId = scan.getTableId();
+    IndexedSource source = node.generations.findSourceOfVersion(scan.getVersionId());
+    boolean isErasure = scans == erasureScans;
+    if (source == null) {
+      boolean awaitsDrop = isErasure && !TableIds.isArchive(tableId);
+      if (awaitsDrop) {
+        scans.add(scan);
+      }
+      return !awaitsDrop;
+    }
+    if (!isErasure && TableIds.isArchive(tableId)) {
+      // An archive is deleted whole, and a rollback skips its expired rows.
+      return true;
+    }
+    RowBlockWriter page = node.clearScannedRows();
+    // A removal repeats the key for each view.
+    int viewCount =
+        state.findTable(source.getId()) instanceof ShardTable.Source table
+            ? table.getViews().size()
+            : 0;
+    boolean hasRows = scan.readPage(pageBytes / (1 + viewCount / 4), tableId, page);
+    if (!scan.isFinished()) {
+      scans.add(scan);
+    }
+    budget.spend(page.size(), 0);
+    long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
+    for (RowBlockReader row = page.createReader(); row.next(); ) {
+      if (isErasure
+          ? isErased(source, row)
+          : RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength())
+              < floorMicros) {
+        int bytesBefore = node.entry.getRowBytes();
+        node.entry.removeRow(state, tableId, row);
+        budget.spend(0, node.entry.getRowBytes() - bytesBefore);
+      }
+    }
+    return hasRows;
+  }
+
+  private boolean isErased(IndexedSource source, RowBlockReader row) {
+    Erasure erasure = node.erasures.findErasure(source, row);
+    return erasure != null
+        && ErasureIndex.isErased(erasure, row.getBuffer(), row.getRowOffset(), row.getRowLength());
+  }
+}

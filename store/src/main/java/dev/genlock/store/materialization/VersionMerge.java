@@ -1,0 +1,152 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.TableIds;
+import dev.genlock.store.state.VersionScan;
+import dev.genlock.store.table.RowTable;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes a staged data version with the rows that were written before it was staged, and counts
+ * what a switch to it would delete.
+ *
+ * <p>A version's rows that are dated after its own as-of time were written, and the others loaded.
+ * The merge copies the written rows that are also dated after the staged version's as-of time. The
+ * served version has all of these unless its as-of time is the later one. A rollback also copies
+ * the whole archive of the version that it restores.
+ */
+final class VersionMerge extends BackgroundTask {
+  private final IndexedSource source;
+  private final DataVersion staged;
+  private final ArrayDeque<Input> inputs = new ArrayDeque<>();
+  private long freshRowCount;
+  private long deletedFreshRowCount;
+  private long deletedRowCount;
+  private long keptRowCount;
+  private boolean isCommitted;
+
+  /** The rows of {@code scan} that are ordered after {@code afterMicros} are copied. */
+  private record Input(VersionScan scan, long afterMicros) {}
+
+  VersionMerge(ShardContext shard, IndexedSource source, DataVersion staged) {
+    super(shard);
+    this.source = source;
+    this.staged = staged;
+    for (DataVersion version : source.archived()) {
+      if (version.number() == staged.number()) {
+        addInput(version, Long.MIN_VALUE);
+      } else if (staged.asOfMicros() < source.served().asOfMicros()) {
+        addWrittenRows(version);
+      }
+    }
+    addWrittenRows(source.served());
+  }
+
+  DataVersion getVersion() {
+    return staged;
+  }
+
+  /** Notes that the shard has no uncommitted entry. */
+  void handleIdleShard() {
+    isCommitted = isFinished();
+  }
+
+  boolean isCommitted() {
+    return isCommitted;
+  }
+
+  /** Requires {@link #isCommitted}. */
+  NodeMessage.DataVersionReady createReport() {
+    ShardTable table = shard.state().findTable(source.getId());
+    return new NodeMessage.DataVersionReady(
+        shard.state().getShardId(),
+        staged.tableId(),
+        staged.stateEpoch(),
+        table == null ? 0 : table.getStagedRowCount(),
+        freshRowCount,
+        deletedFreshRowCount,
+        deletedRowCount,
+        keptRowCount);
+  }
+
+  @Override
+  boolean hasReadAllPages() {
+    return inputs.isEmpty();
+  }
+
+  @Override
+  @Nullable Write readPage(int pageBytes, long nowMicros, Write.Callback callback) {
+    NodeContext node = shard.node();
+    Input input = inputs.getFirst();
+    RowBlockWriter page = node.clearScannedRows();
+    input.scan.readPage(pageBytes, staged.tableId(), page);
+    if (input.scan.isFinished()) {
+      inputs.removeFirst();
+    }
+    if (input.scan.getVersionId() == source.served().tableId()) {
+      countServedRows(page, input.afterMicros, nowMicros);
+    }
+    RowBlockWriter copiedRows = node.clearExpandedRows();
+    for (RowBlockReader row = page.createReader(); row.next(); ) {
+      if (getOrderMicros(row) > input.afterMicros) {
+        copiedRows.append(row.getTableId(), row);
+      }
+    }
+    return copiedRows.size() == 0
+        ? null
+        : Write.createCopy(copiedRows.toByteArray(), node.generations, 0, callback);
+  }
+
+  @Override
+  void addRows(Write write, RowBlockWriter expandedRows, long nowMicros) {
+    shard.node().merger.addRows(shard.state(), write, expandedRows, nowMicros);
+  }
+
+  private void addWrittenRows(DataVersion version) {
+    addInput(version, Math.max(version.asOfMicros(), staged.asOfMicros()));
+  }
+
+  private void addInput(DataVersion version, long afterMicros) {
+    inputs.add(
+        new Input(new VersionScan(shard.state(), source.getId(), version.tableId()), afterMicros));
+  }
+
+  private void countServedRows(RowBlockWriter page, long keptAfterMicros, long nowMicros) {
+    NodeContext node = shard.node();
+    int stagedTableId = TableIds.toStaged(source.getId());
+    RowTable stagedRows = shard.state().findRows(stagedTableId);
+    for (RowBlockReader row = page.createReader(); stagedRows != null && row.next(); ) {
+      node.prefetcher.addKey(stagedRows, row.computeKeyHash());
+    }
+    node.prefetcher.flush();
+    long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
+    for (RowBlockReader row = page.createReader(); row.next(); ) {
+      long orderMicros = getOrderMicros(row);
+      if (RowHeader.isTombstone(row.getBuffer(), row.getRowOffset()) || orderMicros < floorMicros) {
+        continue;
+      }
+      boolean isFresh =
+          RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset())
+              > staged.freshAfterMicros();
+      freshRowCount += isFresh ? 1 : 0;
+      if (orderMicros > keptAfterMicros) {
+        keptRowCount++;
+      } else if (!node.entry.findCurrentRow(shard.state(), stagedTableId, row.computeKeyHash(), row)
+          || RowHeader.isTombstone(node.entry.currentRow, node.entry.currentOffset)) {
+        deletedRowCount++;
+        deletedFreshRowCount += isFresh ? 1 : 0;
+      }
+    }
+  }
+
+  private static long getOrderMicros(RowBlockReader row) {
+    return RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength());
+  }
+}

@@ -1,0 +1,36 @@
+package dev.genlock.store.materialization;
+
+/** The bytes and time that one step may spend on rows. The row that reaches a limit completes. */
+final class WorkBudget {
+  /** Usual rows and two generations of their views stay below this. */
+  private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 4;
+
+  private final int maxInputBytes;
+  private final long deadlineNanos;
+  private long inputBytes;
+  private long outputBytes;
+  private boolean isLate;
+
+  WorkBudget(int maxInputBytes, long deadlineNanos) {
+    this.maxInputBytes = maxInputBytes;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  void spend(int inputByteCount, int outputByteCount) {
+    inputBytes += inputByteCount;
+    outputBytes += outputByteCount;
+  }
+
+  void checkTime(long nowNanos) {
+    isLate = nowNanos - deadlineNanos >= 0;
+  }
+
+  boolean isSpent() {
+    return isLate || getSpentBytes() >= maxInputBytes;
+  }
+
+  /** Returns the input bytes, or more if their output was unusually large. */
+  int getSpentBytes() {
+    return (int) Math.max(inputBytes, outputBytes / OUTPUT_BYTES_PER_INPUT_BYTE);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.NodeMessage.WorkKind;
+import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the registry which data versions this node's shards have merged or switched to, and which
+ * background work cannot continue here. Each report is repeated until the image changes.
+ */
+final class WorkReporter {
+  private static final int REPEAT_INTERVAL_TICKS = 5;
+
+  private final RegistrySession session;
+  private final ReplicaSet replicas;
+  private final NodeContext node;
+  private Set<Subject> reported = Set.of();
+  private long tickCount;
+
+  /** What a report is about. {@code kind} is null for a shard's readiness. */
+  private record Subject(@Nullable WorkKind kind, int id, long epoch, int shardId) {}
+
+  WorkReporter(RegistrySession session, ReplicaSet replicas, NodeContext node) {
+    this.session = session;
+    this.replicas = replicas;
+    this.node = node;
+  }
+
+  void tick(Collection<ShardWriter> writers) {
+    Map<Subject, NodeMessage> reports = new LinkedHashMap<>();
+    collectCompilationFailures(reports);
+    writers.forEach(writer -> collectProgress(writer, reports));
+    if (!node.memory.allowsBackgroundWork()) {
+      GenlockException failure = node.memory.createBackgroundFailure();
+      replicas
+          .getAll()
+          .forEach(replica -> collectGrowingWork(replica.getState(), failure, reports));
+    }
+    boolean repeats = ++tickCount % REPEAT_INTERVAL_TICKS == 0;
+    reports.forEach(
+        (subject, report) -> {
+          if (repeats || !reported.contains(subject)) {
+            session.send(report);
+          }
+        });
+    reported = reports.keySet();
+  }
+
+  private void collectCompilationFailures(Map<Subject, NodeMessage> reports) {
+    for (GenerationIndex.View view : node.generations.getUncompilableViews()) {
+      if (view.compilationFailure != null) {
+        addBackfillFailure(view.generation.id(), view.compilationFailure, reports);
+      }
+    }
+  }
+
+  private void collectProgress(ShardWriter writer, Map<Subject, NodeMessage> reports) {
+    for (Backfill backfill : writer.producer.background.getBackfills()) {
+      GenlockException failure = backfill.findFailure();
+      if (failure != null) {
+        addBackfillFailure(backfill.getView().getId(), failure, reports);
+        addReshardFailure(writer.getShardId(), failure, reports);
+      }
+    }
+    if (writer.importFailure != null) {
+      addReshardFailure(writer.getShardId(), writer.importFailure, reports);
+    }
+    for (VersionMerge merge : writer.producer.background.getMerges()) {
+      GenlockException failure = merge.findFailure();
+      if (failure != null) {
+        addVersionFailure(merge.getVersion(), failure, reports);
+      } else if (merge.isCommitted()) {
+        addReadiness(merge.createReport(), reports);
+      }
+    }
+    for (IndexedSource source : writer.producer.background.getSwitchedSources()) {
+      DataVersion version = source.served();
+      ShardTable table = writer.getState().findTable(source.getId());
+      long rowCount = table == null ? 0 : table.getRows().getRowCount();
+      addReadiness(
+          new NodeMessage.DataVersionReady(
+              writer.getShardId(), version.tableId(), version.stateEpoch(), rowCount, 0, 0, 0, 0),
+          reports);
+    }
+  }
+
+  /** Finds the work that has added rows to a replica, also one that this node does not lead. */
+  private void collectGrowingWork(
+      ShardState state, GenlockException failure, Map<Subject, NodeMessage> reports) {
+    addReshardFailure(state.getShardId(), failure, reports);
+    for (ShardTable.View view : state.getViews()) {
+      if (view.getCompletedEpoch() < view.getBackfillEpoch() && view.getRows().getRowCount() > 0) {
+        addBackfillFailure(view.getId(), failure, reports);
+      }
+      addStagedFailure(view, view.getSourceId(), failure, reports);
+    }
+    state
+        .getSources()
+        .forEach(source -> addStagedFailure(source, source.getId(), failure, reports));
+  }
+
+  private void addStagedFailure(
+      ShardTable table, int sourceId, GenlockException failure, Map<Subject, NodeMessage> reports) {
+    IndexedSource source =
+        table.getStagedRowCount() == 0 ? null : node.generations.findSource(sourceId);
+    if (source != null && source.staged() != null) {
+      addVersionFailure(source.staged(), failure, reports);
+    }
+  }
+
+  private void addBackfillFailure(
+      int viewId, GenlockException failure, Map<Subject, NodeMessage> reports) {
+    ViewGeneration view = session.getImage().views().get(viewId);
+    if (view != null && view.state() == GenerationState.BACKFILLING) {
+      addFailure(WorkKind.BACKFILL, viewId, view.backfillEpoch(), failure, reports);
+    }
+  }
+
+  /** Adds nothing unless the shard is a new one of a reshard that has not switched. */
+  private void addReshardFailure(
+      int shardId, GenlockException failure, Map<Subject, NodeMessage> reports) {
+    Roster roster = session.getImage().rosters().get(shardId);
+    Keyspace keyspace =
+        roster == null ? null : session.getImage().keyspaces().get(roster.keyspaceId());
+    Reshard reshard = keyspace == null ? null : keyspace.reshard();
+    if (keyspace != null
+        && reshard != null
+        && reshard.phase() != Reshard.Phase.SWITCHED
+        && reshard.idleShardIds().contains(shardId)) {
+      addFailure(WorkKind.RESHARD, keyspace.id(), reshard.phaseEpoch(), failure, reports);
+    }
+  }
+
+  private static void addVersionFailure(
+      DataVersion version, GenlockException failure, Map<Subject, NodeMessage> reports) {
+    addFailure(WorkKind.DATA_VERSION, version.tableId(), version.stateEpoch(), failure, reports);
+  }
+
+  private static void addFailure(
+      WorkKind kind,
+      int id,
+      long epoch,
+      GenlockException failure,
+      Map<Subject, NodeMessage> reports) {
+    reports.putIfAbsent(
+        new Subject(kind, id, epoch, 0),
+        new NodeMessage.WorkFailed(
+            kind, id, epoch, failure.getCode(), String.valueOf(failure.getMessage())));
+  }
+
+  private static void addReadiness(
+      NodeMessage.DataVersionReady report, Map<Subject, NodeMessage> reports) {
+    reports.put(new Subject(null, report.tableId(), report.stateEpoch(), report.shardId()), report);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Source rows on their way into a shard's log, from a client or from background work. */
+final class Write {
+  final byte[] rows;
+  final Kind kind;
+
+  /** The correction's epoch for CORRECTION, and the data version's table id for SNAPSHOT. */
+  final long argument;
+
+  final IntFunction<@Nullable TransformPlan> plans;
+  final long arrivalNanos;
+  final Callback callback;
+
+  /** The indexes of the rows that lost to a stored row, a floor or an erasure. */
+  final BitSet supersededRows = new BitSet(0);
+
+  /** The offset and the index of the first row that is in no entry yet. */
+  int offset;
+
+  int rowIndex;
+
+  /** Where the rows go. */
+  enum Kind {
+    /** To every data version that accepts their time. A newer event time proves progress. */
+    PUSH,
+    /** Likewise, without proving progress. */
+    MERGE,
+    /** Likewise, but over the served row whatever its time. */
+    CORRECTION,
+    /** To the staged version, as the content of its load. */
+    SNAPSHOT,
+    /** To the served version, whatever its floor. */
+    RESTORE,
+    /** Unchanged, to the version whose table id each row has. */
+    COPY,
+    /** Nowhere: only their view rows are used. */
+    BACKFILL
+  }
+
+  /** Receives the outcome, once. */
+  interface Callback {
+    /** {@code failure} is null if the rows are saved. */
+    void onDone(BitSet supersededRows, @Nullable GenlockException failure);
+  }
+
+  /** {@code plans} gives the current plan for the table id of a row, or null to skip the row. */
+  Write(
+      byte[] rows,
+      Kind kind,
+      long argument,
+      IntFunction<@Nullable TransformPlan> plans,
+      long arrivalNanos,
+      Callback callback) {
+    this.rows = rows;
+    this.kind = kind;
+    this.argument = argument;
+    this.plans = plans;
+    this.arrivalNanos = arrivalNanos;
+    this.callback = callback;
+  }
+
+  /** Creates the write of a client's valid request. */
+  static Write create(
+      ClientRequest.Write request, GenerationIndex generations, long nowNanos, Callback callback) {
+    Kind kind =
+        switch (request.kind()) {
+          case PUSH -> Kind.PUSH;
+          case LOAD, SESSION -> Kind.MERGE;
+          case OVERWRITE -> Kind.CORRECTION;
+          case REPLACE -> Kind.SNAPSHOT;
+          case RESTORE -> Kind.RESTORE;
+        };
+    long argument =
+        kind == Kind.SNAPSHOT
+            ? Objects.requireNonNull(request.writer()).token()
+            : request.correctionEpoch();
+    // A backup has the rows of the older generations too.
+    IntFunction<@Nullable TransformPlan> plans =
+        kind == Kind.RESTORE ? generations::findPlanWithoutProjections : generations::findPlan;
+    return new Write(request.rows(), kind, argument, plans, nowNanos, callback);
+  }
+
+  /** Creates a write of rows whose table ids are those of data versions. */
+  static Write createCopy(
+      byte[] rows, GenerationIndex generations, long nowNanos, Callback callback) {
+    return new Write(rows, Kind.COPY, 0, generations::findCopyPlan, nowNanos, callback);
+  }
+
+  RowBlockReader readRemainingRows() {
+    return new RowBlockReader(rows, offset, rows.length - offset);
+  }
+
+  /** Returns the first source with a costly plan among the remaining rows, or 0. */
+  int findCostlySourceId() {
+    int previousTableId = -1;
+    for (RowBlockReader row = readRemainingRows(); row.next(); previousTableId = row.getTableId()) {
+      TransformPlan plan =
+          row.getTableId() == previousTableId ? null : plans.apply(row.getTableId());
+      if (plan != null && plan.isCostly()) {
+        return plan.getSourceId();
+      }
+    }
+    return 0;
+  }
+
+  void complete(@Nullable GenlockException failure) {
+    callback.onDone(supersededRows, failure);
+  }
+}

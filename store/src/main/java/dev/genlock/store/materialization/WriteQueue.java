@@ -1,0 +1,207 @@
+package dev.genlock.store.materialization;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes that enter a shard's log in order, a slice at a time. A slice is expanded on the protocol
+ * loop while its entry is built or, if its expressions are costly, on a worker thread beforehand.
+ */
+final class WriteQueue {
+  /** A job ends after this time, so that the shards of a source take turns on its worker. */
+  private static final long JOB_NANOS = 20_000_000;
+
+  private final ShardContext shard;
+  private final ArrayDeque<Write> writes = new ArrayDeque<>();
+  private final ArrayDeque<Slice> expandedSlices = new ArrayDeque<>();
+  private boolean isExpanding;
+  private long byteCount;
+
+  /** Adds expanded rows to the entry. */
+  interface Sink {
+    /**
+     * @throws GenlockException to fail the write, before it adds any row
+     */
+    void addRows(Write write, RowBlockWriter expandedRows);
+  }
+
+  /** The rows of {@code write} up to {@code endOffset}, as a worker expanded them. */
+  private static final class Slice {
+    final Write write;
+    final int startOffset;
+    final IntObjectMap<TransformPlan> plans = new IntObjectHashMap<>();
+    final RowBlockWriter rows = new RowBlockWriter();
+    int endOffset = -1;
+    @Nullable GenlockException failure;
+
+    Slice(Write write) {
+      this.write = write;
+      startOffset = write.offset;
+    }
+  }
+
+  WriteQueue(ShardContext shard) {
+    this.shard = shard;
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  /** Returns whether {@link #addSlice} has something to do. */
+  boolean isReady() {
+    return !writes.isEmpty() && !isExpanding;
+  }
+
+  /** Returns the size of the writes that have rows left. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  void add(Write write) {
+    writes.add(write);
+    byteCount += write.rows.length;
+  }
+
+  /**
+   * Adds the next rows of the first write to the entry, or starts a worker for them. Requires
+   * {@link #isReady}.
+   *
+   * @return the write if the entry now holds its last row
+   */
+  @Nullable Write addSlice(WorkBudget budget, Sink sink) {
+    Write write = writes.getFirst();
+    try {
+      if (!expandedSlices.isEmpty()) {
+        addExpandedSlice(expandedSlices.removeFirst(), budget, sink);
+      } else if (!tryStartJob(write)) {
+        RowBlockWriter rows = shard.node().clearExpandedRows();
+        int endOffset =
+            shard.node().expander.expandRows(write.rows, write.offset, write.plans, budget, rows);
+        sink.addRows(write, rows);
+        write.offset = endOffset;
+      }
+    } catch (GenlockException failure) {
+      expandedSlices.clear();
+      removeFirst().complete(failure);
+      return null;
+    }
+    return write.offset == write.rows.length && !isExpanding ? removeFirst() : null;
+  }
+
+  /** Fails the first writes, if they arrived before {@code nanos} and have not begun. */
+  void failWritesBefore(long nanos, Supplier<GenlockException> failure) {
+    while (isReady()
+        && expandedSlices.isEmpty()
+        && writes.getFirst().offset == 0
+        && writes.getFirst().arrivalNanos - nanos < 0) {
+      removeFirst().complete(failure.get());
+    }
+  }
+
+  void failAll(GenlockException failure) {
+    expandedSlices.clear();
+    while (!writes.isEmpty()) {
+      removeFirst().complete(failure);
+    }
+  }
+
+  private Write removeFirst() {
+    Write write = writes.removeFirst();
+    byteCount -= write.rows.length;
+    return write;
+  }
+
+  private void addExpandedSlice(Slice slice, WorkBudget budget, Sink sink) {
+    if (slice.failure != null) {
+      throw slice.failure;
+    }
+    for (IntObjectMap.PrimitiveEntry<TransformPlan> used : slice.plans.entries()) {
+      TransformPlan current = slice.write.plans.apply(used.key());
+      if (current != null && !used.value().covers(current)) {
+        // A view has started since the job did.
+        expandedSlices.clear();
+        return;
+      }
+    }
+    budget.spend(slice.endOffset - slice.startOffset, slice.rows.size());
+    sink.addRows(slice.write, slice.rows);
+    slice.write.offset = slice.endOffset;
+  }
+
+  /** Returns false if the first write is cheap enough for the protocol loop. */
+  private boolean tryStartJob(Write first) {
+    if (first.findCostlySourceId() == 0) {
+      return false;
+    }
+    shard.node().merger.skipSavedRows(shard.state(), first);
+    int sourceId = first.findCostlySourceId();
+    if (sourceId == 0) {
+      return false;
+    }
+    int maxBytes = shard.node().limits.writeBytes();
+    List<Slice> slices = planSlices(maxBytes);
+    LongSupplier clock = shard.node().loop::getNanoTime;
+    isExpanding = true;
+    shard
+        .node()
+        .workers
+        .submit(
+            sourceId,
+            () -> expandSlices(slices, maxBytes, clock),
+            () -> {
+              isExpanding = false;
+              if (!writes.isEmpty()) {
+                slices.stream().filter(slice -> slice.endOffset >= 0).forEach(expandedSlices::add);
+                shard.onWork().run();
+              }
+            });
+    return true;
+  }
+
+  /** Collects the plans of the first rows, because a worker must not read the generations. */
+  private List<Slice> planSlices(int maxBytes) {
+    List<Slice> slices = new ArrayList<>();
+    long plannedBytes = 0;
+    for (Iterator<Write> next = writes.iterator(); next.hasNext() && plannedBytes < maxBytes; ) {
+      Slice slice = new Slice(next.next());
+      slices.add(slice);
+      RowBlockReader row = slice.write.readRemainingRows();
+      while (row.getEndOffset() - slice.startOffset < maxBytes && row.next()) {
+        slice.plans.computeIfAbsent(row.getTableId(), slice.write.plans::apply);
+      }
+      plannedBytes += row.getEndOffset() - slice.startOffset;
+    }
+    return slices;
+  }
+
+  /** Runs on a worker thread. Its budget ends within the rows that {@link #planSlices} covered. */
+  private static void expandSlices(List<Slice> slices, int maxBytes, LongSupplier clock) {
+    RowExpander expander = new RowExpander(clock, 1);
+    WorkBudget budget = new WorkBudget(maxBytes, clock.getAsLong() + JOB_NANOS);
+    for (Slice slice : slices) {
+      try {
+        slice.endOffset =
+            expander.expandRows(
+                slice.write.rows, slice.startOffset, slice.plans::get, budget, slice.rows);
+      } catch (GenlockException e) {
+        slice.endOffset = slice.startOffset;
+        slice.failure = e;
+        return;
+      }
+      if (budget.isSpent()) {
+        return;
+      }
+    }
+  }
+}

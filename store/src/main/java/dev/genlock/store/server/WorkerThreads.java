@@ -1,0 +1,88 @@
+package dev.genlock.store.server;
+
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.materialization.TransformCompiler;
+import dev.genlock.store.materialization.WorkerPool;
+import dev.genlock.transform.ViewTransform;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The threads of a store node that compile and evaluate users' expressions. */
+final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseable {
+  /** Each busy source has a thread, up to this number. */
+  private static final int MAX_EVALUATOR_THREAD_COUNT = 64;
+
+  private final EventLoop loop;
+  private final Consumer<Throwable> onFailure;
+  private final ExecutorService compilerThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("genlock-compiler").daemon().factory());
+  private final ThreadPoolExecutor evaluatorThreads =
+      new ThreadPoolExecutor(
+          MAX_EVALUATOR_THREAD_COUNT,
+          MAX_EVALUATOR_THREAD_COUNT,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("genlock-evaluator-", 0).daemon().factory());
+
+  /** {@code onFailure} receives the errors after which the node must not continue. */
+  WorkerThreads(EventLoop loop, Consumer<Throwable> onFailure) {
+    this.loop = loop;
+    this.onFailure = onFailure;
+    evaluatorThreads.allowCoreThreadTimeOut(true);
+  }
+
+  void loadCompiler() {
+    compilerThread.execute(ViewTransform::loadCompiler);
+  }
+
+  @Override
+  public void compile(
+      ViewDefinition view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone) {
+    compilerThread.execute(
+        () -> {
+          try {
+            ViewTransform transform = ViewTransform.compile(view);
+            loop.execute(() -> onDone.accept(transform, null));
+          } catch (RuntimeException e) {
+            GenlockException failure =
+                new GenlockException(
+                    ErrorCode.INTERNAL,
+                    "a store node cannot compile view " + view.name() + ": " + e.getMessage(),
+                    e);
+            loop.execute(() -> onDone.accept(null, failure));
+          }
+        });
+  }
+
+  @Override
+  public void execute(Runnable task, Runnable onDone) {
+    var _ =
+        CompletableFuture.runAsync(task, evaluatorThreads)
+            .whenComplete(
+                (_, error) -> {
+                  if (error == null) {
+                    loop.execute(onDone);
+                  } else {
+                    onFailure.accept(error);
+                  }
+                });
+  }
+
+  @Override
+  public void close() {
+    compilerThread.shutdownNow();
+    evaluatorThreads.shutdownNow();
+  }
+}

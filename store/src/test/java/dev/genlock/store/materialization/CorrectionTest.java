@@ -1,0 +1,74 @@
+package dev.genlock.store.materialization;
+
+import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.state.ShardTable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CorrectionTest {
+  @AutoClose private final ShardFixture shard = new ShardFixture();
+
+  @Test
+  void correctionReplacesANewerRowAndSurvivesItsReplay() {
+    shard.push(new Row(1, 900, -1.0));
+    assertThat(shard.overwrite(new Row(1, 800, 1.0)).isEmpty()).isTrue();
+    assertThat(shard.push(new Row(1, 900, -1.0), new Row(1, 850, -2.0)).cardinality()).isEqualTo(2);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+    shard.push(new Row(1, 901, 2.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @Test
+  void streamContinuesBelowAReplacedRowFromTheFuture() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.push(new Row(1, 1010, 2.0));
+    assertThat(shard.push(new Row(1, 1240, -1.0), new Row(1, 1005, -2.0)).cardinality())
+        .isEqualTo(2);
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @Test
+  void secondCorrectionKeepsTheFirstOnesBarrier() {
+    shard.push(new Row(1, 900, -1.0));
+    shard.overwrite(new Row(1, 600, 1.0));
+    shard.overwrite(new Row(1, 500, null));
+    shard.push(new Row(1, 900, -1.0));
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  void repeatedCorrectionDoesNotReplaceALaterWrite() {
+    long epoch = shard.changeImage(_ -> {});
+    shard.write(Write.Kind.CORRECTION, epoch, new Row(1, 800, 1.0));
+    shard.push(new Row(1, 900, 2.0));
+    shard.write(Write.Kind.CORRECTION, epoch, new Row(1, 800, 1.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+
+    shard.replace(950, new Row(1, 950, 3.0));
+    assertThat(shard.write(Write.Kind.CORRECTION, epoch, new Row(1, 800, 1.0)).failure.getCode())
+        .isEqualTo(ErrorCode.CONFLICT);
+    assertThat(shard.read(1)).isEqualTo(3.0);
+  }
+
+  @Test
+  void correctionAppliesBelowTheFloorAndIsNoProgress() {
+    shard.replace(900, new Row(1, 900, -1.0));
+    shard.overwrite(new Row(1, 800, 1.0));
+    assertThat(shard.read(1)).isEqualTo(1.0);
+    assertThat(((ShardTable.Source) shard.state.findTable(SOURCE_ID)).getActivity()).isEmpty();
+  }
+
+  @Test
+  void rollbackPrefersALaterWriteToAnArchivedCorrection() {
+    shard.overwrite(new Row(1, 100, 1.0));
+    shard.replace(200, new Row(1, 200, -1.0));
+    shard.push(new Row(1, 300, 3.0));
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isEqualTo(3.0);
+  }
+}

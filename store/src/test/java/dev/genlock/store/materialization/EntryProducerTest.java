@@ -1,0 +1,260 @@
+package dev.genlock.store.materialization;
+
+import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
+import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.store.materialization.ShardFixture.Result;
+import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.StateScan;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class EntryProducerTest {
+  @AutoClose private final ShardFixture shard = new ShardFixture();
+
+  private static final int OTHER_SOURCE_ID = 3;
+  private static final int OTHER_VIEW_ID = 4;
+  private static final List<FeatureDefinition> COSTLY_FEATURES =
+      List.of(
+          FeatureDefinition.of("y", ValueType.FLOAT64, "string(x).matches('^[0-9]') ? x : 0.0"));
+
+  @Test
+  void newestRowOfOneBatchWinsWhateverItsPosition() {
+    Row[] rows =
+        IntStream.range(0, 1500)
+            .mapToObj(i -> new Row(i % 500, 3 - i / 500, i < 500 ? 3.0 : 1.0))
+            .toArray(Row[]::new);
+    assertThat(shard.push(rows).stream())
+        .containsExactlyElementsOf(IntStream.range(500, 1500).boxed().toList());
+    for (long key = 0; key < 500; key++) {
+      assertThat(shard.read(key)).isEqualTo(3.0);
+    }
+  }
+
+  @Test
+  void supersededRowAddsNothingAndIsNoProgress() {
+    shard.push(new Row(7, 5, 5.0));
+    int entryCount = shard.log.size();
+    assertThat(shard.push(new Row(7, 4, 4.0)).cardinality()).isOne();
+    assertThat(shard.log).hasSize(entryCount);
+  }
+
+  @Test
+  void writeToWiderSourceFeedsViewsOfItsProjection() {
+    shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
+    shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(7, 1, 9.0));
+    shard.runUntilIdle();
+    assertThat(shard.read(7)).isEqualTo(9.0);
+  }
+
+  @Test
+  void writeOverridesBackfillOfTheSameEntry() {
+    shard.push(new Row(7, 1, 1.0), new Row(8, 1, 2.0));
+    shard.addView(
+        OTHER_VIEW_ID, SOURCE_ID, List.of(FeatureDefinition.of("x", ValueType.FLOAT64, null)));
+    shard.runStep();
+    shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(7, 2, 10.0));
+    shard.runStep();
+    PendingKeys pending = PendingKeys.collect(List.of(shard.log.getLast()));
+    assertThat(shard.state.findRows(OTHER_VIEW_ID).getRowCount()).isEqualTo(2);
+    shard.runUntilIdle();
+
+    assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 7)).isEqualTo(10.0);
+    assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 8)).isEqualTo(2.0);
+    assertThat(pending.contains(OTHER_VIEW_ID, KeyHash.computeInt64(7))).isTrue();
+    assertThat(pending.contains(OTHER_VIEW_ID, KeyHash.computeInt64(8))).isFalse();
+  }
+
+  @Test
+  void byteCountsFollowWritesSwitchesAndDrops() {
+    for (int time = 1; time <= 20; time++) {
+      shard.push(new Row(time % 7, time, 1.0));
+    }
+    shard.replace(18, new Row(1, 1, 1.0));
+    assertThat(shard.state.getViewByteCount())
+        .isPositive()
+        .isEqualTo(shard.state.findRows(VIEW_ID).getByteCount());
+    assertThat(shard.state.getSourceByteCount())
+        .isEqualTo(shard.state.findRows(SOURCE_ID).getByteCount());
+    shard.state.clear();
+    assertThat(shard.state.getViewByteCount()).isZero();
+    assertThat(shard.state.getSourceByteCount()).isZero();
+  }
+
+  @Test
+  void entriesOfAWideViewAreBoundedByTheirOutput() {
+    shard.push(createRows(5000, 1));
+    shard.addView(OTHER_VIEW_ID, SOURCE_ID, createOneHotFeatures(200));
+    shard.runUntilIdle();
+    shard.push(createRows(5000, 2));
+
+    assertThat(shard.readFeature(shard.cache, OTHER_VIEW_ID, 0)).isEqualTo(1.0);
+    assertThat(shard.state.getViewByteCount()).isGreaterThan(8_000_000);
+    assertThat(shard.log)
+        .allSatisfy(entry -> assertThat(entry.getBytes().length).isLessThan(3 << 20));
+  }
+
+  @Test
+  void rowThatExpandsBeyondTheLimitFailsOnlyItsWrite() {
+    SourceDefinition source =
+        new SourceDefinition(
+            "texts",
+            ShardFixture.SOURCE.entities(),
+            "event_time",
+            null,
+            List.of(ColumnDefinition.of("text", ValueType.STRING)),
+            InitialLoad.NONE,
+            null,
+            null,
+            null);
+    shard.addSource(OTHER_SOURCE_ID, source);
+    for (int viewId = 10; viewId < 20; viewId++) {
+      shard.addView(
+          viewId, OTHER_SOURCE_ID, List.of(FeatureDefinition.of("text", ValueType.STRING, null)));
+    }
+    RowBlockWriter block = new RowBlockWriter();
+    new SourceRowEncoder(source)
+        .appendTo(
+            block,
+            OTHER_SOURCE_ID,
+            Map.of("id", 1, "event_time", Instant.EPOCH, "text", "a".repeat(1_000_000)),
+            0);
+    Result oversized = shard.submit(Write.Kind.PUSH, 0, block.toByteArray());
+
+    assertThat(shard.write(Write.Kind.PUSH, 0, new Row(1, 1, 1.0)).failure).isNull();
+    assertThat(oversized.failure.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    assertThat(shard.state.findRows(OTHER_SOURCE_ID).getRowCount()).isZero();
+  }
+
+  @Test
+  void costlyExpressionsDoNotHoldAnotherSourcesWrites() {
+    shard.addSource(OTHER_SOURCE_ID, ShardFixture.SOURCE);
+    shard.addView(OTHER_VIEW_ID, OTHER_SOURCE_ID, COSTLY_FEATURES);
+    shard.runUntilIdle();
+    Result costly = shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(1, 1, 5.0));
+    Result cheap = shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(1, 1, 6.0));
+    shard.runStep();
+
+    assertThat(cheap.isDone).isTrue();
+    assertThat(costly.isDone).isFalse();
+    assertThat(shard.producer.hasWork()).isFalse();
+    shard.runUntilIdle();
+    assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 1)).isEqualTo(5.0);
+  }
+
+  @Test
+  void viewThatStartsWhileAWorkerRunsGetsTheWorkersRows() {
+    shard.addView(OTHER_VIEW_ID, SOURCE_ID, COSTLY_FEATURES);
+    shard.runUntilIdle();
+    shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(1, 1, 5.0));
+    shard.runStep();
+    shard.addView(5, SOURCE_ID, List.of(FeatureDefinition.of("x", ValueType.FLOAT64, null)));
+    shard.runUntilIdle();
+
+    assertThat(shard.readFeature(shard.state, 5, 1)).isEqualTo(5.0);
+  }
+
+  @Test
+  void costlyBackfillSkipsKeysThatChangedWhileItsWorkerRan() {
+    shard.push(new Row(1, 1, 1.0), new Row(2, 1, 2.0));
+    shard.addView(OTHER_VIEW_ID, SOURCE_ID, COSTLY_FEATURES);
+    shard.runStep();
+    shard.runStep();
+    assertThat(shard.workerJobs).hasSize(1);
+    shard.addErasure(2);
+    shard.runUntilIdle();
+
+    assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 1)).isEqualTo(1.0);
+    assertThat(shard.state.findRows(OTHER_VIEW_ID).getRowCount()).isOne();
+  }
+
+  @Test
+  void backfillWithoutMemoryReportsItWhileWritesContinue() {
+    shard.push(createRows(10, 1));
+    shard.isMemoryFull = true;
+    shard.addView(OTHER_VIEW_ID, SOURCE_ID, createOneHotFeatures(1));
+    shard.push(new Row(1, 2, 7.0));
+
+    assertThat(shard.read(1)).isEqualTo(7.0);
+    assertThat(shard.producer.background.getBackfills().getFirst().findFailure().getCode())
+        .isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);
+    shard.isMemoryFull = false;
+    shard.runUntilIdle();
+    assertThat(shard.producer.hasAllViews()).isTrue();
+  }
+
+  /** Each step of a load, a rollback and an erasure happens at every point of some scan. */
+  @Test
+  void fuzzyScanFollowedByReplayEqualsTheOriginal() {
+    List<Runnable> steps =
+        List.of(
+            () -> shard.push(createRows(60, 10)),
+            () -> shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(20), createRows(40, 15)),
+            () -> shard.push(new Row(3, 30, 3.0), new Row(70, 30, 4.0)),
+            shard::seal,
+            () -> shard.push(new Row(4, 18, 5.0), new Row(71, 19, 6.0)),
+            () -> shard.addErasure(4),
+            () -> shard.beginRollback(0),
+            () -> shard.addErasure(5),
+            shard::seal,
+            () -> shard.push(new Row(6, 40, 7.0)));
+    List<StateScan> scans = new ArrayList<>();
+    List<ShardState> copies = new ArrayList<>();
+    List<Integer> chunkSizes = new ArrayList<>();
+    for (Runnable step : steps) {
+      for (int chunkBytes : new int[] {1, 500, 1500, 4000}) {
+        scans.add(new StateScan(shard.state, shard.log.size(), 1, true));
+        copies.add(shard.createState(true));
+        copies.getLast().restore(CheckpointHeader.decode(scans.getLast().getHeader().encode()));
+        chunkSizes.add(chunkBytes);
+      }
+      for (int i = 0; i < scans.size(); i++) {
+        copies.get(i).loadChunk(scans.get(i).readChunk(chunkSizes.get(i)));
+      }
+      step.run();
+      shard.runUntilIdle();
+    }
+    for (int i = 0; i < scans.size(); i++) {
+      while (!scans.get(i).isFinished()) {
+        copies.get(i).loadChunk(scans.get(i).readChunk(1000));
+      }
+      shard
+          .log
+          .subList((int) scans.get(i).getHeader().index(), shard.log.size())
+          .forEach(copies.get(i)::apply);
+      assertThat(ShardFixture.listRows(copies.get(i)))
+          .isEqualTo(ShardFixture.listRows(shard.state));
+    }
+  }
+
+  private static Row[] createRows(int count, long seconds) {
+    return IntStream.range(0, count)
+        .mapToObj(key -> new Row(key, seconds, (double) key))
+        .toArray(Row[]::new);
+  }
+
+  private static List<FeatureDefinition> createOneHotFeatures(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i -> FeatureDefinition.of("c" + i, ValueType.FLOAT64, "x == " + i + ".0 ? 1.0 : 0.0"))
+        .toList();
+  }
+}

@@ -1,0 +1,400 @@
+package dev.genlock.store.materialization;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.definition.ColumnDefinition;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.InitialLoad;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.DataVersion.State;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.store.archive.HeapArchive;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.StateScan;
+import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.testing.TestLoop;
+import dev.genlock.transform.ViewTransform;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard whose entries commit at once, with a cache that follows it. Times are seconds, and each
+ * source has a float64 column {@code x}.
+ */
+final class ShardFixture implements AutoCloseable {
+  static final int SOURCE_ID = 1;
+  static final int VIEW_ID = 2;
+  static final SourceDefinition SOURCE = createSource(null, "x");
+
+  private static final int KEYSPACE_ID = 1;
+  private static final byte[] HASH_KEY = new byte[ErasureHasher.HASH_KEY_LENGTH];
+
+  final TableMemory memory = new TableMemory();
+  final ShardState state = createState(true);
+  final ShardState cache = createState(false);
+  final List<LogEntry> log = new ArrayList<>();
+  final ArrayDeque<Runnable> workerJobs = new ArrayDeque<>();
+  final EntryProducer producer;
+  BatchLimits limits = BatchLimits.DEFAULT;
+  long nowSeconds = 1000;
+  boolean isMemoryFull;
+
+  private final TestLoop loop = new TestLoop();
+  private final NodeContext node;
+  private ClusterImage image = ClusterImage.EMPTY;
+  private int nextTableId = 100;
+  private int nextVersionNumber = 1;
+  private long createdMicros;
+
+  /** The outcome of a write. */
+  static final class Result {
+    boolean isDone;
+    BitSet supersededRows = new BitSet();
+    @Nullable GenlockException failure;
+  }
+
+  /** A row of key {@code key}, or a tombstone if {@code x} is null. */
+  record Row(long key, long seconds, @Nullable Double x) {}
+
+  ShardFixture() {
+    GenerationIndex generations =
+        new GenerationIndex(
+            loop, (view, onDone) -> onDone.accept(ViewTransform.compile(view), null), () -> {});
+    WorkerPool workers =
+        (task, onDone) ->
+            workerJobs.add(
+                () -> {
+                  task.run();
+                  onDone.run();
+                });
+    node =
+        new NodeContext(
+            loop,
+            limits,
+            generations,
+            workers,
+            new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, 100));
+    producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID);
+    addSource(SOURCE_ID, SOURCE);
+    addView(VIEW_ID, SOURCE_ID, List.of(FeatureDefinition.of("y", ValueType.FLOAT64, "x * 2.0")));
+    runUntilIdle();
+  }
+
+  static SourceDefinition createSource(@Nullable Duration retention, String... columnNames) {
+    return new SourceDefinition(
+        "stats",
+        List.of(new EntityDefinition("restaurant", "id", ValueType.INT64)),
+        "event_time",
+        null,
+        Arrays.stream(columnNames)
+            .map(name -> ColumnDefinition.of(name, ValueType.FLOAT64))
+            .toList(),
+        InitialLoad.NONE,
+        null,
+        retention,
+        null,
+        null);
+  }
+
+  ShardState createState(boolean keepsSources) {
+    return new ShardState(
+        1, memory, HeapArchive::new, new SplittableRandom(1).split(), keepsSources);
+  }
+
+  /** Returns the epoch of the change. */
+  long changeImage(Consumer<ImageEditor> change) {
+    ImageEditor editor = new ImageEditor(image);
+    editor.requireNewEpoch();
+    change.accept(editor);
+    List<ImageDelta> deltas = List.of(editor.toDelta());
+    image = image.apply(deltas.getFirst());
+    node.generations.update(image, deltas);
+    node.erasures.update(image, deltas);
+    producer.handleImageChange();
+    return image.epoch();
+  }
+
+  void addSource(int id, SourceDefinition definition, Integer... projectionIds) {
+    changeImage(
+        editor ->
+            editor.sources.put(
+                new SourceGeneration(
+                    id, id, "", definition, KEYSPACE_ID, List.of(projectionIds), Map.of())));
+  }
+
+  void addView(int id, int sourceId, List<FeatureDefinition> features) {
+    ViewDefinition view =
+        new ViewDefinition(
+            "view" + id, image.sources().get(sourceId).definition(), features, null, null, null);
+    changeImage(
+        editor ->
+            editor.views.put(
+                new ViewGeneration(
+                    id,
+                    1,
+                    "",
+                    view,
+                    sourceId,
+                    KEYSPACE_ID,
+                    GenerationState.BACKFILLING,
+                    editor.getNextEpoch())));
+  }
+
+  void changeSource(UnaryOperator<SourceGeneration> change) {
+    changeImage(editor -> editor.sources.put(change.apply(image.sources().get(SOURCE_ID))));
+  }
+
+  /** Stages a version, and returns its table id. */
+  int beginLoad(long asOfSeconds) {
+    return stageVersion(nextVersionNumber++, asOfSeconds * 1_000_000, State.LOADING);
+  }
+
+  /** Stages a version for a rollback. */
+  void beginRollback(int number) {
+    DataVersion archived =
+        image.sources().get(SOURCE_ID).dataVersions().stream()
+            .filter(version -> version.number() == number)
+            .findFirst()
+            .orElseThrow();
+    stageVersion(number, archived.asOfMicros(), State.MERGING);
+  }
+
+  void setStagedState(State newState) {
+    changeVersions(
+        version ->
+            version.state().isStaged() ? version.withState(newState, image.epoch() + 1) : version);
+  }
+
+  /** Merges the staged version, switches to it, and returns the merge's report. */
+  NodeMessage.DataVersionReady seal() {
+    setStagedState(State.MERGING);
+    runUntilIdle();
+    VersionMerge merge = producer.background.getMerges().getFirst();
+    assertThat(merge.isCommitted()).isTrue();
+    NodeMessage.DataVersionReady report = merge.createReport();
+    setStagedState(State.SWITCHING);
+    runUntilIdle();
+    int number = merge.getVersion().number();
+    changeVersions(
+        version ->
+            switch (version.state()) {
+              case SWITCHING -> version.withState(State.SERVED, image.epoch() + 1);
+              case SERVED -> version.withState(State.ARCHIVED, image.epoch() + 1);
+              default -> version.number() == number ? null : version;
+            });
+    runUntilIdle();
+    return report;
+  }
+
+  /** Replaces each version by the result of {@code change}, or removes it if that is null. */
+  void changeVersions(Function<DataVersion, @Nullable DataVersion> change) {
+    changeSource(
+        source ->
+            source.withDataVersions(
+                source.dataVersions().stream().map(change).filter(Objects::nonNull).toList()));
+  }
+
+  NodeMessage.DataVersionReady replace(long asOfSeconds, Row... rows) {
+    write(Write.Kind.SNAPSHOT, beginLoad(asOfSeconds), rows);
+    return seal();
+  }
+
+  void rollBack(int number) {
+    beginRollback(number);
+    seal();
+  }
+
+  /** Adds an erasure to the image, without producing entries. */
+  void addErasure(long key) {
+    byte[] digest = new ErasureHasher(HASH_KEY).computeDigest("restaurant", key);
+    changeImage(
+        editor ->
+            editor.erasures.put(
+                new Erasure(
+                    editor.getNextEpoch(),
+                    editor.getNextEpoch(),
+                    nowSeconds * 1_000_000,
+                    "restaurant",
+                    HASH_KEY,
+                    digest)));
+  }
+
+  /** Returns the indexes of the superseded rows. */
+  BitSet push(Row... rows) {
+    return write(Write.Kind.PUSH, 0, rows).supersededRows;
+  }
+
+  BitSet overwrite(Row row) {
+    return write(Write.Kind.CORRECTION, changeImage(_ -> {}), row).supersededRows;
+  }
+
+  Result write(Write.Kind kind, long argument, Row... rows) {
+    Result result = submit(kind, argument, SOURCE_ID, rows);
+    runUntilIdle();
+    assertThat(result.isDone).isTrue();
+    return result;
+  }
+
+  /** Queues a write, without producing entries. */
+  Result submit(Write.Kind kind, long argument, int sourceId, Row... rows) {
+    SourceDefinition source = image.sources().get(sourceId).definition();
+    SourceRowEncoder encoder = new SourceRowEncoder(source);
+    RowBlockWriter block = new RowBlockWriter();
+    for (Row row : rows) {
+      Map<String, Object> values =
+          new HashMap<>(Map.of("id", row.key, "event_time", Instant.ofEpochSecond(row.seconds)));
+      if (row.x == null) {
+        values.put(SourceRowEncoder.DELETE_FIELD, true);
+      } else {
+        source.columns().forEach(column -> values.put(column.name(), row.x));
+      }
+      encoder.appendTo(block, sourceId, values, createdMicros++);
+    }
+    return submit(kind, argument, block.toByteArray());
+  }
+
+  Result submit(Write.Kind kind, long argument, byte[] block) {
+    Result result = new Result();
+    Write write =
+        new Write(
+            block,
+            kind,
+            argument,
+            node.generations::findPlan,
+            loop.getNanoTime(),
+            (supersededRows, failure) -> {
+              result.isDone = true;
+              result.supersededRows = supersededRows;
+              result.failure = failure;
+            });
+    producer.waiting.add(write.findCostlySourceId(), write);
+    return result;
+  }
+
+  /** Produces and commits at most one entry. */
+  void runStep() {
+    loop.advanceTime(Duration.ofMillis(1));
+    producer.produceEntry(limits, true, nowSeconds * 1_000_000);
+    LogEntry.Content content = node.entry.finish(nowSeconds * 1_000_000);
+    if (!content.isEmpty()) {
+      log.add(LogEntry.create(1, log.size() + 1L, 1, log.size(), content));
+      state.apply(log.getLast());
+      cache.apply(log.getLast().getWithoutSourceRows());
+    }
+    producer.handleCommit();
+  }
+
+  /** Runs the workers too. */
+  void runUntilIdle() {
+    while (producer.hasWork() || !workerJobs.isEmpty()) {
+      if (producer.hasWork()) {
+        runStep();
+      } else {
+        workerJobs.removeFirst().run();
+      }
+    }
+  }
+
+  void sweepExpiredRows() {
+    runUntilIdle();
+    loop.advanceTime(Duration.ofHours(1));
+    producer.background.sweeper.tick(loop.getNanoTime());
+    runUntilIdle();
+  }
+
+  /** Returns the {@code x} that the first view serves, on which the shard and its cache agree. */
+  @Nullable Double read(long key) {
+    Double value = readFeature(state, VIEW_ID, key);
+    assertThat(readFeature(cache, VIEW_ID, key)).isEqualTo(value);
+    return value == null ? null : value / 2;
+  }
+
+  /** Returns the first feature of a view, which must be a float64. */
+  @Nullable Double readFeature(ShardState shard, int viewId, long key) {
+    byte[] row = new byte[RowLayout.MAX_ROW_SIZE / 16];
+    int length =
+        shard
+            .findCompleteRows(viewId, 1)
+            .copyRow(KeyHash.computeInt64(key), KeyCodec.encodeInt64(key), 0, Long.BYTES, row, 0);
+    return length < 0 || RowHeader.isTombstone(row, 0)
+        ? null
+        : RowLayout.of(image.views().get(viewId).definition()).getDouble(row, 0, 0);
+  }
+
+  /** Returns the distinct rows of all tables and archives, as text. */
+  static Set<String> listRows(ShardState shard) {
+    Set<String> result = new TreeSet<>();
+    for (StateScan scan = new StateScan(shard, 0, 0, true); !scan.isFinished(); ) {
+      for (RowBlockReader row = new RowBlockReader(scan.readChunk(1 << 20)); row.next(); ) {
+        result.add(
+            "key %d in %x: %s"
+                .formatted(
+                    LittleEndian.getLong(row.getBuffer(), row.getKeyOffset()),
+                    row.getTableId(),
+                    HexFormat.of()
+                        .formatHex(row.getBuffer(), row.getRowOffset(), row.getEndOffset())));
+      }
+    }
+    return result;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private int stageVersion(int number, long asOfMicros, State initialState) {
+    DataVersion staged =
+        new DataVersion(
+            number, nextTableId++, asOfMicros, initialState, image.epoch() + 1, Long.MIN_VALUE);
+    changeSource(
+        source ->
+            source.withDataVersions(
+                Stream.concat(
+                        source.dataVersions().stream()
+                            .filter(version -> !version.state().isStaged()),
+                        Stream.of(staged))
+                    .toList()));
+    return staged.tableId();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.genlock.store.materialization;
+
+import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
+import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.store.materialization.ShardFixture.Result;
+import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.PendingKeys;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class SweeperTest {
+  @AutoClose private final ShardFixture shard = new ShardFixture();
+
+  @Test
+  void expiredRowsAndTombstonesLeaveEveryTableAndStayOut() {
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.push(new Row(1, 950, 1.0), new Row(2, 950, null), new Row(3, 1000, 3.0));
+    shard.nowSeconds = 1100;
+    shard.sweepExpiredRows();
+    assertThat(ShardFixture.listRows(shard.state))
+        .hasSize(2)
+        .allMatch(row -> row.startsWith("key 3 "));
+    assertThat(ShardFixture.listRows(shard.cache)).hasSize(1);
+    assertThat(
+            PendingKeys.collect(List.of(shard.log.getLast()))
+                .contains(VIEW_ID, KeyHash.computeInt64(1)))
+        .isTrue();
+
+    // The next primary's clock is behind.
+    shard.nowSeconds = 1000;
+    assertThat(shard.push(new Row(2, 940, 2.0)).cardinality()).isOne();
+    assertThat(shard.read(2)).isNull();
+  }
+
+  @Test
+  void writesThatAnEarlierRetentionExpiredStayIgnored() {
+    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    assertThat(shard.push(new Row(1, 899, 1.0), new Row(2, 900, 2.0)).stream()).containsExactly(0);
+    shard.replace(900, new Row(1, 899, 1.0));
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  void erasureReachesTheServedStagedAndArchivedRows() {
+    shard.push(new Row(1, 10, 1.0), new Row(2, 10, 2.0));
+    shard.replace(20, new Row(1, 20, 1.0), new Row(2, 20, 2.0));
+    shard.push(new Row(1, 1200, 1.0));
+    shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(30), new Row(1, 30, 1.0), new Row(2, 30, 2.0));
+    shard.addErasure(1);
+    assertThat(shard.producer.hasExecutedImage()).isFalse();
+    shard.runUntilIdle();
+
+    assertThat(shard.producer.hasExecutedImage()).isTrue();
+    assertThat(ShardFixture.listRows(shard.state))
+        .hasSize(5)
+        .allMatch(row -> row.startsWith("key 2 "));
+    assertThat(ShardFixture.listRows(shard.cache))
+        .hasSize(2)
+        .allMatch(row -> row.startsWith("key 2 "));
+  }
+
+  @Test
+  void replaysAndLoadsOfAnErasedKeyAreIgnored() {
+    shard.addErasure(1);
+    assertThat(shard.push(new Row(1, 1000, 1.0)).cardinality()).isOne();
+    assertThat(shard.overwrite(new Row(1, 900, 1.0)).cardinality()).isOne();
+    shard.replace(1000, new Row(1, 900, 1.0));
+    assertThat(ShardFixture.listRows(shard.state)).isEmpty();
+  }
+
+  @Test
+  void rowWrittenAfterAnErasureReplacesAFutureRowAndSurvivesTheSweep() {
+    shard.limits = new BatchLimits(1000, 100, 1000, 1000);
+    shard.push(
+        IntStream.range(0, 500).mapToObj(key -> new Row(key, 1200, -1.0)).toArray(Row[]::new));
+    IntStream.range(0, 10).forEach(shard::addErasure);
+    shard.nowSeconds++;
+    Result write =
+        shard.submit(
+            Write.Kind.PUSH,
+            0,
+            SOURCE_ID,
+            IntStream.range(0, 10).mapToObj(key -> new Row(key, 1001, 1.0)).toArray(Row[]::new));
+    shard.runStep();
+    assertThat(write.isDone).isTrue();
+    assertThat(shard.producer.hasExecutedImage()).isFalse();
+    shard.runUntilIdle();
+    assertThat(IntStream.range(0, 10).mapToObj(shard::read)).containsOnly(1.0);
+  }
+}
