@@ -15,13 +15,14 @@ The problem: one 40 KB column value, used as a pattern, overflowed the stack of 
 A timeout was rejected, because replicas and training sets would disagree. A static bound was rejected, because at 1 MiB per column it refuses ordinary
 expressions. The runtime's listener sees every node's value, so `CostMeter` counts steps and live bytes from those.
 
-- **One limit per feature** would allow 2,048 times that for a row. **Equal shares** would fail one heavy feature among many trivial ones. So features
-  draw on the row's steps in order, and each has a small guaranteed amount.
+- **One limit per feature** would allow 2,048 times that for a row. **A pool used in feature order** was built first, but a training set omits the columns of
+  unselected features, so it would compute a value where the store had run out. Features get **equal shares**, in two groups, so that many trivial features
+  do not shrink the share of one that reads long text.
 - **Cumulative bytes** would fail `v[0] + v[1] + ...` on an embedding, so a value's bytes are released when its parent has run.
 - **Decoding each column once** was rejected: the library finds a list equal to itself, so `v == v` would change for a list with NaN.
 - **Compiled patterns** were held by each program, without a bound. They are now in one cache of bounded weight.
 
-The limits also apply to dialect 1, so a row that took an earlier version about a second or more can now be `TRANSFORM_ERROR`.
+The limits also apply to dialect 1, so a feature whose worst case exceeds its share, which an earlier version computed, is now `TRANSFORM_ERROR`.
 
 The primitive closures used to hand every failing row to the interpreter. They now absorb errors themselves, so arithmetic holds no CEL program,
 and its cost does not depend on the row.

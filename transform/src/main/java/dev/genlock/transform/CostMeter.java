@@ -9,10 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the time and memory of the interpreted features of one row. Not thread-safe.
+ * Bounds the time and memory of one interpreted feature at a time. Not thread-safe.
  *
  * <p>The CEL runtime reports the value of each node. A value is charged for its size, which covers
  * the linear function that consumes it; a costlier function is charged before it runs, when its
@@ -21,11 +22,7 @@ import org.jspecify.annotations.Nullable;
  * limit or raising a charge changes results. A step is roughly a nanosecond.
  */
 final class CostMeter implements CelEvaluationListener {
-  static final long MAX_ROW_STEPS = 1 << 28;
-
-  /** What each feature may use after earlier features have exhausted {@link #MAX_ROW_STEPS}. */
-  static final long MIN_FEATURE_STEPS = 1 << 17;
-
+  private static final long MAX_GROUP_STEPS = 1 << 28;
   static final long MAX_LIVE_BYTES = 16 << 20;
 
   private static final int NODE_STEPS = 64;
@@ -58,17 +55,35 @@ final class CostMeter implements CelEvaluationListener {
   private long remainingSteps;
   private long liveBytes;
 
-  void beginRow() {
-    remainingSteps = MAX_ROW_STEPS;
+  /**
+   * Returns the steps of each feature. Those that read a string, bytes or list column get equal
+   * shares of one limit, and the other interpreted ones of a second. No feature uses what another
+   * leaves, because a training set may lack the other's columns.
+   */
+  static long[] computeStepLimits(List<FeatureProgram> programs) {
+    Map<Boolean, Long> groupSizes =
+        programs.stream()
+            .filter(FeatureProgram.Interpreted.class::isInstance)
+            .collect(
+                Collectors.partitioningBy(CostMeter::readsVariableLength, Collectors.counting()));
+    return programs.stream()
+        .mapToLong(
+            p -> MAX_GROUP_STEPS / Math.max(1, groupSizes.getOrDefault(readsVariableLength(p), 0L)))
+        .toArray();
   }
 
-  void beginFeature(CostPlan plan) {
+  private static boolean readsVariableLength(FeatureProgram program) {
+    return program instanceof FeatureProgram.Interpreted interpreted
+        && interpreted.variables().values().stream().anyMatch(v -> !v.type().isFixedWidth());
+  }
+
+  void beginFeature(CostPlan plan, long stepLimit) {
     this.plan = plan;
     if (values.length < plan.getIdLimit()) {
       values = new Object[plan.getIdLimit()];
       valueBytes = new long[plan.getIdLimit()];
     }
-    remainingSteps = Math.max(remainingSteps, MIN_FEATURE_STEPS);
+    remainingSteps = stepLimit;
     liveBytes = 0;
   }
 
@@ -100,9 +115,7 @@ final class CostMeter implements CelEvaluationListener {
     }
     long size = node.kind().isAccumulator() ? 0 : measureBytes(value);
     storeValue(id, value, size);
-    // The value exists already, so it is charged even if that exhausts the steps.
-    remainingSteps -= NODE_STEPS + size / 2;
-    chargeSteps(0);
+    chargeSteps(NODE_STEPS + size / 2);
     checkMemory(0);
     if (node.consumer() != null) {
       chargeCall(node.consumer(), value);
@@ -168,7 +181,6 @@ final class CostMeter implements CelEvaluationListener {
   }
 
   private void chargeSteps(long stepCount) {
-    // Work that is refused is not done, so later features keep the steps.
     if (stepCount > remainingSteps) {
       throw new LimitExceededError();
     }

@@ -25,6 +25,7 @@ public final class TransformEvaluator {
   private final RowLayout sourceLayout;
 
   private final FeatureProgram[] programs;
+  private final long[] stepLimits;
   private final FixedColumnCopier copier;
 
   /** The features that {@link #copier} does not set. */
@@ -40,6 +41,7 @@ public final class TransformEvaluator {
     this.sourceLayout = sourceLayout;
 
     this.programs = programs.toArray(new FeatureProgram[0]);
+    stepLimits = CostMeter.computeStepLimits(programs);
     Map<Integer, Integer> copiedColumns = new TreeMap<>();
     for (int feature = 0; feature < programs.size(); feature++) {
       if (programs.get(feature) instanceof FeatureProgram.Copy copy
@@ -68,7 +70,6 @@ public final class TransformEvaluator {
       return writer.writeTombstone(eventTimeMicros, 0);
     }
     writer.begin(eventTimeMicros, 0);
-    meter.beginRow();
     copier.copyColumns(sourceRow, offset, writer);
     for (int feature : remainingFeatures) {
       try {
@@ -115,7 +116,7 @@ public final class TransformEvaluator {
       return;
     }
     resolver.reset(expression.variables(), row, offset);
-    meter.beginFeature(expression.costPlan());
+    meter.beginFeature(expression.costPlan(), stepLimits[feature]);
     Object result;
     try {
       result = expression.program().trace(resolver, meter);

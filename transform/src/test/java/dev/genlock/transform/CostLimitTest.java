@@ -140,21 +140,38 @@ class CostLimitTest {
     TransformEvaluator evaluator = transform.createEvaluator();
 
     byte[] output = apply(evaluator, LONG_TEXT);
-    assertThat(formatFeature(layout, output, 0)).isEqualTo("false");
+    assertThat(formatFeature(layout, output, 0)).isEqualTo(ERROR);
     assertThat(formatFeature(layout, output, 2047)).isEqualTo("true");
-    assertThat(evaluator.getErrorCount()).isEqualTo(2044);
+    assertThat(evaluator.getErrorCount()).isEqualTo(2047);
     assertThat(formatFeature(layout, apply(evaluator, VALUES), 2046)).isEqualTo("false");
     assertThat(apply(evaluator, LONG_TEXT)).isEqualTo(output);
   }
 
   @Test
-  void featuresBeyondTheRowSizeLimitAreErrors() {
-    for (String expression : List.of("cuisine", "cuisine + ''")) {
-      TransformEvaluator evaluator =
-          compile(createFeatures(2048, ValueType.STRING, expression)).createEvaluator();
-      assertThat(apply(evaluator, LONG_TEXT).length).isBetween(1_000_000, RowLayout.MAX_ROW_SIZE);
-      assertThat(evaluator.getErrorCount()).isEqualTo(2047);
+  void resultDoesNotDependOnTheColumnsOfOtherFeatures() {
+    FeatureDefinition[] features = createFeatures(5, ValueType.BOOL, "cuisine.matches('a{0,9}b')");
+    features[4] = FeatureDefinition.of("last", ValueType.BOOL, "missing_text.matches('a{0,99}b')");
+    ViewTransform transform = compile(features);
+    String text = "a".repeat(60_000);
+    for (int length : List.of(0, 600_000, 900_000)) {
+      Map<String, Object> row = Map.of("cuisine", "c".repeat(length), "missing_text", text);
+      byte[] output = apply(transform.createEvaluator(), row);
+      assertThat(formatFeature(transform.getOutputLayout(), output, 4)).isEqualTo("false");
     }
+  }
+
+  @Test
+  void featuresBeyondTheRowSizeLimitAreErrors() {
+    Map.of("cuisine", 2048, "cuisine + ''", 50)
+        .forEach(
+            (expression, featureCount) -> {
+              TransformEvaluator evaluator =
+                  compile(createFeatures(featureCount, ValueType.STRING, expression))
+                      .createEvaluator();
+              assertThat(apply(evaluator, LONG_TEXT).length)
+                  .isBetween(1_000_000, RowLayout.MAX_ROW_SIZE);
+              assertThat(evaluator.getErrorCount()).isEqualTo(featureCount - 1L);
+            });
   }
 
   @Test
