@@ -28,3 +28,15 @@ The primitive closures used to hand every failing row to the interpreter. They n
 and its cost does not depend on the row.
 
 On a shared machine with 128 MiB of heap, the slowest case of `CostLimitTest`, the absorbed errors, took 1.4 s including compilation.
+
+One run of a throwaway loop on a busy machine, best of three passes, with 128 MiB of heap and ZGC:
+
+| Row | Time |
+|---|---|
+| 2,048 loops that all use up their share | 2.7 s |
+| `\pL{990}0` on 65,000 characters, just within the limit | 1.3 s |
+| 10 features of `math.log(x) > 1.0` | 2.2 µs, against 1.1 µs before |
+| `map` over 128 floats | 48 µs, against 19 µs before |
+| 5 keyword patterns on 440 characters | 281 µs, against 263 µs before |
+
+The earlier build ran with the default collector, so part of each difference is not the meter's. Compiling a view at the limit on nodes took 1 to 4 s.
