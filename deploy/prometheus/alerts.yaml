@@ -21,7 +21,7 @@ groups:
         expr: max(genlock_registry_shards_unavailable * genlock_registry_leading) > 0
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} shards have no primary"}
+        annotations: {summary: "{{ $value }} shards cannot be written"}
       - alert: GenlockShardsUnderReplicated
         expr: max(genlock_registry_shards_under_replicated * genlock_registry_leading) > 0
         for: 5m

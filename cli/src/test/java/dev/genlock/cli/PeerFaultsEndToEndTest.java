@@ -59,6 +59,7 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
         .contains("between 1 and 2048, but is 0");
     assertThat(cluster.runCommand("keyspace", "reshard", 999, "--shards=7").stderr())
         .contains("keyspace 999 does not exist");
+    cluster.runCommand("keyspace", "reshard", id, "--cancel").assertFailure(1, "none is running");
     cluster.runWhenAvailable("keyspace", "reshard", id, "--shards=7", "--dry-run");
     assertThat(fetchRestaurantKeyspace().path("target_shard_count").asInt()).isEqualTo(6);
 

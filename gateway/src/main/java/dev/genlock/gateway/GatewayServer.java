@@ -1,7 +1,5 @@
 package dev.genlock.gateway;
 
-import dev.genlock.gateway.api.DataVersionRoutes;
-
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.Server;
@@ -12,6 +10,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.api.AdminRoutes;
+import dev.genlock.gateway.api.DataVersionRoutes;
 import dev.genlock.gateway.api.SourceRoutes;
 import dev.genlock.gateway.api.VectorRoutes;
 import dev.genlock.gateway.console.ConsoleFiles;
@@ -138,7 +137,7 @@ public final class GatewayServer implements AutoCloseable {
     ReaderCache readers = new ReaderCache(client);
     new AdminRoutes(client).register(router);
     new SourceRoutes(client).register(router);
-new DataVersionRoutes(client).register(router);
+    new DataVersionRoutes(client).register(router);
     new VectorRoutes(client, readers).register(router);
     FeastReaders feastReaders = new FeastReaders(readers);
     new FeastReadRoutes(feastReaders).register(router);

@@ -5,6 +5,8 @@ import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.protocol.admin.KeyspacesReply;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,34 +33,47 @@ public final class KeyspaceCommand {
             String.join(",", keyspace.entities()),
             keyspace.shardCount(),
             keyspace.reshardPhase() == null
-                ? null
+                ? formatFailure(keyspace.reshardFailure())
                 : keyspace.reshardPhase() + ", to " + keyspace.targetShardCount() + " shards");
       }
       return table.isEmpty() ? "No keyspaces." : table.toString();
+    }
+
+    private static @Nullable String formatFailure(@Nullable String reason) {
+      return reason == null ? null : "cancelled: " + reason;
     }
   }
 
   @Command(
       name = "reshard",
       description =
-          "Start to copy a keyspace to new shards. 'genlock keyspace list' shows the phase.")
+          "Start to copy a keyspace to new shards, or cancel that. 'genlock keyspace list' shows the phase.")
   static final class Reshard extends ChangeCommand {
     @Parameters(paramLabel = "ID", description = "The keyspace's id.")
     int keyspaceId;
 
-    @Option(
-        names = "--shards",
-        paramLabel = "N",
-        required = true,
-        description = "The new shard count.")
-    int shardCount;
+    @ArgGroup(multiplicity = "1")
+    Action action = new Action();
+
+    static final class Action {
+      @Option(names = "--shards", paramLabel = "N", description = "The new shard count.")
+      int shardCount;
+
+      @Option(names = "--cancel", description = "Abandon a reshard that has not switched.")
+      boolean cancel;
+    }
 
     @Override
     protected void execute() {
-      runChange(
-          "/v1/keyspaces/" + keyspaceId + "/reshard",
-          Map.of("shard_count", shardCount),
-          "start to reshard keyspace %d to %d shards".formatted(keyspaceId, shardCount));
+      String path = "/v1/keyspaces/" + keyspaceId + "/reshard";
+      if (action.cancel) {
+        runChange(path, Map.of("cancel", true), "cancel the reshard of keyspace " + keyspaceId);
+      } else {
+        runChange(
+            path,
+            Map.of("shard_count", action.shardCount),
+            "start to reshard keyspace %d to %d shards".formatted(keyspaceId, action.shardCount));
+      }
     }
   }
 }

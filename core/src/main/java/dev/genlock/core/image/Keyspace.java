@@ -8,17 +8,26 @@ import org.jspecify.annotations.Nullable;
  * One set of entity keys, hashed into shards.
  *
  * @param reshard the replacement of the shards that is in progress, if any
+ * @param cancelledReshard why the last reshard was abandoned, until another one starts
  * @param shardIds the shard of each equal slot of the hash space. A shard may own several slots,
  *     and repeating every element twice describes the same mapping.
  */
 public record Keyspace(
-    int id, List<EntityDefinition> entities, List<Integer> shardIds, @Nullable Reshard reshard) {
+    int id,
+    List<EntityDefinition> entities,
+    List<Integer> shardIds,
+    @Nullable Reshard reshard,
+    Reshard.@Nullable Cancellation cancelledReshard) {
   public Keyspace(int id, List<EntityDefinition> entities, List<Integer> shardIds) {
-    this(id, entities, shardIds, null);
+    this(id, entities, shardIds, null, null);
   }
 
   public Keyspace withShards(List<Integer> newShardIds, @Nullable Reshard newReshard) {
-    return new Keyspace(id, entities, newShardIds, newReshard);
+    return new Keyspace(id, entities, newShardIds, newReshard, null);
+  }
+
+  public Keyspace withCancelledReshard(Reshard.Cancellation cancellation) {
+    return new Keyspace(id, entities, shardIds, null, cancellation);
   }
 
   /** Maps a key hash to a slot by its upper 32 bits. */

@@ -22,4 +22,12 @@ public record Reshard(List<Integer> idleShardIds, Phase phase, long phaseEpoch) 
      */
     SWITCHED
   }
+
+  /**
+   * The end of a reshard that did not complete.
+   *
+   * @param memoryLimitBytes the registry starts no reshard of the keyspace by itself until the
+   *     store nodes together have more table memory than this
+   */
+  public record Cancellation(int shardCount, String reason, long memoryLimitBytes) {}
 }

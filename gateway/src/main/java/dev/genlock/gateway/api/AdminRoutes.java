@@ -33,7 +33,7 @@ public final class AdminRoutes {
 
   private record DrainBody(boolean cancel) {}
 
-  private record ReshardBody(int shardCount) {}
+  private record ReshardBody(@Nullable Integer shardCount, boolean cancel) {}
 
   private record FilesBody(List<AdminRequest.DefinitionFile> files) {}
 
@@ -142,16 +142,24 @@ public final class AdminRoutes {
         "/v1/nodes/{id}/remove",
         callWithoutBody(request -> new AdminRequest.RemoveNode(request.getPathParameter("id"))));
     router.addGet("/v1/keyspaces", List.of(), call(request -> new AdminRequest.GetKeyspaces()));
-    router.addChange(
-        "/v1/keyspaces/{id}/reshard",
-        call(
-            request ->
-                new AdminRequest.ReshardKeyspace(
-                    request.getPathInteger("id"),
-                    request.parseBody(ReshardBody.class).shardCount())));
+    router.addChange("/v1/keyspaces/{id}/reshard", call(AdminRoutes::parseReshard));
     router.addChange(
         "/v1/shards/{id}/recover",
         callWithoutBody(request -> new AdminRequest.RecoverShard(request.getPathInteger("id"))));
+  }
+
+  private static AdminRequest<?> parseReshard(ApiRequest request) {
+    int keyspaceId = request.getPathInteger("id");
+    ReshardBody body = request.parseBody(ReshardBody.class);
+    if (!body.cancel()) {
+      return new AdminRequest.ReshardKeyspace(
+          keyspaceId, requireField("shard_count", body.shardCount()));
+    }
+    if (body.shardCount() != null) {
+      throw GenlockException.invalidArgument(
+          "the body has both shard_count and cancel; expected one of them");
+    }
+    return new AdminRequest.CancelReshard(keyspaceId);
   }
 
   private Router.Handler call(Function<ApiRequest, AdminRequest<?>> parser) {

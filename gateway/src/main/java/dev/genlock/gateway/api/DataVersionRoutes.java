@@ -1,23 +1,23 @@
 package dev.genlock.gateway.api;
 
 import dev.genlock.client.GenlockClient;
-import dev.genlock.core.error.GenlockException;
-import dev.genlock.protocol.admin.DataVersionsReply;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Durations;
-import dev.genlock.protocol.admin.AdminOptions;
-import dev.genlock.protocol.admin.DataChangeReply;
-import java.util.Objects;
-import java.util.concurrent.TimeoutException;
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import dev.genlock.gateway.http.Router;
-import dev.genlock.protocol.admin.AdminRequest;
-import java.util.concurrent.CompletionException;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.http.ApiRequest;
+import dev.genlock.gateway.http.Router;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.admin.DataVersionsReply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that list, replace and roll back the data versions of a source generation. */
 public final class DataVersionRoutes {
@@ -59,7 +59,8 @@ public final class DataVersionRoutes {
 
   private DataVersionsReply listVersions(ApiRequest request) {
     GenerationName source = request.getGeneration();
-    AdminRequest.GetDataVersions query = new AdminRequest.GetDataVersions(source.name(), source.number());
+    AdminRequest.GetDataVersions query =
+        new AdminRequest.GetDataVersions(source.name(), source.number());
     request.getPrincipal().checkRequest(query);
     return client.callAdmin(query);
   }
@@ -68,7 +69,8 @@ public final class DataVersionRoutes {
   static DataChangeReply fetchChange(GenlockClient client, ApiRequest request) {
     GenerationName source = SourceRoutes.authorizeSource(request);
     return client.callAdmin(
-        new AdminRequest.GetDataChange(source.name(), source.number(), request.getPathInteger("id")));
+        new AdminRequest.GetDataChange(
+            source.name(), source.number(), request.getPathInteger("id")));
   }
 
   private DataChangeReply beginReplace(ApiRequest request) {
@@ -95,26 +97,32 @@ public final class DataVersionRoutes {
     long rowCount = ApiRequest.requireField("row_count", body.rowCount());
     return runChange(
         request,
-        new AdminRequest.SealReplace(source.name(), source.number(), request.getPathInteger("id"), rowCount),
+        new AdminRequest.SealReplace(
+            source.name(), source.number(), request.getPathInteger("id"), rowCount),
         body.detach());
   }
 
   private DataChangeReply rollBackSource(ApiRequest request) {
     GenerationName source = SourceRoutes.authorizeSource(request);
     RollbackBody body = request.parseBody(RollbackBody.class);
-    return runChange(request, new AdminRequest.RollBackSource(source.name(), source.number(), body.to()), body.detach());
+    return runChange(
+        request,
+        new AdminRequest.RollBackSource(source.name(), source.number(), body.to()),
+        body.detach());
   }
 
   private DataChangeReply abandonChange(ApiRequest request) {
     GenerationName source = SourceRoutes.authorizeSource(request);
     request.parseBody(EmptyBody.class);
     return client.callAdmin(
-        new AdminRequest.AbandonDataChange(source.name(), source.number(), request.getPathInteger("id")),
+        new AdminRequest.AbandonDataChange(
+            source.name(), source.number(), request.getPathInteger("id")),
         request.getAdminOptions());
   }
 
   /** Sends {@code step} and, unless {@code detach} is set, waits until its change is SERVED. */
-  private DataChangeReply runChange(ApiRequest request, AdminRequest.DataChangeStep step, boolean detach) {
+  private DataChangeReply runChange(
+      ApiRequest request, AdminRequest.DataChangeStep step, boolean detach) {
     AdminOptions options = request.getAdminOptions();
     DataChangeReply change = client.callAdmin(step, options).requireNotFailed();
     if (detach || options.dryRun()) {
@@ -131,7 +139,11 @@ public final class DataVersionRoutes {
         throw new GenlockException(
             ErrorCode.OUTCOME_UNKNOWN,
             "the change is still running after %s; GET /v1/sources/%s/generations/%d/data-changes/%d shows its state"
-                .formatted(Durations.format(WAIT_TIMEOUT), step.source(), step.generation(), change.changeId()));
+                .formatted(
+                    Durations.format(WAIT_TIMEOUT),
+                    step.source(),
+                    step.generation(),
+                    change.changeId()));
       }
       throw e;
     }

@@ -1,8 +1,5 @@
 package dev.genlock.gateway.api;
 
-import dev.genlock.client.WriteResult;
-import dev.genlock.protocol.admin.DataChangeReply;
-
 import static dev.genlock.gateway.api.AdminRoutes.SOURCE_PATH;
 import static dev.genlock.gateway.http.ApiRequest.requireField;
 
@@ -10,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.CanonicalForm;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
@@ -19,6 +17,7 @@ import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
 import java.util.List;
@@ -35,7 +34,10 @@ public final class SourceRoutes {
   private static final int MAX_IDEMPOTENCY_KEY_COUNT = 100_000;
 
   private record RowsBody(
-      List<Map<String, Object>> rows, @Nullable String revision, @Nullable Long token, boolean overwrite) {}
+      List<Map<String, Object>> rows,
+      @Nullable String revision,
+      @Nullable Long token,
+      boolean overwrite) {}
 
   private record OpenBody(@Nullable String revision) {}
 
@@ -80,7 +82,7 @@ public final class SourceRoutes {
     router.addChange(SOURCE_PATH + "/load/begin", this::beginLoad);
     addRowsRoute(router, SOURCE_PATH + "/load/rows", ClientRequest.WriteKind.LOAD);
     router.addChange(SOURCE_PATH + "/load/seal", this::sealLoad);
-addRowsRoute(router, DataVersionRoutes.CHANGE_PATH + "/rows", ClientRequest.WriteKind.REPLACE);
+    addRowsRoute(router, DataVersionRoutes.CHANGE_PATH + "/rows", ClientRequest.WriteKind.REPLACE);
   }
 
   private void addRowsRoute(Router router, String path, ClientRequest.WriteKind kind) {
@@ -100,7 +102,8 @@ addRowsRoute(router, DataVersionRoutes.CHANGE_PATH + "/rows", ClientRequest.Writ
     RowsBody body = request.parseBody(RowsBody.class);
     List<Map<String, Object>> rows = requireField("rows", body.rows());
     if (body.overwrite() && kind != ClientRequest.WriteKind.PUSH) {
-      throw GenlockException.invalidArgument("field overwrite applies only to " + SOURCE_PATH + "/rows");
+      throw GenlockException.invalidArgument(
+          "field overwrite applies only to " + SOURCE_PATH + "/rows");
     }
     ClientRequest.Writer identity = null;
     if (kind == ClientRequest.WriteKind.SESSION) {
@@ -119,7 +122,8 @@ addRowsRoute(router, DataVersionRoutes.CHANGE_PATH + "/rows", ClientRequest.Writ
     SourceWriter writer = client.openWriter(source.name(), source.number(), body.revision());
     long createdTimeMicros = writer.reserveCreatedTimes(rows.size());
     byte[] block = writer.encodeRows(rows, createdTimeMicros);
-    if (options.dryRun()) { return new WriteResult(rows.size(), 0);
+    if (options.dryRun()) {
+      return new WriteResult(rows.size(), 0);
     }
     if (options.idempotencyKey() != null) {
       long firstMicros =

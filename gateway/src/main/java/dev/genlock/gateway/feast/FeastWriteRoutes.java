@@ -1,7 +1,5 @@
 package dev.genlock.gateway.feast;
 
-import dev.genlock.client.WriteResult;
-
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static dev.genlock.gateway.http.ApiRequest.requireField;
@@ -11,6 +9,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.row.SourceRowEncoder;
@@ -48,8 +47,6 @@ public final class FeastWriteRoutes {
   private record Target(GenerationName source, @Nullable String revision) {}
 
   private record ViewOfSource(String view, String source) {}
-
-  
 
   private final GenlockClient client;
   private final Cache<ViewOfSource, Boolean> knownViews =
@@ -141,7 +138,8 @@ public final class FeastWriteRoutes {
     return found;
   }
 
-  private WriteResult writeRows(ApiRequest request, Target target, Map<String, List<Object>> frame) {
+  private WriteResult writeRows(
+      ApiRequest request, Target target, Map<String, List<Object>> frame) {
     int rowCount = FeastRead.countRows("df", frame);
     request.reserveMemory(rowCount * (frame.size() + 1L) * HEAP_BYTES_PER_VALUE);
     SourceWriter writer =

@@ -1,8 +1,5 @@
 package dev.genlock.gateway.grpc;
 
-import dev.genlock.protocol.admin.AdminOptions;
-import dev.genlock.client.WriteResult;
-
 import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
@@ -13,6 +10,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.client.KeyBatch;
 import dev.genlock.client.KeyColumn;
 import dev.genlock.client.SourceWriter;
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
@@ -26,6 +24,7 @@ import dev.genlock.gateway.v1.GetVectorsResponse;
 import dev.genlock.gateway.v1.ReaderId;
 import dev.genlock.gateway.v1.WriteRowsRequest;
 import dev.genlock.gateway.v1.WriteRowsResponse;
+import dev.genlock.protocol.admin.AdminOptions;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -162,14 +161,17 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
         client.openWriter(
             source.name(), source.number(), request.hasRevision() ? request.getRevision() : null);
     List<Map<String, @Nullable Object>> rows = convertRows(request);
-    WriteRowsResponse.Builder response = WriteRowsResponse.newBuilder().setRowCount(request.getRowCount());
+    WriteRowsResponse.Builder response =
+        WriteRowsResponse.newBuilder().setRowCount(request.getRowCount());
     if (request.getDryRun()) {
       writer.validate(rows);
       return response.build();
     }
     String caller = call.principal().resolveCaller(AdminOptions.DEFAULT.caller());
     WriteResult result =
-        request.getOverwrite() ? writer.overwrite(rows, AdminOptions.DEFAULT.withCaller(caller)) : writer.write(rows);
+        request.getOverwrite()
+            ? writer.overwrite(rows, AdminOptions.DEFAULT.withCaller(caller))
+            : writer.write(rows);
     return response.setSupersededRowCount((int) result.supersededRowCount()).build();
   }
 

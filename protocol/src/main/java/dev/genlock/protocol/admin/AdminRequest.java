@@ -52,7 +52,7 @@ public sealed interface AdminRequest<R> {
   /** The first step, which cancels an earlier change of the source that is not sealed yet. */
   sealed interface BeginDataChange extends DataChangeStep {}
 
-  /** A change of the cluster's nodes. */
+  /** A change of the cluster's nodes or shards. */
   sealed interface MembershipChange extends Change {}
 
   /** A change of routes, applied to all its deployments in one epoch or to none. */
@@ -471,4 +471,7 @@ public sealed interface AdminRequest<R> {
 
   /** Starts a reshard, unless the keyspace has {@code shardCount} shards or is changing to that. */
   record ReshardKeyspace(int keyspaceId, int shardCount) implements Change {}
+
+  /** Abandons a keyspace's reshard. Refused if none is running, or if it has switched. */
+  record CancelReshard(int keyspaceId) implements MembershipChange {}
 }

@@ -14,13 +14,15 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
    *
    * @param shardCount the shards that serve reads
    * @param targetShardCount the shards that remain when the reshard, if any, has ended
+   * @param reshardFailure why the last reshard was cancelled, until another one starts
    */
   public record Entry(
       int id,
       List<String> entities,
       int shardCount,
       int targetShardCount,
-      Reshard.@Nullable Phase reshardPhase) {}
+      Reshard.@Nullable Phase reshardPhase,
+      @Nullable String reshardFailure) {}
 
   public static KeyspacesReply fromImage(ClusterImage image) {
     return new KeyspacesReply(
@@ -35,6 +37,7 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
         keyspace.entities().stream().map(EntityDefinition::name).toList(),
         keyspace.shardIds().size(),
         keyspace.countTargetShards(),
-        reshard == null ? null : reshard.phase());
+        reshard == null ? null : reshard.phase(),
+        keyspace.cancelledReshard() == null ? null : keyspace.cancelledReshard().reason());
   }
 }

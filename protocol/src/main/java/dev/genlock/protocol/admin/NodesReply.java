@@ -31,7 +31,8 @@ public record NodesReply(
    * Counts of shards.
    *
    * @param underReplicatedCount with a voter that is not both durable and a reader
-   * @param unavailableCount without a live primary
+   * @param unavailableCount that cannot be written: without a live primary, or without a majority
+   *     of live voters
    * @param movingCount whose members differ from the placement's target, or whose keyspace is being
    *     resharded
    */

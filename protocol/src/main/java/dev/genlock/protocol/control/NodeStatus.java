@@ -24,7 +24,8 @@ public record NodeStatus(
    * One replica. The counters run from the replica's creation.
    *
    * @param leading true if the node is the primary and has committed an entry of {@code term}
-   * @param byteCount the memory of all its tables
+   * @param rowCount the rows of all its tables
+   * @param byteCount the length of their keys and values
    * @param viewByteCount the part of {@code byteCount} that a cache would hold
    * @param erasedEpoch the newest erasure that the replica has applied, or 0
    */
@@ -32,6 +33,7 @@ public record NodeStatus(
       int shardId,
       long term,
       boolean leading,
+      long rowCount,
       long byteCount,
       long viewByteCount,
       long readKeyCount,

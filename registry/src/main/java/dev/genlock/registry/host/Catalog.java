@@ -3,6 +3,7 @@ package dev.genlock.registry.host;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.protocol.control.NodeMessage;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -44,4 +45,9 @@ public interface Catalog {
 
   /** Receives a failure of the kind DATA_VERSION. */
   void onDataVersionFailed(NodeMessage.WorkFailed failure);
+
+  /** Returns the memory that running backfills and loads still need on each store node. */
+  default Map<String, Long> getReservedBytes() {
+    return Map.of();
+  }
 }

@@ -69,7 +69,7 @@ public interface CatalogHost {
 
   /**
    * Adds the rosters of a new keyspace to {@code editor} and returns {@link Keyspace#shardIds}. The
-   * caller adds the keyspace, and never removes it. Deterministic.
+   * caller adds the keyspace. Deterministic.
    *
    * @throws GenlockException UNAVAILABLE if too few store nodes are live
    */
@@ -105,4 +105,7 @@ public interface CatalogHost {
    * @throws GenlockException if the reshard is refused
    */
   CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun);
+
+  /** Returns the memory that a running reshard still needs on each node. Valid on the leader. */
+  Map<String, Long> getReshardReservedBytes();
 }

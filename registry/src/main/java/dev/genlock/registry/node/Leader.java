@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ final class Leader {
       RegistryState state,
       Proposer proposer,
       ConnectedNodes connectedNodes,
+      Supplier<Map<String, Long>> getCatalogReservedBytes,
       Duration replacementDelay,
       Map<String, Long> earlierFailedNanosByNodeId) {
     this.earlierFailedNanosByNodeId = new HashMap<>(earlierFailedNanosByNodeId);
@@ -79,7 +81,10 @@ final class Leader {
     this.replacementDelayNanos = replacementDelay.toNanos();
     this.planner =
         new PlacementPlanner(
-            loop, connectedNodes::requestStatus, connectedNodes::getMemoryUsedBytes);
+            loop,
+            connectedNodes::requestStatus,
+            connectedNodes::getMemoryUsedBytes,
+            getCatalogReservedBytes);
     this.tickNanos = loop.getNanoTime();
   }
 

@@ -116,7 +116,8 @@ record NodeCatalogHost(
 
   @Override
   public List<Integer> createShards(ImageEditor editor, int keyspaceId) {
-    return ShardAllocator.createShards(editor, keyspaceId, state.getReplicationFactor());
+    return ShardAllocator.createShards(
+        editor, keyspaceId, state.getReplicationFactor(), state.getLastShardId());
   }
 
   @Override
@@ -149,5 +150,11 @@ record NodeCatalogHost(
         new Command.ChangeShards(step), applied::complete, applied::completeExceptionally);
     // A concurrent change can void the step. Planning again then reports the reason.
     return applied.thenCompose(_ -> startReshard(keyspaceId, shardCount, false));
+  }
+
+  @Override
+  public Map<String, Long> getReshardReservedBytes() {
+    Leader leader = findLeader.get();
+    return leader == null ? Map.of() : leader.getPlanner().computeReshardReservedBytes(getImage());
   }
 }

@@ -317,6 +317,7 @@ public final class RegistryNode implements LogListener {
             state,
             proposer,
             connectedNodes,
+            catalog::getReservedBytes,
             settings.replacementDelay(),
             history.getFailedDurationsNanos());
     readerFencer.startLeading();

@@ -48,9 +48,6 @@ final class CachePlanner {
   /** Keys per second and reader below which no shard is hot. */
   private static final double MIN_HOT_READ_RATE = 500;
 
-  /** Above this share of its memory limit a node gives up caches. */
-  private static final double EVICTION_MEMORY_FRACTION = 0.75;
-
   /** The time for departing readers to be cleared and for the freed memory to be reported. */
   private static final long EVICTION_INTERVAL_NANOS = 10_000_000_000L;
 
@@ -91,6 +88,7 @@ final class CachePlanner {
     boolean savesMessages = nodes.size() < MAX_READER_COUNT * readKeyspaceCount;
     List<NodeInfo> cacheNodes = chooseCacheNodes(draft, nodes);
     boolean smallerIsIncomplete = false;
+    imbalances.keySet().retainAll(draft.getImage().rosters().keySet());
     qualifiedNanosByKeyspace.values().removeIf(nanos -> nowNanos - nanos >= REMOVE_DELAY_NANOS);
     Map<Integer, List<Roster>> rostersByKeyspace =
         draft.getImage().rosters().values().stream()
@@ -198,7 +196,7 @@ final class CachePlanner {
       long missingBytes =
           rosters.stream()
               .filter(roster -> !draft.getTarget(roster).contains(node.id()))
-              .mapToLong(roster -> load.getShard(roster.shardId()).viewByteCount())
+              .mapToLong(roster -> load.getShard(roster.shardId()).getViewMemoryBytes())
               .sum();
       fittingCount += missingBytes == 0 || draft.hasRoomForCache(node, missingBytes) ? 1 : 0;
     }
@@ -236,7 +234,7 @@ final class CachePlanner {
     if (missingCount <= 0 || !draft.hasPrimary(roster)) {
       return false;
     }
-    long byteCount = load.getShard(roster.shardId()).viewByteCount();
+    long byteCount = load.getShard(roster.shardId()).getViewMemoryBytes();
     List<NodeInfo> candidates =
         nodes.stream()
             .filter(node -> node.live() && !target.contains(node.id()))
@@ -283,7 +281,7 @@ final class CachePlanner {
           draft.removeCache(roster, nodeId);
         } else if (!recentlyEvictedIds.contains(nodeId)
             && draft.getCommittedBytes(nodeId)
-                > EVICTION_MEMORY_FRACTION * node.memoryLimitBytes()) {
+                > CapacityModel.Limit.KEPT_CACHE.getBytes(node.memoryLimitBytes())) {
           draft.removeCache(roster, nodeId);
           evictionNanos.put(nodeId, nowNanos);
         }

@@ -13,14 +13,22 @@ final class ClusterLoad {
   /**
    * One shard, over the last sampling interval.
    *
+   * @param memoryBytes {@code byteCount} and the overhead of the tables
    * @param readRate keys per second, summed over the readers
    * @param writeRate source rows per second
    */
-  record Shard(long byteCount, long viewByteCount, double readRate, double writeRate) {
-    static final Shard UNMEASURED = new Shard(0, 0, 0, 0);
+  record Shard(
+      long memoryBytes, long byteCount, long viewByteCount, double readRate, double writeRate) {
+    static final Shard UNMEASURED = new Shard(0, 0, 0, 0, 0);
+
+    /** Returns the part of {@code memoryBytes} that a cache would hold. */
+    long getViewMemoryBytes() {
+      return byteCount == 0 ? 0 : (long) ((double) memoryBytes / byteCount * viewByteCount);
+    }
 
     Shard mergeReplica(Shard other) {
       return new Shard(
+          Math.max(memoryBytes, other.memoryBytes),
           Math.max(byteCount, other.byteCount),
           Math.max(viewByteCount, other.viewByteCount),
           readRate + other.readRate,
@@ -34,6 +42,7 @@ final class ClusterLoad {
   private final Map<String, Sample> samples = new TreeMap<>();
   private final ToLongFunction<String> getMemoryUsedBytes;
   private @Nullable Map<Integer, Shard> shards;
+  private Map<String, Long> reservedBytes = Map.of();
 
   ClusterLoad(ToLongFunction<String> getMemoryUsedBytes) {
     this.getMemoryUsedBytes = getMemoryUsedBytes;
@@ -41,6 +50,15 @@ final class ClusterLoad {
 
   long getMemoryUsedBytes(String nodeId) {
     return getMemoryUsedBytes.applyAsLong(nodeId);
+  }
+
+  /** Returns the memory that a node uses, and that running backfills and loads will add. */
+  long getMemoryCommittedBytes(String nodeId) {
+    return getMemoryUsedBytes(nodeId) + reservedBytes.getOrDefault(nodeId, 0L);
+  }
+
+  void setReservedBytes(Map<String, Long> bytesByNode) {
+    reservedBytes = bytesByNode;
   }
 
   /** Derives rates from the difference to the node's previous status. */
@@ -62,7 +80,12 @@ final class ClusterLoad {
       sample.counters.put(counters.shardId(), counters);
       sample.replicas.put(
           counters.shardId(),
-          new Shard(counters.byteCount(), counters.viewByteCount(), readRate, writeRate));
+          new Shard(
+              CapacityModel.getTableBytes(counters.rowCount(), counters.byteCount()),
+              counters.byteCount(),
+              counters.viewByteCount(),
+              readRate,
+              writeRate));
     }
     samples.put(nodeId, sample);
     shards = null;

@@ -19,16 +19,16 @@ final class PlacementDraft {
   /** Why a replica is copied, which decides how much a node may take on. */
   enum Purpose {
     /** Restores the replication factor, or empties a draining node. */
-    REPAIR(4, 0.95),
-    REBALANCE(2, 0.8),
-    CACHE(4, 0.6);
+    REPAIR(4, CapacityModel.Limit.REPAIR),
+    REBALANCE(2, CapacityModel.Limit.REDISTRIBUTION),
+    CACHE(4, CapacityModel.Limit.NEW_CACHE);
 
     private final int maxCopiesPerNode;
-    private final double maxMemoryFraction;
+    private final CapacityModel.Limit memoryLimit;
 
-    Purpose(int maxCopiesPerNode, double maxMemoryFraction) {
+    Purpose(int maxCopiesPerNode, CapacityModel.Limit memoryLimit) {
       this.maxCopiesPerNode = maxCopiesPerNode;
-      this.maxMemoryFraction = maxMemoryFraction;
+      this.memoryLimit = memoryLimit;
     }
   }
 
@@ -71,7 +71,7 @@ final class PlacementDraft {
 
   /** Returns the memory that {@code nodeId} uses, and will use for the copies under way. */
   long getCommittedBytes(String nodeId) {
-    return load.getMemoryUsedBytes(nodeId) + promisedBytes.getOrDefault(nodeId, 0L);
+    return load.getMemoryCommittedBytes(nodeId) + promisedBytes.getOrDefault(nodeId, 0L);
   }
 
   /** Returns true if a cache of {@code byteCount} leaves {@code node} its reserve. */
@@ -81,7 +81,7 @@ final class PlacementDraft {
 
   private boolean hasRoom(NodeInfo node, long byteCount, Purpose purpose) {
     return getCommittedBytes(node.id()) + byteCount
-        <= purpose.maxMemoryFraction * node.memoryLimitBytes();
+        <= purpose.memoryLimit.getBytes(node.memoryLimitBytes());
   }
 
   /** Changes the target and returns true, unless the copies that it needs exceed a limit. */
@@ -110,7 +110,7 @@ final class PlacementDraft {
     List<String> caches = target.caches().stream().filter(id -> !id.equals(nodeId)).toList();
     changedTargets.put(
         roster.shardId(), new Roster.Target(target.primary(), target.voters(), caches));
-    promisedBytes.merge(nodeId, -load.getShard(roster.shardId()).viewByteCount(), Long::sum);
+    promisedBytes.merge(nodeId, -load.getShard(roster.shardId()).getViewMemoryBytes(), Long::sum);
   }
 
   List<TargetChange> getChanges() {
@@ -142,6 +142,6 @@ final class PlacementDraft {
 
   private long getCopyBytes(Roster roster, Roster.Target target, String nodeId) {
     ClusterLoad.Shard shard = load.getShard(roster.shardId());
-    return target.voters().contains(nodeId) ? shard.byteCount() : shard.viewByteCount();
+    return target.voters().contains(nodeId) ? shard.memoryBytes() : shard.getViewMemoryBytes();
   }
 }

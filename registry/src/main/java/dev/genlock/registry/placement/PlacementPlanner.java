@@ -12,9 +12,11 @@ import dev.genlock.registry.roster.MemberHealth;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +49,7 @@ public final class PlacementPlanner {
 
   private final EventLoop loop;
   private final StatusSource statusSource;
+  private final Supplier<Map<String, Long>> getCatalogReservedBytes;
   private final ClusterLoad load;
   private final CachePlanner cachePlanner = new CachePlanner();
   private final ReshardPlanner reshardPlanner = new ReshardPlanner();
@@ -57,7 +60,11 @@ public final class PlacementPlanner {
   private long reshardPlannedNanos;
 
   public PlacementPlanner(
-      EventLoop loop, StatusSource statusSource, ToLongFunction<String> getMemoryUsedBytes) {
+      EventLoop loop,
+      StatusSource statusSource,
+      ToLongFunction<String> getMemoryUsedBytes,
+      Supplier<Map<String, Long>> getCatalogReservedBytes) {
+    this.getCatalogReservedBytes = getCatalogReservedBytes;
     this.load = new ClusterLoad(getMemoryUsedBytes);
     this.loop = loop;
     this.statusSource = statusSource;
@@ -102,9 +109,7 @@ public final class PlacementPlanner {
     PlacementDraft draft = new PlacementDraft(image, load);
     VoterPlanner voterPlanner = new VoterPlanner(draft);
     voterPlanner.replaceVoters(leavingIds);
-    boolean resharding =
-        image.keyspaces().values().stream().anyMatch(keyspace -> keyspace.reshard() != null);
-    if (nowNanos - membershipChangedNanos >= SETTLING_NANOS && !resharding) {
+    if (nowNanos - membershipChangedNanos >= SETTLING_NANOS) {
       voterPlanner.balance();
     }
     cachePlanner.planCaches(draft, load, leavingIds, nowNanos);
@@ -129,6 +134,7 @@ public final class PlacementPlanner {
         && nowNanos - membershipChangedNanos >= SETTLING_NANOS
         && nowNanos - reshardPlannedNanos >= SAMPLING_INTERVAL_NANOS) {
       reshardPlannedNanos = nowNanos;
+      load.setReservedBytes(getCatalogReservedBytes.get());
       step =
           reshardPlanner.planStart(image, load, cachePlanner.getQualifiedKeyspaceIds(), nowNanos);
     }
@@ -142,6 +148,7 @@ public final class PlacementPlanner {
    */
   public @Nullable ReshardStep planRequestedReshard(
       ClusterImage image, int keyspaceId, int shardCount) {
+    load.setReservedBytes(getCatalogReservedBytes.get());
     ReshardStep step = ReshardPlanner.planRequestedStart(image, load, keyspaceId, shardCount);
     // This also gives a new leader time to measure the sizes that the memory check needs.
     if (step != null && loop.getNanoTime() - membershipChangedNanos < SETTLING_NANOS) {
@@ -153,7 +160,13 @@ public final class PlacementPlanner {
     return step;
   }
 
+  /** Returns the memory that each node needs for the rows that a reshard has yet to copy. */
+  public Map<String, Long> computeReshardReservedBytes(ClusterImage image) {
+    return ReshardPlanner.computeReservedBytes(image, load);
+  }
+
   private void sampleLoad(ClusterImage image) {
+    load.setReservedBytes(getCatalogReservedBytes.get());
     load.retainNodes(new MemberHealth(image.nodes())::isLive);
     for (NodeInfo node : image.nodes().values()) {
       if (node.live()) {

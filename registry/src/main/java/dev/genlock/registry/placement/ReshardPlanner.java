@@ -11,7 +11,9 @@ import dev.genlock.protocol.control.NodeMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class ReshardPlanner {
   private static final long REPORT_LIFETIME_NANOS = 1_000_000_000L;
   private static final long SEAL_TIMEOUT_NANOS = 2_000_000_000L;
-  private static final double MAX_MEMORY_FRACTION = 0.8;
 
   private record Report(long phaseEpoch, long receivedNanos) {}
 
@@ -89,7 +90,7 @@ final class ReshardPlanner {
       boolean withCaches = measured.isCached() || qualifiedKeyspaceIds.contains(keyspace.id());
       ShardCountPolicy.Proposal proposal =
           ShardCountPolicy.proposeCount(image, measured, withCaches);
-      if (proposal == null) {
+      if (proposal == null || isSuspended(image, keyspace)) {
         mismatches.remove(keyspace.id());
         continue;
       }
@@ -113,8 +114,39 @@ final class ReshardPlanner {
   static boolean shrinksBeforeCaching(ClusterImage image, ClusterLoad load, KeyspaceLoad measured) {
     ShardCountPolicy.Proposal proposal = ShardCountPolicy.proposeCount(image, measured, true);
     return proposal != null
+        && !isSuspended(image, measured.keyspace())
         && proposal.shardCount() < measured.getShardCount()
         && hasRoom(listAssignableNodes(image), load, measured, proposal.shardCount());
+  }
+
+  /**
+   * Without more memory, a new attempt would fail as the last did, or undo an operator's choice.
+   */
+  private static boolean isSuspended(ClusterImage image, Keyspace keyspace) {
+    Reshard.Cancellation cancellation = keyspace.cancelledReshard();
+    return cancellation != null
+        && CapacityModel.sumMemoryLimits(image.nodes().values()) <= cancellation.memoryLimitBytes();
+  }
+
+  /** Returns the memory that each node needs for the rows that a reshard has yet to copy. */
+  static Map<String, Long> computeReservedBytes(ClusterImage image, ClusterLoad load) {
+    Map<String, Long> bytesByNode = new TreeMap<>();
+    for (Keyspace keyspace : image.keyspaces().values()) {
+      Reshard reshard = keyspace.reshard();
+      if (reshard == null || reshard.phase() == Reshard.Phase.SWITCHED) {
+        continue;
+      }
+      long shardBytes =
+          KeyspaceLoad.measure(image, load, keyspace).memoryBytes() / reshard.idleShardIds().size();
+      for (int shardId : reshard.idleShardIds()) {
+        long missingBytes = Math.max(0, shardBytes - load.getShard(shardId).memoryBytes());
+        for (String nodeId :
+            Objects.requireNonNull(image.rosters().get(shardId)).target().voters()) {
+          bytesByNode.merge(nodeId, missingBytes, Long::sum);
+        }
+      }
+    }
+    return bytesByNode;
   }
 
   private static List<NodeInfo> listAssignableNodes(ClusterImage image) {
@@ -153,7 +185,7 @@ final class ReshardPlanner {
                   nodes.size(),
                   measured.voterCount(),
                   keyspaceId,
-                  measured.byteCount(),
+                  measured.memoryBytes(),
                   shardCount));
     }
     return new ReshardStep.Start(keyspaceId, keyspace.shardIds().getFirst(), shardCount);
@@ -167,12 +199,12 @@ final class ReshardPlanner {
       return false;
     }
     long bytesPerNode =
-        measured.byteCount() / shardCount * Math.ceilDiv(shardCount * voterCount, nodes.size());
+        measured.memoryBytes() / shardCount * Math.ceilDiv(shardCount * voterCount, nodes.size());
     return nodes.stream()
         .allMatch(
             node ->
-                load.getMemoryUsedBytes(node.id()) + bytesPerNode
-                    <= MAX_MEMORY_FRACTION * node.memoryLimitBytes());
+                load.getMemoryCommittedBytes(node.id()) + bytesPerNode
+                    <= CapacityModel.Limit.REDISTRIBUTION.getBytes(node.memoryLimitBytes()));
   }
 
   private boolean areReady(List<Integer> shardIds, Reshard reshard, long nowNanos) {

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** One transition of a keyspace's reshard. It has no effect if it is committed late or twice. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ReshardStep {
-  void apply(ImageEditor editor, int replicationFactor);
+  void apply(ImageEditor editor, int replicationFactor, int lastShardId);
 
   /** Creates the new shards, if the keyspace still has {@code firstOldShardId}. */
   record Start(int keyspaceId, int firstOldShardId, int shardCount) implements ReshardStep {
     @Override
-    public void apply(ImageEditor editor, int replicationFactor) {
+    public void apply(ImageEditor editor, int replicationFactor, int lastShardId) {
       Keyspace keyspace = editor.keyspaces.find(keyspaceId);
       if (keyspace == null
           || keyspace.reshard() != null
@@ -24,7 +24,8 @@ public sealed interface ReshardStep {
         return;
       }
       List<Integer> newShardIds =
-          ShardAllocator.createShards(editor, keyspaceId, replicationFactor, shardCount);
+          ShardAllocator.createShards(
+              editor, keyspaceId, replicationFactor, lastShardId, shardCount);
       editor.keyspaces.put(
           keyspace.withShards(
               keyspace.shardIds(),
@@ -40,7 +41,7 @@ public sealed interface ReshardStep {
   record Advance(int keyspaceId, long phaseEpoch, Reshard.@Nullable Phase next)
       implements ReshardStep {
     @Override
-    public void apply(ImageEditor editor, int replicationFactor) {
+    public void apply(ImageEditor editor, int replicationFactor, int lastShardId) {
       Keyspace keyspace = editor.keyspaces.find(keyspaceId);
       Reshard reshard = keyspace == null ? null : keyspace.reshard();
       if (keyspace == null || reshard == null || reshard.phaseEpoch() != phaseEpoch) {

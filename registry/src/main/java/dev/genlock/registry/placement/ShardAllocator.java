@@ -23,9 +23,14 @@ public final class ShardAllocator {
 
   private ShardAllocator() {}
 
-  /** Adds the rosters to {@code editor} and returns their shard ids. */
+  /**
+   * Adds the rosters to {@code editor} and returns their shard ids.
+   *
+   * @param lastShardId the highest id of an earlier command. An id is never reused, because a node
+   *     that missed a shard's removal still holds its rows.
+   */
   public static List<Integer> createShards(
-      ImageEditor editor, int keyspaceId, int replicationFactor) {
+      ImageEditor editor, int keyspaceId, int replicationFactor, int lastShardId) {
     long nodeCount = countAssignable(editor.nodes.getAll().values());
     if (nodeCount < replicationFactor) {
       throw new GenlockException(
@@ -33,7 +38,8 @@ public final class ShardAllocator {
           "a new keyspace needs %d live store nodes that are not draining, but the cluster has %d"
               .formatted(replicationFactor, nodeCount));
     }
-    return createShards(editor, keyspaceId, replicationFactor, getInitialShardCount(nodeCount));
+    return createShards(
+        editor, keyspaceId, replicationFactor, lastShardId, getInitialShardCount(nodeCount));
   }
 
   static long countAssignable(Collection<NodeInfo> nodes) {
@@ -49,13 +55,13 @@ public final class ShardAllocator {
 
   /** The keyspace's existing shards are about to be replaced, so they do not count as load. */
   static List<Integer> createShards(
-      ImageEditor editor, int keyspaceId, int replicationFactor, int shardCount) {
+      ImageEditor editor, int keyspaceId, int replicationFactor, int lastShardId, int shardCount) {
     SortedMap<Integer, Roster> rosters = editor.rosters.getAll();
     VoterLayout layout =
         new VoterLayout(
             editor.nodes.getAll().values(),
             rosters.values().stream().filter(roster -> roster.keyspaceId() != keyspaceId).toList());
-    int firstShardId = rosters.isEmpty() ? 1 : rosters.lastKey() + 1;
+    int firstShardId = Math.max(lastShardId, rosters.isEmpty() ? 0 : rosters.lastKey()) + 1;
 
     List<Integer> shardIds = new ArrayList<>();
     for (int shardId = firstShardId; shardId < firstShardId + shardCount; shardId++) {

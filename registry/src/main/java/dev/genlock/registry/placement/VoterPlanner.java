@@ -1,11 +1,14 @@
 package dev.genlock.registry.placement;
 
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +29,25 @@ final class VoterPlanner {
   private final VoterLayout layout;
   private final Collection<Roster> rosters;
 
+  /** The shards that a running reshard will not remove. Only these are counted and balanced. */
+  private final List<Roster> remainingRosters;
+
   VoterPlanner(PlacementDraft draft) {
     this.draft = draft;
     this.rosters = draft.getImage().rosters().values();
-    this.layout = new VoterLayout(draft.getImage().nodes().values(), rosters);
+    Set<Integer> replacedShardIds = new HashSet<>();
+    for (Keyspace keyspace : draft.getImage().keyspaces().values()) {
+      Reshard reshard = keyspace.reshard();
+      if (reshard != null) {
+        replacedShardIds.addAll(
+            reshard.phase() == Reshard.Phase.SWITCHED
+                ? reshard.idleShardIds()
+                : keyspace.shardIds());
+      }
+    }
+    this.remainingRosters =
+        rosters.stream().filter(roster -> !replacedShardIds.contains(roster.shardId())).toList();
+    this.layout = new VoterLayout(draft.getImage().nodes().values(), remainingRosters);
   }
 
   /**
@@ -66,7 +84,7 @@ final class VoterPlanner {
     List<NodeInfo> assignable =
         draft.getImage().nodes().values().stream().filter(VoterLayout::isAssignable).toList();
     long zoneCount = assignable.stream().map(NodeInfo::zone).distinct().count();
-    for (Roster roster : rosters) {
+    for (Roster roster : remainingRosters) {
       Roster.Target target = draft.getTarget(roster);
       int keyspaceId = roster.keyspaceId();
       if (!draft.isSettled(roster)

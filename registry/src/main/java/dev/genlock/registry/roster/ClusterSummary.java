@@ -53,7 +53,11 @@ public final class ClusterSummary {
               && roster.voters().stream().map(Roster.Voter::nodeId).toList().equals(target.voters())
               && findCaches(roster).equals(target.caches());
       underReplicatedCount += complete.size() < target.voters().size() ? 1 : 0;
-      unavailableCount += complete.contains(roster.primary()) ? 0 : 1;
+      // A commit waits for every durable member, and the roster keeps a majority of those.
+      boolean writable =
+          complete.contains(roster.primary())
+              && health.findIntactDurable(roster).size() >= roster.getMajority();
+      unavailableCount += writable ? 0 : 1;
       Keyspace keyspace = image.keyspaces().get(roster.keyspaceId());
       boolean resharding = keyspace != null && keyspace.reshard() != null;
       movingCount += atTarget && !resharding ? 0 : 1;

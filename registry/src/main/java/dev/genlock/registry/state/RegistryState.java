@@ -43,6 +43,7 @@ public final class RegistryState {
       int replicationFactor,
       long clusterTimeMicros,
       long fencedEpoch,
+      int lastShardId,
       Map<String, List<Long>> processIds,
       @Nullable Map<String, NodeCapabilities> capabilities,
       ImageDelta image,
@@ -53,6 +54,7 @@ public final class RegistryState {
   private long clusterTimeMicros;
   private long fencedEpoch;
   private NodeDirectory nodeDirectory = new NodeDirectory(Map.of(), Map.of());
+  private int lastShardId;
   private ClusterImage image = ClusterImage.EMPTY;
 
   public ClusterImage getImage() {
@@ -76,6 +78,11 @@ public final class RegistryState {
   /** Returns the highest epoch whose departing readers were cleared. */
   public long getFencedEpoch() {
     return fencedEpoch;
+  }
+
+  /** Returns the highest id of a removed shard, or 0. */
+  public int getLastShardId() {
+    return lastShardId;
   }
 
   public NodeDirectory getNodeDirectory() {
@@ -107,7 +114,8 @@ public final class RegistryState {
                               .processes()
                               .contains(new Roster.Reader(member.nodeId(), member.incarnation())));
       case Command.SetTargets command -> command.changes().forEach(change -> change.apply(editor));
-      case Command.ChangeShards command -> command.step().apply(editor, replicationFactor);
+      case Command.ChangeShards command ->
+          command.step().apply(editor, replicationFactor, lastShardId);
       case Command.CatalogCommand command -> {
         try {
           result = catalog.apply(command.command(), editor, clusterTimeMicros);
@@ -128,6 +136,7 @@ public final class RegistryState {
     }
     ImageDelta delta = editor.toDelta();
     image = image.apply(delta);
+    lastShardId = delta.rosters().removed().stream().reduce(lastShardId, Math::max);
     return new Outcome(delta, result, null);
   }
 
@@ -150,6 +159,7 @@ public final class RegistryState {
             replicationFactor,
             clusterTimeMicros,
             fencedEpoch,
+            lastShardId,
             nodeDirectory.getProcessIds(),
             nodeDirectory.getCapabilities(),
             image.computeDeltaFrom(ClusterImage.EMPTY),
@@ -165,6 +175,7 @@ public final class RegistryState {
     nodeDirectory =
         new NodeDirectory(
             snapshot.processIds(), Objects.requireNonNullElse(snapshot.capabilities(), Map.of()));
+    lastShardId = snapshot.lastShardId();
     image = ClusterImage.EMPTY.apply(snapshot.image());
     catalog.restoreSnapshot(snapshot.catalog());
   }

@@ -47,6 +47,7 @@ final class FakeHost implements CatalogHost {
   final ReplicatedCatalog catalog = new ReplicatedCatalog(this);
   final Map<Integer, SourceRows> sourceRows = new HashMap<>();
   final Map<Integer, SourceComparison.Result> comparisonResults = new HashMap<>();
+  final Map<String, Long> reshardReservedBytes = new HashMap<>();
   final Map<Integer, Long> freshRowCounts = new HashMap<>();
   final List<NodeStatus.RouteUse> routeUses = new ArrayList<>();
   final Set<String> silentNodeIds = new HashSet<>();
@@ -226,7 +227,7 @@ final class FakeHost implements CatalogHost {
     for (Roster roster : image.rosters().values()) {
       long term = reportedTerms.getOrDefault(nodeId, roster.term());
       boolean leading = roster.primary().equals(nodeId);
-      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, 0));
+      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, 0, 0));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();
     List<NodeStatus.View> views = new ArrayList<>();
@@ -272,5 +273,10 @@ final class FakeHost implements CatalogHost {
   @Override
   public CompletableFuture<Void> startReshard(int keyspaceId, int shardCount, boolean dryRun) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Map<String, Long> getReshardReservedBytes() {
+    return reshardReservedBytes;
   }
 }

@@ -60,7 +60,7 @@ class VoterPlacementTest {
               "n" + index, 1, "disk", "zone" + index % 3, address, address, 1, true, false));
     }
 
-    IntStream.rangeClosed(1, 4).forEach(id -> ShardAllocator.createShards(editor, id, 3));
+    IntStream.rangeClosed(1, 4).forEach(id -> ShardAllocator.createShards(editor, id, 3, 0));
 
     assertThat(editor.rosters.getAll()).hasSize(4800);
     assertThat(editor.rosters.getAll().values().stream().map(Roster::durable).distinct())

@@ -198,6 +198,7 @@ public final class FakeStoreNode implements Connection {
                 roster.shardId(),
                 roster.term(),
                 roster.primary().equals(registration.nodeId()),
+                0,
                 2 * load.viewByteCount,
                 load.viewByteCount,
                 readKeyCounts.merge(roster.shardId(), readCount, Long::sum),

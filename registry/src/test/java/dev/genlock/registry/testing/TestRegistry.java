@@ -30,6 +30,7 @@ public final class TestRegistry {
   public final ManualLoop loop = new ManualLoop();
   public final Map<String, FakeStoreNode> stores = new TreeMap<>();
   public final List<byte[]> committedEntries = new ArrayList<>();
+  public final Map<String, Long> catalogReservedBytes = new TreeMap<>();
   public final RegistryNode node;
   public List<Address> voterAddresses = List.of(ADDRESS);
   private final List<Consumer<ImageEditor>> catalogCommands = new ArrayList<>();
@@ -168,6 +169,11 @@ public final class TestRegistry {
       public byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros) {
         catalogCommands.get(MessageCodec.decode(command, Integer.class)).accept(editor);
         return command;
+      }
+
+      @Override
+      public Map<String, Long> getReservedBytes() {
+        return catalogReservedBytes;
       }
 
       @Override

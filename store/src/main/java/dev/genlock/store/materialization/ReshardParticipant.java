@@ -90,7 +90,7 @@ public final class ReshardParticipant {
   }
 
   private boolean export(ShardWriter writer, Reshard reshard, boolean sealed) {
-    if (writer.exporter == null) {
+    if (writer.exporter == null || !writer.exporter.exportsTo(reshard.idleShardIds())) {
       writer.exporter =
           new ShardExporter(
               writer.getState(),

@@ -63,6 +63,11 @@ final class ShardExporter {
     restart();
   }
 
+  /** A node may learn of one reshard's cancellation and the next one's start in a single image. */
+  boolean exportsTo(List<Integer> shardIds) {
+    return newShardIds.equals(shardIds);
+  }
+
   /** Returns whether sealing the shard would leave only a little to deliver. */
   boolean isNearlyDrained() {
     return scans.isEmpty() && backlogBytes <= 4L * chunkBytes;

@@ -50,6 +50,7 @@ final class StatusCollector {
               state.getShardId(),
               replica.getTerm(),
               replica.isLeading(),
+              countRows(state.getSources()) + countRows(state.getViews()),
               state.getViewByteCount() + state.getSourceByteCount(),
               state.getViewByteCount(),
               state.getReadKeyCount(),
@@ -73,6 +74,10 @@ final class StatusCollector {
         List.copyOf(views.values()),
         routes,
         0);
+  }
+
+  private static long countRows(Collection<? extends ShardTable> tables) {
+    return tables.stream().mapToLong(table -> table.getRows().getRowCount()).sum();
   }
 
   /** The idle shards of a reshard repeat the rows of the others. */

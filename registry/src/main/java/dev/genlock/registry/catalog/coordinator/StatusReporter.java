@@ -18,6 +18,7 @@ import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
+import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.rollout.Gates;
@@ -121,6 +122,7 @@ final class StatusReporter {
           "no primary answered for shards %s, so the counts of their keyspaces are missing"
               .formatted(Messages.formatList(evidence.uncoveredShardIds())));
     }
+    warnings.addAll(ReshardManager.describeCancellations(editor));
     return warnings;
   }
 

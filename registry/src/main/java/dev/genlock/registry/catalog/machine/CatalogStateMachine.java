@@ -19,6 +19,7 @@ import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
 import dev.genlock.registry.catalog.generation.ManifestManager;
+import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.WriterManager;
@@ -261,10 +262,14 @@ public final class CatalogStateMachine {
         editor.recordChange("remove node", remove.nodeId(), List.of(remove.nodeId()));
       }
       case AdminRequest.RecoverShard recover -> {
-        host.forceRecovery(editor.image, recover.shardId());
-        SourceManager.recordDataLoss(editor, recover.shardId());
+        if (editor.rulesVersion == 0 || !ReshardManager.abandonShard(editor, recover.shardId())) {
+          host.forceRecovery(editor.image, recover.shardId());
+          SourceManager.recordDataLoss(editor, recover.shardId());
+        }
         editor.recordChange("recover shard", "shard " + recover.shardId(), List.of());
       }
+      case AdminRequest.CancelReshard cancel ->
+          ReshardManager.cancelReshard(editor, cancel.keyspaceId());
       case AdminRequest.BackfillView _, AdminRequest.ReshardKeyspace _ ->
           throw new IllegalArgumentException("not a command: " + change);
     }

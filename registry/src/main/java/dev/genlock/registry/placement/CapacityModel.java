@@ -1,0 +1,89 @@
+package dev.genlock.registry.placement;
+
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.MemoryLimits;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * How much of a store node's table memory each kind of work may fill, and how much memory rows
+ * take. Row sizes are always measured; only the tables' own overhead is a constant.
+ */
+public final class CapacityModel {
+  /** A record's header and padding, and its share of the index at the lowest load factor. */
+  private static final int OVERHEAD_BYTES_PER_ROW = 32;
+
+  /** The uses of memory, in the order in which they yield to each other. */
+  public enum Limit {
+    /** No cache is added beyond this. */
+    NEW_CACHE(0.6),
+    /** A node gives up its caches beyond this. */
+    KEPT_CACHE(0.75),
+    /** Optional copies: the moves that balance the nodes, and a reshard's second copy. */
+    REDISTRIBUTION(0.8),
+    /** Backfills, loads and rollbacks. The node itself stops them here. */
+    BACKGROUND(MemoryLimits.BACKGROUND_FRACTION),
+    /** Copies that restore the replication factor or empty a draining node. */
+    REPAIR(0.95);
+
+    private final double fraction;
+
+    Limit(double fraction) {
+      this.fraction = fraction;
+    }
+
+    public long getBytes(long memoryLimitBytes) {
+      return (long) (fraction * memoryLimitBytes);
+    }
+  }
+
+  private CapacityModel() {}
+
+  /** Returns the memory of {@code rowCount} rows whose keys and values have {@code byteCount}. */
+  public static long getTableBytes(long rowCount, double byteCount) {
+    return (long) Math.ceil(byteCount + (double) OVERHEAD_BYTES_PER_ROW * rowCount);
+  }
+
+  /**
+   * Returns the memory that each node needs for new rows of a keyspace. During a reshard they are
+   * stored in both the old and the new shards.
+   *
+   * @param tableBytes the memory of one replica of all the rows
+   * @param onCaches whether caches hold them too, as they do a view's rows
+   */
+  public static Map<String, Long> distributeBytes(
+      ImageEditor image, int keyspaceId, long tableBytes, boolean onCaches) {
+    Keyspace keyspace = Objects.requireNonNull(image.keyspaces.find(keyspaceId));
+    List<List<Integer>> copies = new ArrayList<>(List.of(keyspace.shardIds()));
+    if (keyspace.reshard() != null) {
+      copies.add(keyspace.reshard().idleShardIds());
+    }
+    Map<String, Long> bytesByNode = new TreeMap<>();
+    for (List<Integer> shardIds : copies) {
+      long shardBytes = Math.ceilDiv(tableBytes, shardIds.size());
+      for (int shardId : shardIds) {
+        Roster.Target target = Objects.requireNonNull(image.rosters.find(shardId)).target();
+        target.voters().forEach(id -> bytesByNode.merge(id, shardBytes, Long::sum));
+        if (onCaches) {
+          target.caches().forEach(id -> bytesByNode.merge(id, shardBytes, Long::sum));
+        }
+      }
+    }
+    return bytesByNode;
+  }
+
+  /** Returns the table memory of all nodes that may hold replicas, whether or not they are live. */
+  public static long sumMemoryLimits(Collection<NodeInfo> nodes) {
+    return nodes.stream()
+        .filter(node -> !node.draining())
+        .mapToLong(NodeInfo::memoryLimitBytes)
+        .sum();
+  }
+}
