@@ -2,6 +2,7 @@
 
 import json
 import os
+import struct
 import subprocess
 from pathlib import Path
 
@@ -66,6 +67,15 @@ class LocalCluster:
         self.run("manifest", "create", *features, "-o", path)
         self.run("promote", f"{deployment}={path}")
         return genlock.Manifest.read(path)
+
+
+def convert_to_bits(value):
+    """Makes 0.0 differ from -0.0, and NaN equal NaN. A row stores one NaN, without a payload."""
+    if isinstance(value, list):
+        return [convert_to_bits(element) for element in value]
+    if isinstance(value, float):
+        return struct.pack("d", value if value == value else float("nan"))
+    return value
 
 
 def define_source(name, entities, types_by_column, **fields):

@@ -1,5 +1,4 @@
 import random
-import struct
 from collections import defaultdict, deque
 from datetime import UTC, datetime, timedelta
 
@@ -9,7 +8,7 @@ import pytest
 
 import genlock
 from genlock import _training
-from local_cluster import COMMAND, TYPES_BY_COLUMN, define_source, define_view
+from local_cluster import COMMAND, TYPES_BY_COLUMN, convert_to_bits, define_source, define_view
 
 KEY_COUNT = 60
 ROUND_COUNT = 6
@@ -93,13 +92,6 @@ def shuffle_rows(generator, rows):
         indexes[identity].append(index)
     generator.shuffle(identities)
     return rows.iloc[[indexes[identity].popleft() for identity in identities]]
-
-
-def convert_to_bits(value):
-    """Makes 0.0 differ from -0.0, and NaN equal NaN."""
-    if isinstance(value, list):
-        return [convert_to_bits(element) for element in value]
-    return struct.pack("d", value) if isinstance(value, float) else value
 
 
 def list_bits(column):

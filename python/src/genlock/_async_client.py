@@ -8,9 +8,10 @@ from typing import Self
 import pandas as pd
 
 from genlock._batch import BatchLayout, FeatureBatch
-from genlock._columns import Columns, convert_columns, pack_column
+from genlock._columns import pack_column
 from genlock._connection import Connection
 from genlock._errors import GenlockError, create_argument_error
+from genlock._inputs import Columns, convert_columns
 from genlock._manifest import Manifest
 from genlock._proto import feature_service_pb2 as messages
 from genlock._writes import WriteResult, write_rows

@@ -11,8 +11,8 @@ from genlock._async_client import (
     AsyncFeatureReader,
 )
 from genlock._batch import FeatureBatch
-from genlock._columns import Columns
 from genlock._connection import Connection
+from genlock._inputs import Columns
 from genlock._manifest import Manifest
 from genlock._writes import WriteResult
 

@@ -1,21 +1,14 @@
-"""Conversions between callers' columns, Arrow arrays, pandas and the wire's packed values.
+"""Conversions between Arrow arrays, pandas and the wire's packed values."""
 
-Only the representation changes here. The gateway converts values to their declared types.
-"""
-
-from collections.abc import Iterable, Mapping, Sequence, Set
-from typing import Any, TypeAlias
+from typing import Any
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 
-from genlock._errors import create_argument_error
 from genlock._proto import feature_service_pb2 as messages
 
-Columns: TypeAlias = pd.DataFrame | Mapping[str, Any]
-
-_ARROW_TYPES = {
+ARROW_TYPES = {
     "bool": pa.bool_(),
     "int32": pa.int32(),
     "int64": pa.int64(),
@@ -25,7 +18,7 @@ _ARROW_TYPES = {
     "bytes": pa.binary(),
     "timestamp": pa.timestamp("us", "UTC"),
 }
-_TYPE_NAMES = {arrow_type: name for name, arrow_type in _ARROW_TYPES.items()}
+_TYPE_NAMES = {arrow_type: name for name, arrow_type in ARROW_TYPES.items()}
 
 # NumPy integers and bools have no missing value, so these types need pandas's masked arrays.
 _PANDAS_TYPES = {
@@ -46,63 +39,8 @@ NUMERIC_DTYPES: dict[str, np.dtype[Any]] = {
 }
 
 
-def convert_columns(columns: Columns, names: Sequence[str] | None = None) -> dict[str, pa.Array]:
-    """Returns the columns in ``names``, or all, as arrays of equal length. NaN becomes null."""
-    if not isinstance(columns, Mapping | pd.DataFrame):
-        raise create_argument_error(
-            f"expected a DataFrame or a mapping of names to columns, not {type(columns).__name__}"
-        )
-    arrays = {}
-    selected_names: Iterable[Any] = columns if names is None else names
-    for name in selected_names:
-        if name not in columns:
-            raise create_argument_error(f"column {name} is missing; there are {list(columns)}")
-        try:
-            arrays[str(name)] = _convert_column(columns[name])
-        except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
-            raise create_argument_error(f"column {name}: {error}") from error
-    lengths = {name: len(array) for name, array in arrays.items()}
-    if len(set(lengths.values())) > 1:
-        raise create_argument_error(f"the columns differ in length: {lengths}")
-    return arrays
-
-
-def _convert_column(values: Any) -> pa.Array:
-    if isinstance(values, pd.DataFrame):
-        raise ValueError("it occurs twice")
-    if isinstance(values, str | bytes | Mapping | Set) or not isinstance(values, Iterable):
-        raise TypeError(f"expected a sequence with one value per row, not {values!r:.80}")
-    array = pa.array(values, from_pandas=True)
-    if isinstance(array, pa.ChunkedArray):
-        array = array.combine_chunks()
-    if array.type in _TYPE_NAMES:
-        return array
-    if pa.types.is_dictionary(array.type):
-        array = array.dictionary_decode()
-    is_list = hasattr(array.type, "value_type")
-    source_type = array.type.value_type if is_list else array.type
-    target_type = _choose_scalar_type(source_type)
-    if is_list and array.flatten().null_count:
-        raise ValueError("a list element is null or NaN")
-    # Nanoseconds are truncated; any other loss is an error.
-    is_exact = getattr(source_type, "unit", None) != "ns"
-    return array.cast(pa.list_(target_type) if is_list else target_type, safe=is_exact)
-
-
-def _choose_scalar_type(source_type: pa.DataType) -> pa.DataType:
-    if source_type in _TYPE_NAMES:
-        return source_type
-    if pa.types.is_integer(source_type) or pa.types.is_null(source_type):
-        return pa.int64()
-    if pa.types.is_floating(source_type) or pa.types.is_decimal(source_type):
-        return pa.float64()
-    if pa.types.is_timestamp(source_type) or pa.types.is_date(source_type):
-        return _ARROW_TYPES["timestamp"]
-    if pa.types.is_large_string(source_type):
-        return pa.string()
-    if pa.types.is_large_binary(source_type) or pa.types.is_fixed_size_binary(source_type):
-        return pa.binary()
-    raise TypeError(f"values of type {source_type} are not supported")
+def _get_type_name(scalar_type: pa.DataType) -> str:
+    return "decimal" if pa.types.is_decimal(scalar_type) else _TYPE_NAMES[scalar_type]
 
 
 def pack_column(name: str, array: pa.Array, column: messages.Column) -> None:
@@ -112,15 +50,17 @@ def pack_column(name: str, array: pa.Array, column: messages.Column) -> None:
     if array.null_count:
         column.nulls = array.is_null().to_numpy(zero_copy_only=False).tobytes()
     if pa.types.is_list(array.type):
-        values.type = f"list<{_TYPE_NAMES[array.type.value_type]}>"
+        values.type = f"list<{_get_type_name(array.type.value_type)}>"
         lengths = array.value_lengths().fill_null(0).to_numpy()
         values.list_offsets = np.concatenate([[0], lengths.cumsum()]).astype("<i4").tobytes()
         array = array.flatten()
     else:
-        values.type = _TYPE_NAMES[array.type]
+        values.type = _get_type_name(array.type)
+    if pa.types.is_decimal(array.type):
+        array = array.cast(pa.string())
     if len(array) == 0:
         values.data_offsets = bytes(4)
-    elif array.type == _ARROW_TYPES["bool"]:
+    elif array.type == ARROW_TYPES["bool"]:
         values.data = array.fill_null(False).to_numpy(zero_copy_only=False).tobytes()
     elif pa.types.is_primitive(array.type):
         width = array.type.bit_width // 8
@@ -136,9 +76,9 @@ def pack_column(name: str, array: pa.Array, column: messages.Column) -> None:
 
 def unpack_values(values: messages.Values) -> pa.Array:
     """Returns all entries of ``values``, including the placeholders of missing ones."""
-    scalar_type = _ARROW_TYPES[values.type.removeprefix("list<").removesuffix(">")]
+    scalar_type = ARROW_TYPES[values.type.removeprefix("list<").removesuffix(">")]
     data = pa.py_buffer(values.data)
-    if scalar_type == _ARROW_TYPES["bool"]:
+    if scalar_type == ARROW_TYPES["bool"]:
         scalars = pa.array(np.frombuffer(data, "?"))
     elif pa.types.is_primitive(scalar_type):
         count = data.size * 8 // scalar_type.bit_width

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -9,7 +10,7 @@ import warnings
 from collections.abc import Mapping, Sequence
 from importlib import metadata
 from pathlib import Path
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 from urllib.parse import unquote, urlsplit
 
 import pandas as pd
@@ -17,12 +18,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from genlock._batch import FeatureStatus
-from genlock._columns import convert_columns, convert_table
+from genlock._columns import convert_table
 from genlock._errors import GenlockError, create_argument_error
+from genlock._inputs import convert_columns
 from genlock._manifest import Manifest
 
 _Path: TypeAlias = str | os.PathLike[str]
 _USAGE_EXIT_CODE = 2
+_PLACEHOLDER_FIELD = "genlock_column_error"
 
 
 def build_training_set(
@@ -33,6 +36,8 @@ def build_training_set(
     time_column: str = "event_time",
     created_time_columns: Mapping[str, str] | None = None,
     null_values: Sequence[str] = (),
+    epoch_unit: Literal["s", "ms", "us", "ns"] | None = None,
+    quoting: Literal["standard", "none"] | None = None,
 ) -> pd.DataFrame:
     """Adds to each entity row the features that serving would have returned at its time.
 
@@ -46,6 +51,9 @@ def build_training_set(
         created_time_columns: By source, the column that says when each row was written. Default:
             ``_created_time``, if the history has it.
         null_values: The CSV cells that mean null, besides an empty one.
+        epoch_unit: The unit of timestamps that are numbers since 1970. Default: refuse them.
+        quoting: Whether a double quote encloses a CSV cell. Default: it does, but a quoted cell
+            that contains rows is refused.
 
     Returns:
         ``entity_frame`` with its index and order, then a column for each of
@@ -66,23 +74,47 @@ def build_training_set(
             f"--output={directory / 'output.parquet'}",
             f"--time-column={time_column}",
         ]
+        column_errors: list[GenlockError] = []
         for index, (source, history) in enumerate(sources.items()):
             if isinstance(history, pd.DataFrame):
                 path = directory / f"sources.{index}"
-                pq.write_table(pa.table(convert_columns(history)), path)
+                pq.write_table(pa.table(_convert_history(history, column_errors)), path)
                 history = path
             patterns = [history] if isinstance(history, str | os.PathLike) else history
             arguments += [f"--source={source}={os.fspath(pattern)}" for pattern in patterns]
         for source, column in (created_time_columns or {}).items():
             arguments.append(f"--created-time-column={source}={column}")
         arguments += [f"--null-value={text}" for text in null_values]
-        _run_command(arguments, directory)
+        arguments += [f"--epoch-unit={epoch_unit}"] if epoch_unit else []
+        arguments += [f"--quoting={quoting}"] if quoting else []
+        try:
+            _run_command(arguments, directory)
+        except GenlockError as error:
+            if placeholder := re.search(rf"{_PLACEHOLDER_FIELD}=(\d+)", error.message):
+                raise column_errors[int(placeholder[1])] from None
+            raise
         table = pq.read_table(directory / "output.parquet", read_dictionary=status_names)
     added = convert_table(table.select(added_names))
     for name in status_names:
         added[name] = added[name].cat.set_categories([status.value for status in FeatureStatus])
     added.index = entity_frame.index
     return pd.concat([entity_frame, added], axis=1)
+
+
+def _convert_history(history: pd.DataFrame, errors: list[GenlockError]) -> dict[str, pa.Array]:
+    """Only the command knows which columns it reads.
+
+    So a column that cannot be converted becomes a struct, which no type accepts, with the index of
+    its error in ``errors``.
+    """
+    arrays: dict[str, pa.Array] = {}
+    for name in history:
+        try:
+            arrays |= convert_columns(history, [name])
+        except GenlockError as error:
+            arrays[str(name)] = pa.repeat({_PLACEHOLDER_FIELD: len(errors)}, len(history))
+            errors.append(error)
+    return arrays
 
 
 def _find_checkout() -> Path | None:

@@ -2,12 +2,16 @@
 
 import re
 from collections.abc import Iterator
+from itertools import accumulate
+from typing import Any
 
+import pandas as pd
 import pyarrow as pa
 
-from genlock._columns import Columns, convert_columns, pack_column
+from genlock._columns import pack_column
 from genlock._connection import Connection
 from genlock._errors import GenlockError, create_argument_error
+from genlock._inputs import Columns, convert_columns
 from genlock._proto import feature_service_pb2 as messages
 
 _WRITE_VALUE_COUNT = 200_000
@@ -44,37 +48,52 @@ async def write_rows(
         source=name[1], generation=int(name[2]), revision=revision, overwrite=overwrite
     )
     table = pa.table(convert_columns(rows))
-    requests = list(_split_rows(template, table))
+    parts = list(_split_rows(table))
+
+    async def send_part(part: pa.Table, first_index: int, dry_run: bool) -> Any:
+        request = _create_request(template, part, dry_run)
+        try:
+            return await connection.call("WriteRows", request, timeout, is_change=not dry_run)
+        except GenlockError as error:
+            raise _locate_write_error(error, first_index, dry_run) from None
+
+    first_indexes = list(accumulate((part.num_rows for part in parts[:-1]), initial=0))
+    # The gateway validates one request as a whole, and resolves its ties. Several need a dry run.
+    if len(parts) > 1:
+        identities: list[bytes] = []
+        for part, first_index in zip(parts, first_indexes, strict=True):
+            identities += (await send_part(part, first_index, dry_run=True)).row_identities
+        is_last = ~pd.Index(identities).duplicated(keep="last")
+        parts = [
+            part.filter(is_last[first_index : first_index + part.num_rows])
+            for part, first_index in zip(parts, first_indexes, strict=True)
+        ]
     result = WriteResult(table.num_rows)
-    # A single request is validated as a whole by the gateway. Several are validated first.
-    for dry_run in (True, False) if len(requests) > 1 else (False,):
-        first_index = 0
-        for request in requests:
-            request.dry_run = dry_run
-            try:
-                reply = await connection.call("WriteRows", request, timeout, is_change=not dry_run)
-            except GenlockError as error:
-                raise _locate_write_error(error, first_index, dry_run) from None
-            first_index += request.row_count
-            result.superseded_row_count += reply.superseded_row_count
+    for part, first_index in zip(parts, first_indexes, strict=True):
+        reply = await send_part(part, first_index, dry_run=False)
+        result.superseded_row_count += reply.superseded_row_count
     return result
 
 
-def _split_rows(
-    template: messages.WriteRowsRequest, table: pa.Table
-) -> Iterator[messages.WriteRowsRequest]:
+def _split_rows(table: pa.Table) -> Iterator[pa.Table]:
     value_count = table.num_rows * table.num_columns
     if table.num_rows > 1 and (
         value_count > _WRITE_VALUE_COUNT or table.nbytes > _WRITE_BYTE_COUNT
     ):
-        yield from _split_rows(template, table[: table.num_rows // 2])
-        yield from _split_rows(template, table[table.num_rows // 2 :])
-        return
-    request = messages.WriteRowsRequest(row_count=table.num_rows)
+        yield from _split_rows(table[: table.num_rows // 2])
+        yield from _split_rows(table[table.num_rows // 2 :])
+    else:
+        yield table
+
+
+def _create_request(
+    template: messages.WriteRowsRequest, table: pa.Table, dry_run: bool
+) -> messages.WriteRowsRequest:
+    request = messages.WriteRowsRequest(row_count=table.num_rows, dry_run=dry_run)
     request.MergeFrom(template)
     for name, column in zip(table.column_names, table.columns, strict=True):
         pack_column(name, column.combine_chunks(), request.columns.add())
-    yield request
+    return request
 
 
 def _locate_write_error(error: GenlockError, first_index: int, dry_run: bool) -> GenlockError:

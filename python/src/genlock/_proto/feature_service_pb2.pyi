@@ -132,9 +132,11 @@ class WriteRowsRequest(_message.Message):
     def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., revision: _Optional[str] = ..., row_count: _Optional[int] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., dry_run: bool = ..., overwrite: bool = ...) -> None: ...
 
 class WriteRowsResponse(_message.Message):
-    __slots__ = ("row_count", "superseded_row_count")
+    __slots__ = ("row_count", "superseded_row_count", "row_identities")
     ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     SUPERSEDED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ROW_IDENTITIES_FIELD_NUMBER: _ClassVar[int]
     row_count: int
     superseded_row_count: int
-    def __init__(self, row_count: _Optional[int] = ..., superseded_row_count: _Optional[int] = ...) -> None: ...
+    row_identities: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, row_count: _Optional[int] = ..., superseded_row_count: _Optional[int] = ..., row_identities: _Optional[_Iterable[bytes]] = ...) -> None: ...

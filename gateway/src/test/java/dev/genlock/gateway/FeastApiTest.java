@@ -178,6 +178,8 @@ class FeastApiTest {
       textBlock =
           """
           'features':['shops@v2:ratio']|'shop_id':[1]|409|GENERATION_NOT_IN_MANIFEST|shops@2
+          'features':['shops:ratio'],'sequence_length':2|'shop_id':[1]|400|INVALID_ARGUMENT|one row
+          'features':['shops:ratio'],'sequence_offset':1|'shop_id':[1]|400|INVALID_ARGUMENT|one row
           'features':['shops:other']|'shop_id':[1]|400|INVALID_ARGUMENT|shops:other
           'features':['shops@1:ratio']|'shop_id':[1]|400|INVALID_ARGUMENT|view@vN:feature
           'features':[null]|'shop_id':[1]|400|INVALID_ARGUMENT|features contains null
@@ -213,6 +215,24 @@ class FeastApiTest {
         .expectSuccess();
 
     assertEquals(60, readRatio(10).asInt());
+  }
+
+  @Test
+  void pushAcceptsTheJsonOfPandasAndReadAcceptsTheDefaultSequence() {
+    push(
+            "stats/1",
+            "'shop_id':{'0':20,'1':21},'count':{'1':NaN,'0':2.0},'at':['2020-01-02','2020-01-02']")
+        .expectSuccess();
+    push("stats/1", "'shop_id':{'0':22},'count':{'1':1},'at':['2020-01-02']")
+        .expectError(400, "INVALID_ARGUMENT", "keys of the other columns");
+
+    JsonNode column =
+        read("{'features':['shops:ratio'],'entities':{'shop_id':[20,21]},"
+                + "'sequence_length':1,'sequence_offset':0,'sequence_order':'desc'}")
+            .expectSuccess()
+            .at("/results/1");
+    assertEquals(parseLiteral("[30,null]"), column.path("values"));
+    assertEquals(parseLiteral("['PRESENT','NULL_VALUE']"), column.path("statuses"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes a batch of JSON rows to a source generation. */
@@ -31,12 +31,9 @@ import tools.jackson.databind.node.ObjectNode;
     description =
         "Write JSON rows to a source. One invalid row refuses them all. For CSV or Parquet, use load.")
 public final class PushCommand extends GatewayCommand {
-  // Numbers keep their digits, so that the gateway validates what the user wrote.
+  // Untyped values keep a number's range and sign, which a JsonNode would not.
   private static final ObjectReader ROW_READER =
-      Output.MAPPER
-          .reader()
-          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      Output.MAPPER.readerFor(Object.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private static final Pattern ROW_ERROR = Pattern.compile("(?s)rows\\[(\\d+)]: (.*)");
 
@@ -73,7 +70,8 @@ public final class PushCommand extends GatewayCommand {
   protected void execute() throws IOException {
     GenerationName generation = GenerationName.parse(source);
     ObjectNode body = Output.MAPPER.createObjectNode();
-    ArrayNode rows = body.putArray("rows");
+    List<Object> rows = new ArrayList<>();
+    body.putPOJO("rows", rows);
     for (int index = 0; index < inputs.size(); index++) {
       String input = inputs.get(index);
       if (input.matches("(?s)\\s*[\\[{].*")) {
@@ -120,14 +118,18 @@ public final class PushCommand extends GatewayCommand {
     }
   }
 
-  private void appendRows(String inputName, String text, ArrayNode rows) {
+  private void appendRows(String inputName, String text, List<Object> rows) {
     try (JsonParser parser = ROW_READER.createParser(text)) {
       while (parser.nextToken() != null) {
         String location = inputName + ", line " + parser.currentTokenLocation().getLineNr();
-        JsonNode value = ROW_READER.readTree(parser);
-        JsonNode contents =
-            value.size() == 1 && value.path("rows").isArray() ? value.path("rows") : value;
-        if (contents instanceof ArrayNode array) {
+        Object value = ROW_READER.readValue(parser);
+        Object contents =
+            value instanceof Map<?, ?> object
+                    && object.size() == 1
+                    && object.get("rows") instanceof List<?> wrapped
+                ? wrapped
+                : value;
+        if (contents instanceof List<?> array) {
           rows.addAll(array);
           for (int index = 0; index < array.size(); index++) {
             rowLocations.add(location + ", rows[" + index + "]");

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,13 @@ public record SourceDefinition(
         null,
         description,
         owner);
+  }
+
+  /** Returns the event time before which rows have expired, or {@code Long.MIN_VALUE}. */
+  public long computeRetentionFloorMicros(long nowMicros) {
+    return retention == null
+        ? Long.MIN_VALUE
+        : nowMicros - TimeUnit.MICROSECONDS.convert(retention);
   }
 
   /** Returns the index of the column named {@code columnName}, or -1. */

@@ -63,10 +63,7 @@ public record SourceGeneration(
 
   /** Returns the event time before which rows have expired, or {@code Long.MIN_VALUE}. */
   public long getRetentionFloorMicros(long nowMicros) {
-    Duration retention = definition.retention();
-    return retention == null
-        ? Long.MIN_VALUE
-        : nowMicros - TimeUnit.MICROSECONDS.convert(retention);
+    return definition.computeRetentionFloorMicros(nowMicros);
   }
 
   public DataVersion getServedVersion() {

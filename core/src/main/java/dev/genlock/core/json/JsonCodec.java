@@ -74,11 +74,20 @@ public final class JsonCodec {
 
   /** Parses {@code json}, or throws INVALID_ARGUMENT with the line, field and cause. */
   public static <T> T read(byte[] json, Class<T> type) {
+    return type.cast(readValue(MAPPER.readerFor(type), json));
+  }
+
+  /** Like {@link #read}, with the syntax of {@link #getDataReader}. */
+  public static <T> T readData(byte[] json, Class<T> type) {
+    return type.cast(readValue(DATA_READER.forType(type), json));
+  }
+
+  private static Object readValue(ObjectReader reader, byte[] json) {
     if (json.length == 0) {
       throw GenlockException.invalidArgument("expected JSON, but found no text");
     }
     try {
-      T value = MAPPER.readValue(json, type);
+      Object value = reader.readValue(json);
       if (value == null) {
         throw GenlockException.invalidArgument("expected a JSON object, but found null");
       }

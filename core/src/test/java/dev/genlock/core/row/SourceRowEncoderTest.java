@@ -4,19 +4,25 @@ import static dev.genlock.core.definition.TestDefinitions.YAML;
 import static dev.genlock.core.definition.TestDefinitions.assertRejected;
 import static dev.genlock.core.definition.TestDefinitions.editView;
 import static dev.genlock.core.definition.TestDefinitions.parseView;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.json.JsonCodec;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceRowEncoderTest {
@@ -116,6 +122,38 @@ class SourceRowEncoderTest {
     assertRejected(
         "element 1: null",
         () -> ValueCoercion.coerce(ValueType.LIST_INT64, Arrays.asList(1, null)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "float64, -0, -0.0",
+    "float64, 9007199254740993, 9.007199254740992E15",
+    "float64, 1e-999, 0.0",
+    "float64, 1e999,",
+    "float64, 1e99999999999,",
+    "float32, 1e39,",
+    "int64, -0, 0",
+    "int64, 1.2e1, 12",
+    "int64, 9007199254740993.0, 9007199254740993",
+    "int64, -9223372036854775808, -9223372036854775808",
+    "int64, 9223372036854775808,",
+    "int64, 9007199254740992.0,",
+    "int64, 1.2345678901234568e18,",
+    "int64, 1.00000000000000000001,",
+    "int64, 1e-999,",
+  })
+  void numberOfJsonAndOfTextHasOneValueOrIsRefused(String typeName, String text, String expected) {
+    ValueType type = ValueType.parse(typeName);
+    for (Supplier<Object> convert :
+        List.<Supplier<Object>>of(
+            () -> ValueCoercion.coerce(type, JsonCodec.read(text.getBytes(UTF_8), Object.class)),
+            () -> ValueText.convertValue(type, text))) {
+      if (expected == null) {
+        assertThrows(GenlockException.class, convert::get);
+      } else {
+        assertEquals(expected, convert.get().toString());
+      }
+    }
   }
 
   private static Map<String, Object> replaceField(String field, Object value) {

@@ -44,11 +44,12 @@ final class FeastJson {
     return json.toByteArray();
   }
 
-  static byte[] encode(FeastRead read, FeatureBatch batch, boolean includeVersions) {
+  static byte[] encode(
+      FeastRead read, FeatureBatch batch, boolean includeVersions, JsonOutput.Dialect dialect) {
     int columnCount = read.getEchoedKeys().size() + batch.getFeatureCount();
     JsonOutput json =
         new JsonOutput(
-            JsonOutput.Dialect.FEAST,
+            dialect,
             columnCount * (ESTIMATED_COLUMN_SIZE + batch.getVectorCount() * ESTIMATED_VALUE_SIZE));
     json.writeFragment(EPOCH).writeLong(batch.getEpoch()).writeFragment(NAMES);
     read.getEchoedKeys().keySet().forEach(name -> json.writeString(name).writeSymbol(','));

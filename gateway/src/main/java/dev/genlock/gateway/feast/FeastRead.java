@@ -70,6 +70,15 @@ final class FeastRead {
     return rowCount;
   }
 
+  /** Refuses a request for more than the newest row. Feast's default length is 0 or 1. */
+  static void checkNoSequence(int length, int offset) {
+    if ((length != 0 && length != 1) || offset != 0) {
+      throw invalidArgument(
+          "sequence_length is %d and sequence_offset is %d; expected 1 and 0, as a key has one row"
+              .formatted(length, offset));
+    }
+  }
+
   static FieldStatus convertStatus(FeatureStatus status) {
     return switch (status) {
       case PRESENT -> FieldStatus.PRESENT;

@@ -3,6 +3,7 @@ package dev.genlock.gateway.feast;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.JsonOutput;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.protocol.serving.RouteKey;
 import java.util.List;
@@ -16,13 +17,15 @@ public final class FeastReadRoutes {
   private static final String ENDPOINT = "/get-online-features";
 
   /** Feast's Go server takes {@code request_context} for on-demand views. */
-  @JsonIgnoreProperties("request_context")
+  @JsonIgnoreProperties({"request_context", "sequence_order"})
   private record ReadBody(
       Map<String, List<Object>> entities,
       @Nullable List<String> features,
       @Nullable String featureService,
       boolean fullFeatureNames,
-      boolean includeFeatureViewVersionMetadata) {}
+      @Nullable Boolean includeFeatureViewVersionMetadata,
+      int sequenceLength,
+      int sequenceOffset) {}
 
   private final FeastReaders readers;
 
@@ -57,6 +60,7 @@ public final class FeastReadRoutes {
     ReadBody body = request.parseBody(ReadBody.class);
     ApiRequest.requireField("entities", body.entities());
     ApiRequest.checkElements("features", body.features());
+    FeastRead.checkNoSequence(body.sequenceLength(), body.sequenceOffset());
     FeastReaders.Features features =
         FeastReaders.Features.of(
             route,
@@ -69,9 +73,24 @@ public final class FeastReadRoutes {
       return null;
     }
     FeastRead read = new FeastRead(selection, body.entities(), request::reserveMemory);
+    boolean includeVersions = Objects.equals(body.includeFeatureViewVersionMetadata(), true);
+    JsonOutput.Dialect dialect = chooseDialect(request, body);
     return new PreparedRead<>(
         read.getReader(),
         read.getKeys(),
-        batch -> FeastJson.encode(read, batch, body.includeFeatureViewVersionMetadata()));
+        batch -> FeastJson.encode(read, batch, includeVersions, dialect));
+  }
+
+  /**
+   * Feast's Python client infers each value's type from its JSON, so it would take a quoted NaN for
+   * a string. Since 0.64, the version that introduced Base64, it always sends the metadata field.
+   */
+  private static JsonOutput.Dialect chooseDialect(ApiRequest request, ReadBody body) {
+    if (!request.getUserAgent().startsWith("python-requests/")) {
+      return JsonOutput.Dialect.FEAST;
+    }
+    return body.includeFeatureViewVersionMetadata() == null
+        ? JsonOutput.Dialect.FEAST_PYTHON_0_63
+        : JsonOutput.Dialect.FEAST_PYTHON;
   }
 }

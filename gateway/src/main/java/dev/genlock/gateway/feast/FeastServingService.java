@@ -81,6 +81,7 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
             call.principal(),
             statedRoute,
             "the metadata " + ROUTE_HEADER + ": DEPLOYMENT/MANIFEST_ID");
+    FeastRead.checkNoSequence(request.getSequenceLength(), request.getSequenceOffset());
     FeastReaders.Features features =
         FeastReaders.Features.of(
             route,

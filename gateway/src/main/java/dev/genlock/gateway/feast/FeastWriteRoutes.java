@@ -11,14 +11,11 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.definition.SourceDefinition;
-import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -30,19 +27,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeastWriteRoutes {
   private static final String BOUND_PREFIX = "/feast/{name}/{generation}";
-  private static final String EVENT_TIME_COLUMN = "event_timestamp";
-  private static final String CREATED_TIME_COLUMN = "created";
   private static final int MAX_CACHED_VIEW_COUNT = 10_000;
 
   /** Covers the map entry of a value and its encoded form. */
   private static final long HEAP_BYTES_PER_VALUE = 96;
 
   @JsonIgnoreProperties({"allow_registry_cache", "transform_on_write"})
-  private record PushBody(
-      String pushSourceName, Map<String, List<Object>> df, @Nullable String to) {}
+  private record PushBody(String pushSourceName, Map<String, Object> df, @Nullable String to) {}
 
   @JsonIgnoreProperties({"allow_registry_cache", "transform_on_write"})
-  private record WriteBody(String featureViewName, Map<String, List<Object>> df) {}
+  private record WriteBody(String featureViewName, Map<String, Object> df) {}
 
   private record Target(GenerationName source, @Nullable String revision) {}
 
@@ -95,7 +89,7 @@ public final class FeastWriteRoutes {
   }
 
   private WriteResult pushRows(ApiRequest request, Target target) {
-    PushBody body = request.parseBody(PushBody.class);
+    PushBody body = JsonCodec.readData(request.getBody(), PushBody.class);
     if (body.to() != null && !body.to().equals("online")) {
       throw invalidArgument(
           "to is " + formatValue(body.to()) + "; expected online, as there is no offline store");
@@ -110,7 +104,7 @@ public final class FeastWriteRoutes {
   }
 
   private WriteResult writeView(ApiRequest request, Target target) {
-    WriteBody body = request.parseBody(WriteBody.class);
+    WriteBody body = JsonCodec.readData(request.getBody(), WriteBody.class);
     String name = requireField("feature_view_name", body.featureViewName());
     if (!name.equals(target.source().name()) && !isViewOfSource(name, target.source().name())) {
       throw invalidArgument(
@@ -138,33 +132,12 @@ public final class FeastWriteRoutes {
     return found;
   }
 
-  private WriteResult writeRows(
-      ApiRequest request, Target target, Map<String, List<Object>> frame) {
-    int rowCount = FeastRead.countRows("df", frame);
-    request.reserveMemory(rowCount * (frame.size() + 1L) * HEAP_BYTES_PER_VALUE);
+  private WriteResult writeRows(ApiRequest request, Target target, Map<String, Object> df) {
+    FeastFrame frame = new FeastFrame(df);
+    request.reserveMemory(
+        frame.getRowCount() * (frame.getColumnCount() + 1L) * HEAP_BYTES_PER_VALUE);
     SourceWriter writer =
         client.openWriter(target.source().name(), target.source().number(), target.revision());
-    SourceDefinition source = writer.getSource().definition();
-    renameColumn(frame, source, EVENT_TIME_COLUMN, source.timestampField());
-    renameColumn(frame, source, CREATED_TIME_COLUMN, SourceRowEncoder.CREATED_TIME_FIELD);
-    List<Map<String, Object>> rows = new ArrayList<>(rowCount);
-    for (int index = 0; index < rowCount; index++) {
-      Map<String, Object> row = HashMap.newHashMap(frame.size());
-      for (Map.Entry<String, List<Object>> column : frame.entrySet()) {
-        row.put(column.getKey(), column.getValue().get(index));
-      }
-      rows.add(row);
-    }
-    return writer.write(rows);
-  }
-
-  /** Feast's clients use fixed names for the time columns. A field of the source keeps its name. */
-  private static void renameColumn(
-      Map<String, List<Object>> frame, SourceDefinition source, String oldName, String newName) {
-    boolean declared =
-        source.timestampField().equals(oldName) || source.findColumnIndex(oldName) >= 0;
-    if (!declared && frame.containsKey(oldName) && !frame.containsKey(newName)) {
-      frame.put(newName, frame.remove(oldName));
-    }
+    return writer.write(frame.convertRows(writer.getSource().definition()));
   }
 }

@@ -9,15 +9,21 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.gateway.v1.Column;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one untrusted {@link Column} of a request. The constructor checks sizes and offsets. */
 final class ColumnReader {
+  private static final int MAX_DECIMAL_LENGTH = 100;
+  private static final Pattern DECIMAL = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+
   private final ValueType type;
+  private final boolean isDecimal;
   private final ByteString packedData;
   private final byte[] data;
   private final byte[] dataOffsets;
@@ -25,7 +31,9 @@ final class ColumnReader {
   private final ByteString nulls;
 
   private ColumnReader(Column column, int rowCount) {
-    type = ValueType.parse(column.getValues().getType());
+    String typeName = column.getValues().getType();
+    isDecimal = typeName.equals("decimal") || typeName.equals("list<decimal>");
+    type = ValueType.parse(isDecimal ? typeName.replace("decimal", "string") : typeName);
     packedData = column.getValues().getData();
     data = packedData.toByteArray();
     dataOffsets = column.getValues().getDataOffsets().toByteArray();
@@ -115,10 +123,19 @@ final class ColumnReader {
         if (!text.isValidUtf8()) {
           throw invalidArgument(formatValue(text.toStringUtf8()) + " is not valid UTF-8");
         }
-        yield text.toStringUtf8();
+        yield isDecimal ? parseDecimal(text.toStringUtf8()) : text.toStringUtf8();
       }
       default -> getBytes(index).toByteArray();
     };
+  }
+
+  private static BigDecimal parseDecimal(String text) {
+    if (text.length() > MAX_DECIMAL_LENGTH || !DECIMAL.matcher(text).matches()) {
+      throw invalidArgument(
+          "%s is not a decimal of at most %d characters"
+              .formatted(formatValue(text), MAX_DECIMAL_LENGTH));
+    }
+    return new BigDecimal(text);
   }
 
   private ByteString getBytes(int index) {

@@ -5,6 +5,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.protobuf.ByteString;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.KeyBatch;
@@ -14,6 +15,10 @@ import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTies;
+import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.gateway.v1.DescribeReaderRequest;
@@ -165,7 +170,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
         WriteRowsResponse.newBuilder().setRowCount(request.getRowCount());
     if (request.getDryRun()) {
       writer.validate(rows);
-      return response.build();
+      return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
     }
     String caller = call.principal().resolveCaller(AdminOptions.DEFAULT.caller());
     WriteResult result =
@@ -173,6 +178,21 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
             ? writer.overwrite(rows, AdminOptions.DEFAULT.withCaller(caller))
             : writer.write(rows);
     return response.setSupersededRowCount((int) result.supersededRowCount()).build();
+  }
+
+  private static List<ByteString> encodeIdentities(
+      SourceWriter writer, List<Map<String, @Nullable Object>> rows) {
+    SourceRowEncoder encoder = new SourceRowEncoder(writer.getSource().definition());
+    List<ByteString> identities = new ArrayList<>();
+    for (Map<String, @Nullable Object> row : rows) {
+      RowBlockWriter block = new RowBlockWriter();
+      // One default, which no explicit created time equals, makes the rows without one tie.
+      encoder.appendTo(block, writer.getSource().id(), row, Long.MIN_VALUE);
+      RowBlockReader entry = new RowBlockReader(block.getBuffer(), 0, block.size());
+      entry.next();
+      identities.add(ByteString.copyFrom(RowTies.encodeIdentity(entry)));
+    }
+    return identities;
   }
 
   private static List<Map<String, @Nullable Object>> convertRows(WriteRowsRequest request) {

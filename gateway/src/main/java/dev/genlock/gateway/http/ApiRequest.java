@@ -107,6 +107,10 @@ public final class ApiRequest {
     reservation.growTo(Router.estimateHeapBytes(request.content().length()) + replyBytes);
   }
 
+  public String getUserAgent() {
+    return request.headers().get("User-Agent", "");
+  }
+
   public byte[] getBody() {
     return request.content().array();
   }

@@ -2,7 +2,10 @@ package dev.genlock.gateway.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.core.row.ValueText;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
@@ -27,7 +30,11 @@ public final class JsonOutput {
     /** A float32 has its shortest form, and a timestamp is RFC 3339. */
     GENLOCK,
     /** A float32 is widened to a float64, and a timestamp is seconds since the Unix epoch. */
-    FEAST
+    FEAST,
+    /** As {@link #FEAST}, but NaN and the infinities have no quotes, as in Python's own JSON. */
+    FEAST_PYTHON,
+    /** As {@link #FEAST_PYTHON}, but bytes are UTF-8 text, as from Feast's server before 0.64. */
+    FEAST_PYTHON_0_63
   }
 
   private final Dialect dialect;
@@ -91,7 +98,7 @@ public final class JsonOutput {
     writeQuoted(Timestamps.format(micros).getBytes(UTF_8));
   }
 
-  /** Writes a result of {@code FeatureVector.getValue}. NaN and the infinities become strings. */
+  /** Writes a result of {@code FeatureVector.getValue}. */
   public void writeValue(@Nullable Object value) {
     if (value instanceof Float number) {
       writeFloat(number);
@@ -109,8 +116,9 @@ public final class JsonOutput {
       case null -> writeFragment(NULL);
       case Boolean flag -> writeFragment(flag ? TRUE : FALSE);
       case String text -> writeString(text);
+      case byte[] bytes when dialect == Dialect.FEAST_PYTHON_0_63 -> writeString(decodeText(bytes));
       case byte[] bytes -> writeQuoted(Base64.getEncoder().encode(bytes));
-      case Instant time when dialect == Dialect.FEAST -> writeLong(time.getEpochSecond());
+      case Instant time when dialect != Dialect.GENLOCK -> writeLong(time.getEpochSecond());
       case Instant time -> writeTime(Timestamps.toMicros(time));
       case List<?> elements -> {
         writeSymbol('[');
@@ -124,7 +132,7 @@ public final class JsonOutput {
   }
 
   private void writeFloat(float value) {
-    if (dialect == Dialect.FEAST || !Float.isFinite(value)) {
+    if (dialect != Dialect.GENLOCK || !Float.isFinite(value)) {
       writeDouble(value);
     } else {
       ensureCapacity(MAX_NUMBER_LENGTH);
@@ -136,8 +144,18 @@ public final class JsonOutput {
     if (Double.isFinite(value)) {
       ensureCapacity(MAX_NUMBER_LENGTH);
       size = NumberOutput.outputDouble(value, buffer, size);
-    } else {
+    } else if (dialect == Dialect.GENLOCK || dialect == Dialect.FEAST) {
       writeString(Double.toString(value));
+    } else {
+      writeFragment(encodeFragment(Double.toString(value)));
+    }
+  }
+
+  private static String decodeText(byte[] bytes) {
+    try {
+      return (String) ValueText.convertValue(ValueType.STRING, bytes);
+    } catch (GenlockException e) {
+      throw e.withContext("Feast's Python client before 0.64 reads bytes as UTF-8 text");
     }
   }
 

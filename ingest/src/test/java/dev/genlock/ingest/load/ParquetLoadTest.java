@@ -76,6 +76,16 @@ class ParquetLoadTest extends LoadFixture {
   }
 
   @Test
+  void decimalsIntegersAndBinaryConvertToKeysBoolsAndStrings() throws SQLException {
+    var typed = new MemoryLoadTarget(ValueType.STRING, "flag:bool", "name:string");
+    String query =
+        "SELECT 7::DECIMAL(38, 0) id, DATE '2020-01-01' AS time, 1 flag, '%s'::BLOB AS name";
+    assertRefused(typed, writeParquet(query.formatted("\\xff")), "column name");
+    loadFiles(typed, writeParquet(query.formatted("thai")));
+    assertThat(typed.formatRows()).containsExactly("7|2020-01-01T00:00:00Z|true|thai");
+  }
+
+  @Test
   void truncatedFileIsRefused() throws IOException, SQLException {
     Path file = Path.of(writeParquet("SELECT 1 id, DATE '2020-01-01' AS time, 1 n"));
     byte[] bytes = Files.readAllBytes(file);

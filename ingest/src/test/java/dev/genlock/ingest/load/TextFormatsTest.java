@@ -140,6 +140,7 @@ class TextFormatsTest extends LoadFixture {
   void invalidJsonValueNamesItsLine() {
     assertRefused(
         target, writeText("a.jsonl", "\n" + JSON.replace("-0.5", "true")), "line 3", "score: true");
+    assertRefused(target, writeText("c.jsonl", JSON.replace("-0.5", "1e999")), "outside the range");
     assertRefused(target, writeText("b.jsonl", JSON + "7\n"), "line 3", "not a JSON object");
   }
 

@@ -2,11 +2,13 @@ package dev.genlock.training.join;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.Staleness;
 import dev.genlock.ingest.file.DuckDatabase;
@@ -59,17 +61,20 @@ final class ViewColumns {
       types.addAll(List.of(layout.getType(column), ValueType.INT32));
     }
     TransformEvaluator evaluator = transform.createEvaluator();
+    SourceDefinition source = generation.definition().source();
     long maxStalenessMicros = Staleness.getMaxStalenessMicros(generation.definition());
     @Nullable Object[] values = new Object[types.size()];
     try (TableWriter writer = new TableWriter(database, table, types)) {
       for (int rowIndex = 0; rowIndex < entities.getRowCount(); rowIndex++) {
         byte[] sourceRow = findSourceRow.apply(rowIndex);
         FeatureStatus rowStatus = FeatureStatus.NOT_FOUND;
-        if (sourceRow != null) {
+        long timeMicros = entities.getTimeMicros(rowIndex);
+        if (sourceRow != null
+            && RowHeader.getEventTimeMicros(sourceRow, 0)
+                >= source.computeRetentionFloorMicros(timeMicros)) {
           evaluator.apply(sourceRow, 0, sourceRow.length);
           rowStatus =
-              Staleness.getRowStatus(
-                  evaluator.getOutput(), 0, maxStalenessMicros, entities.getTimeMicros(rowIndex));
+              Staleness.getRowStatus(evaluator.getOutput(), 0, maxStalenessMicros, timeMicros);
         }
         decodeRow(evaluator.getOutput(), rowStatus, values);
         writer.appendRow(values);

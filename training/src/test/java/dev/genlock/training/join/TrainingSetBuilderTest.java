@@ -50,6 +50,8 @@ class TrainingSetBuilderTest {
 
   @TempDir private Path directory;
   private String outputFileName = "output.parquet";
+  private String definitions = DEFINITIONS;
+  private String history = HISTORY;
 
   @Test
   void eachEntityRowGetsWhatWasVisibleAtItsTime() throws Exception {
@@ -130,6 +132,67 @@ class TrainingSetBuilderTest {
   }
 
   @Test
+  void labelsThatANumberWouldChangeStayText() throws Exception {
+    build(
+        "entities.jsonl",
+        "{\"id\": 1, \"event_time\": \"2020-01-01\", \"version\": \"1.10\", \"zip\": \"10115\"}");
+    assertThat(queryOutput("version, typeof(zip)")).containsExactly("(1.10, VARCHAR)");
+
+    TrainingSetResult result =
+        build(
+            "entities.csv",
+            """
+            id;event_time;items;phone;order_id;score
+            1;2020-01-01 10:00;1.200;+15550100123;1234567890123456789;0.10000000000000001
+            1;2020-01-01 10:00;2;+15550100124;NaN;NaN
+            """);
+    assertThat(queryOutput("phone, order_id, score"))
+        .containsExactly("(+15550100123, 1234567890123456789, 0.1)", "(+15550100124, NaN, nan)");
+    assertThat(result.warnings()).singleElement().asString().contains("items", "thousands");
+  }
+
+  @Test
+  void laterRowWinsATie() throws Exception {
+    history =
+        """
+        id,event_time,seconds,_created_time,_delete
+        1,2020-01-01 10:00,60,,
+        1,2020-01-01 10:00,30,,
+        2,2020-01-01 10:00,,2020-01-01 10:01,true
+        2,2020-01-01 10:00,1,2020-01-01 10:01,
+        """;
+
+    build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n2,2020-01-01 10:30\n");
+
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(120, PRESENT)", "(3600, PRESENT)");
+  }
+
+  @Test
+  void historyNeedsOnlyTheColumnsThatTheSelectedFeaturesRead() throws Exception {
+    definitions =
+        DEFINITIONS
+            .replace("columns: [", "columns: [{name: added, type: int64}, ")
+            .replace("features: [", "features: [{name: added, type: int64}, ");
+    String entities = "id,event_time\n1,2020-01-01 10:00\n";
+
+    build("entities.csv", entities);
+
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(60, PRESENT)");
+    definitions = definitions.replace("3600 / seconds", "added == null ? 0 : seconds");
+    assertThatThrownBy(() -> build("entities.csv", entities))
+        .hasMessageContaining("has no column added");
+  }
+
+  @Test
+  void rowOlderThanTheRetentionIsNotFound() throws Exception {
+    definitions = DEFINITIONS.replace("max_lag: never,", "max_lag: never, retention: 2h,");
+
+    build("entities.csv", "id,event_time\n1,2020-01-01 12:00\n1,2020-01-01 12:00:00.000001\n");
+
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(NULL, STALE)", "(NULL, NOT_FOUND)");
+  }
+
+  @Test
   void outputNamedCsvIsCsv() throws Exception {
     outputFileName = "output.csv";
 
@@ -158,13 +221,13 @@ class TrainingSetBuilderTest {
     assertThat(directory.resolve("output.parquet")).hasContent("unchanged");
   }
 
-  private static Manifest createManifest() {
+  private Manifest createManifest() {
     ViewDefinition view =
-        DefinitionParser.parse("features.yaml", DEFINITIONS)
+        DefinitionParser.parse("features.yaml", definitions)
             .resolve(DefinitionLookup.EMPTY)
             .views()
             .getFirst();
-    Manifest manifest = ManifestBuilder.build(List.of("prep@1:*"), _ -> view, false);
+    Manifest manifest = ManifestBuilder.build(List.of("prep@1:rate"), _ -> view, false);
     AcceptedGeneration generation = new AcceptedGeneration(1, Fingerprints.compute(view), view, 1);
     return new Manifest(
         manifest.id(),
@@ -173,7 +236,7 @@ class TrainingSetBuilderTest {
   }
 
   private TrainingSetResult build(String entityFileName, String entities) throws IOException {
-    Path history = Files.writeString(directory.resolve("history.csv"), HISTORY);
+    Path historyFile = Files.writeString(directory.resolve("history.csv"), history);
     return TrainingSetBuilder.build(
         new TrainingSetRequest(
             createManifest(),
@@ -181,7 +244,7 @@ class TrainingSetBuilderTest {
             "event_time",
             Map.of(
                 new GenerationName("stats", 1),
-                new TrainingSetRequest.History(List.of(history.toString()), null)),
+                new TrainingSetRequest.History(List.of(historyFile.toString()), null)),
             FileOptions.DEFAULT,
             directory.resolve(outputFileName),
             directory.resolve("output.json")));
