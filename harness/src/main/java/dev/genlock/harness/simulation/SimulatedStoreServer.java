@@ -10,7 +10,7 @@ import dev.genlock.harness.simulation.machine.WriteFault;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
-import dev.genlock.store.archive.HeapArchive;
+import dev.genlock.store.archive.MemoryArchiveFiles;
 import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.node.StoreNode;
@@ -123,7 +123,7 @@ final class SimulatedStoreServer implements Server {
             sockets,
             disk.open(loop),
             memory,
-            HeapArchive::new,
+            new MemoryArchiveFiles(loop),
             compiler,
             workers,
             meters,

@@ -55,7 +55,7 @@ final class StatusCollector {
               state.getViewByteCount(),
               state.getReadKeyCount(),
               state.getWrittenRowCount(),
-              0));
+              state.getErasedEpoch()));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.
         boolean inUse = isInUse(state.getShardId());
@@ -73,7 +73,7 @@ final class StatusCollector {
         List.copyOf(sources.values()),
         List.copyOf(views.values()),
         routes,
-        0);
+        replicas.getPurgedErasureEpoch());
   }
 
   private static long countRows(Collection<? extends ShardTable> tables) {

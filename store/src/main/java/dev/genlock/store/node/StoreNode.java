@@ -11,7 +11,8 @@ import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
-import dev.genlock.store.archive.ArchiveFactory;
+import dev.genlock.store.archive.ArchiveFiles;
+import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.congestion.LinkThrottle;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.Lease;
@@ -51,6 +52,7 @@ public final class StoreNode {
   private final LinkThrottle throttle;
   private final Counter peerFrames;
   private final PeerLinks links;
+  private final ArchiveStore archives;
   private final ReplicaSet replicas;
   private final Materializer materializer;
   private final ReshardParticipant resharding;
@@ -68,7 +70,7 @@ public final class StoreNode {
       Network network,
       ShardDisk disk,
       TableMemory memory,
-      ArchiveFactory archives,
+      ArchiveFiles archiveFiles,
       TransformCompiler compiler,
       WorkerPool workers,
       MeterRegistry meterRegistry,
@@ -101,13 +103,16 @@ public final class StoreNode {
         new PeerLinks(
             host.loop, host.network, session, this::recordPeerFrame, this::handlePeerMessage);
     throttle = new LinkThrottle(host.loop, settings.batchLimits(), session::getLease, links);
+    archives =
+        new ArchiveStore(
+            host.loop, host.memory, host.archiveFiles, settings.batchLimits().chunkBytes());
     replicas =
         new ReplicaSet(
             new ReplicaContext(
                 host.loop,
                 host.disk,
                 host.memory,
-                host.archives,
+                archives,
                 links,
                 session,
                 settings.batchLimits(),
@@ -149,6 +154,7 @@ public final class StoreNode {
    */
   public void start(Runnable beforeRegistration) {
     replicas.recover();
+    archives.endRecovery();
     beforeRegistration.run();
     session.start();
     throttle.start();

@@ -2,23 +2,34 @@ package dev.genlock.store.replication;
 
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.StateScan;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the checkpoints that the disk asks for, one at a time and one chunk per loop task, so that
- * the node keeps serving.
+ * Writes the checkpoints that the disk asks for, and those of shards that have shrunk, one at a
+ * time and one chunk per loop task, so that the node keeps serving.
  *
  * <p>Shards tend to become due together. Their checkpoints are therefore paced at a multiple of the
- * log's growth, which spreads their CPU and disk time and still outruns the log.
+ * log's growth, which spreads their CPU and disk time and still outruns the log. During a purge
+ * they are also fast enough to write every shard within a fixed time.
  */
 final class Checkpointer {
   private static final double LOG_RATE_MULTIPLE = 1.5;
   private static final long MIN_BYTES_PER_TICK = 512 << 10;
+  private static final long PURGE_TICKS = TimeUnit.SECONDS.toNanos(200) / ReplicaContext.TICK_NANOS;
+  private static final int SIZE_CHECK_TICKS = 20;
 
   private final ReplicaContext context;
   private final Map<Integer, ShardReplica> replicas;
+  private final Set<Integer> shrunkShardIds = new TreeSet<>();
   private @Nullable Job job;
+  private long tickCount;
+  private long totalByteCount;
   private long lastAppendedBytes;
   private long bytesPerTick = MIN_BYTES_PER_TICK;
 
@@ -36,22 +47,29 @@ final class Checkpointer {
   }
 
   void tick() {
+    if (tickCount++ % SIZE_CHECK_TICKS == 0) {
+      checkSizes();
+    }
     bytesPerTick =
         Math.max(
-            MIN_BYTES_PER_TICK,
+            Math.max(
+                MIN_BYTES_PER_TICK, context.purger.isActive() ? totalByteCount / PURGE_TICKS : 0),
             (long) (LOG_RATE_MULTIPLE * (context.appendedBytes - lastAppendedBytes)));
     lastAppendedBytes = context.appendedBytes;
     if (job != null && job.isCurrent()) {
       return;
     }
     job = null;
-    for (int shardId : context.disk.listShardsToCheckpoint()) {
+    List<Integer> shardIds = new ArrayList<>(context.disk.listShardsToCheckpoint());
+    shardIds.addAll(shrunkShardIds);
+    for (int shardId : shardIds) {
       ShardReplica replica = replicas.get(shardId);
       if (replica != null
           && replica.canCheckpoint()
           && replica.getLog().hasCommitsSinceCheckpoint()) {
         ShardLog log = replica.getLog();
         log.markCheckpoint();
+        shrunkShardIds.remove(shardId);
         StateScan scan =
             new StateScan(replica.getState(), log.getCommitIndex(), log.getCommitTerm(), true);
         job =
@@ -63,6 +81,20 @@ final class Checkpointer {
                     shardId, log.getCommitIndex(), scan.getHeader().encode()));
         writeChunk(job);
         return;
+      }
+    }
+  }
+
+  private void checkSizes() {
+    totalByteCount = 0;
+    shrunkShardIds.clear();
+    for (ShardReplica replica : replicas.values()) {
+      ShardLog log = replica.getLog();
+      if (log.hasDisk()) {
+        totalByteCount += replica.getState().getTotalByteCount();
+        if (log.hasCommitsSinceCheckpoint() && log.hasShrunkSinceCheckpoint()) {
+          shrunkShardIds.add(replica.getState().getShardId());
+        }
       }
     }
   }

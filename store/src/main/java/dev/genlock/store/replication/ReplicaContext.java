@@ -2,6 +2,7 @@ package dev.genlock.store.replication;
 
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveFactory;
+import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
@@ -23,6 +24,7 @@ public final class ReplicaContext {
   final ShardDisk disk;
   final TableMemory memory;
   final ArchiveFactory archives;
+  final Purger purger;
   final PeerLinks links;
   final RegistrySession session;
   final BatchLimits limits;
@@ -39,7 +41,7 @@ public final class ReplicaContext {
       EventLoop loop,
       ShardDisk disk,
       TableMemory memory,
-      ArchiveFactory archives,
+      ArchiveStore archives,
       PeerLinks links,
       RegistrySession session,
       BatchLimits limits,
@@ -52,6 +54,7 @@ public final class ReplicaContext {
     this.session = session;
     this.limits = limits;
     this.metrics = metrics;
+    purger = new Purger(disk, archives);
     firstId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     nextId = firstId;
   }

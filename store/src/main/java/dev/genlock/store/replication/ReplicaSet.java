@@ -1,6 +1,7 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.disk.ShardDisk;
@@ -20,6 +21,7 @@ public final class ReplicaSet {
   private final Checkpointer checkpointer;
   private Set<String> suspects = Set.of();
   private boolean hasImage;
+  private long newestErasureEpoch;
 
   public ReplicaSet(ReplicaContext context) {
     this.context = context;
@@ -66,6 +68,11 @@ public final class ReplicaSet {
     return List.copyOf(suspects);
   }
 
+  /** Returns the epoch of the newest erasure of which no file of the node holds a row, or 0. */
+  public long getPurgedErasureEpoch() {
+    return context.purger.getPurgedEpoch();
+  }
+
   /** Follows a new image. Only a change of its roster or of any node concerns a replica. */
   public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
     hasImage = true;
@@ -73,6 +80,9 @@ public final class ReplicaSet {
     for (ImageDelta delta : deltas) {
       delta.rosters().updated().forEach(roster -> shardIds.add(roster.shardId()));
       shardIds.addAll(delta.rosters().removed());
+      for (Erasure erasure : delta.erasures().updated()) {
+        newestErasureEpoch = Math.max(newestErasureEpoch, erasure.epoch());
+      }
       if (!delta.nodes().isEmpty()) {
         shardIds.addAll(replicas.keySet());
       }
@@ -95,6 +105,7 @@ public final class ReplicaSet {
       replica.tick(newSuspects);
     }
     suspects = newSuspects;
+    context.purger.tick(replicas.values(), newestErasureEpoch);
     checkpointer.tick();
   }
 

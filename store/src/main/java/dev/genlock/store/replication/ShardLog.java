@@ -12,6 +12,8 @@ import java.util.List;
  * state and leaves it only on disk. A cache has no disk, so an entry counts as stored at once.
  */
 final class ShardLog {
+  private static final long MIN_SHRINKAGE_BYTES = 1 << 20;
+
   private final ShardState state;
   private final ReplicaContext context;
   private final Runnable onStored;
@@ -23,6 +25,9 @@ final class ShardLog {
   private long storedIndex;
   private long checkpointIndex;
   private long truncationCount;
+
+  /** The largest size of the state that was observed since the checkpoint began. */
+  private long peakByteCount;
 
   /** Grows when the disk content is deleted, which invalidates earlier disk callbacks. */
   private long diskVersion;
@@ -99,6 +104,7 @@ final class ShardLog {
     if (hasDisk) {
       long version = diskVersion;
       long truncationsBefore = truncationCount;
+      context.purger.recordWrite(state.getErasedEpoch());
       context.appendedBytes += entry.getBytes().length;
       context.disk.append(
           state.getShardId(),
@@ -117,6 +123,9 @@ final class ShardLog {
   /** Applies the entries up to {@code index}, which must match the primary's log. */
   void commit(long index) {
     while (commitIndex < index) {
+      if (commitIndex == checkpointIndex) {
+        peakByteCount = state.getTotalByteCount();
+      }
       LogEntry entry = uncommitted.removeFirst();
       state.apply(entry);
       commitIndex++;
@@ -126,6 +135,13 @@ final class ShardLog {
 
   boolean hasCommitsSinceCheckpoint() {
     return commitIndex > checkpointIndex;
+  }
+
+  /** Returns whether a new checkpoint would be much smaller than the shard's data on disk. */
+  boolean hasShrunkSinceCheckpoint() {
+    long byteCount = state.getTotalByteCount();
+    peakByteCount = Math.max(peakByteCount, byteCount);
+    return peakByteCount - byteCount >= Math.max(MIN_SHRINKAGE_BYTES, peakByteCount / 4);
   }
 
   void markCheckpoint() {

@@ -53,6 +53,9 @@ final class SnapshotReceiver {
     }
     log.clear();
     state.restore(header);
+    if (log.hasDisk()) {
+      context.purger.recordWrite(header.erasedEpoch());
+    }
     ShardDisk.CheckpointWriter writer =
         log.hasDisk()
             ? context.disk.beginCheckpoint(state.getShardId(), header.index(), header.encode())

@@ -6,7 +6,8 @@ import dev.genlock.core.image.Address;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.archive.HeapArchive;
+import dev.genlock.store.archive.MemoryArchiveFiles;
+import dev.genlock.store.disk.ArchiveDirectory;
 import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.scheduling.ThreadPriority;
@@ -34,6 +35,7 @@ final class StoreIncarnation implements AutoCloseable {
   private final WorkerThreads workers;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile @Nullable DiskStorage disk;
+  private volatile @Nullable ArchiveDirectory archives;
   private volatile @Nullable StoreNode node;
 
   StoreIncarnation(@Nullable NodeCredentials credentials) {
@@ -48,13 +50,16 @@ final class StoreIncarnation implements AutoCloseable {
     loop.execute(() -> ThreadPriority.raisePriority(PROTOCOL_TIME_SLICE_NANOS));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
+    ArchiveDirectory archiveDirectory =
+        new ArchiveDirectory(settings.dataDirectory(), loop, failure::complete);
+    archives = archiveDirectory;
     StoreNode.Host host =
         new StoreNode.Host(
             loop,
             network,
             storage,
             memory,
-            HeapArchive::new,
+            archiveDirectory,
             workers,
             workers,
             meterRegistry,
@@ -101,7 +106,7 @@ final class StoreIncarnation implements AutoCloseable {
                           warmupNetwork,
                           storage,
                           warmupMemory,
-                          HeapArchive::new,
+                          new MemoryArchiveFiles(warmupLoop),
                           workers,
                           workers,
                           warmup.meterRegistry(),
@@ -135,7 +140,10 @@ final class StoreIncarnation implements AutoCloseable {
 
   long getDiskBytes() {
     DiskStorage storage = disk;
-    return storage == null ? 0 : storage.getUsedBytes();
+    ArchiveDirectory archiveDirectory = archives;
+    return storage == null || archiveDirectory == null
+        ? 0
+        : storage.getUsedBytes() + archiveDirectory.getUsedBytes();
   }
 
   /** Gives the node a moment to tell the registry why it stops. */
@@ -154,10 +162,13 @@ final class StoreIncarnation implements AutoCloseable {
     node = null;
     network.close();
     workers.close();
-    DiskStorage storage = disk;
-    if (storage != null) {
-      storage.close();
+    // The archive files go first, while the storage still holds the directory's lock.
+    try (memory;
+        var _ = disk) {
+      ArchiveDirectory archiveDirectory = archives;
+      if (archiveDirectory != null) {
+        archiveDirectory.close();
+      }
     }
-    memory.close();
   }
 }

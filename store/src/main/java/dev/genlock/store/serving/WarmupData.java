@@ -8,7 +8,6 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.PendingKeys;
@@ -56,7 +55,15 @@ final class WarmupData {
   WarmupData(TableMemory memory) {
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
       LogEntry.Content content = createContent();
-      shards[shardIndex] = new ShardState(shardIndex, memory, HeapArchive::new, random, true);
+      shards[shardIndex] =
+          new ShardState(
+              shardIndex,
+              memory,
+              () -> {
+                throw new IllegalStateException("the warm-up has no archives");
+              },
+              random,
+              true);
       for (int viewIndex = 0; viewIndex < KEY_COUNTS.length; viewIndex++) {
         int viewId = getViewId(viewIndex);
         for (Kind kind : List.of(Kind.START_VIEW, Kind.COMPLETE_VIEW)) {

@@ -144,6 +144,15 @@ public final class ShardState {
     return sourceByteCount;
   }
 
+  /** Returns the total length of the keys and rows of all tables and archives. */
+  public long getTotalByteCount() {
+    long byteCount = viewByteCount + sourceByteCount;
+    for (RowArchive archive : archives.values()) {
+      byteCount += archive.getByteCount();
+    }
+    return byteCount;
+  }
+
   public Collection<ShardTable.Source> getSources() {
     return sources.values();
   }

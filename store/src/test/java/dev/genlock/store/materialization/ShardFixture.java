@@ -29,12 +29,12 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.control.NodeMessage;
-import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
 import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.testing.TestArchives;
 import dev.genlock.store.testing.TestLoop;
 import dev.genlock.transform.ViewTransform;
 import java.time.Duration;
@@ -138,7 +138,7 @@ final class ShardFixture implements AutoCloseable {
 
   ShardState createState(boolean keepsSources) {
     return new ShardState(
-        1, memory, HeapArchive::new, new SplittableRandom(1).split(), keepsSources);
+        1, memory, TestArchives.createStore(memory), new SplittableRandom(1).split(), keepsSources);
   }
 
   /** Returns the epoch of the change. */

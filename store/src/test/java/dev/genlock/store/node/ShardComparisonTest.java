@@ -6,9 +6,9 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.control.SourceComparison;
-import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.testing.TestArchives;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +22,7 @@ class ShardComparisonTest {
 
   private final TableMemory memory = new TableMemory();
   private final ShardState state =
-      new ShardState(1, memory, HeapArchive::new, new SplittableRandom(1), true);
+      new ShardState(1, memory, TestArchives.createStore(memory), new SplittableRandom(1), true);
   private final ShardComparison comparison = new ShardComparison();
   private SourceComparison request = new SourceComparison(OLDER_ID, NEWER_ID, NONE, NONE);
   private long nowMicros;

@@ -9,12 +9,12 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.testing.TestArchives;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -94,7 +94,7 @@ class PrimaryApplyTest {
             loop,
             null,
             memory,
-            HeapArchive::new,
+            TestArchives.createStore(memory),
             null,
             session,
             BatchLimits.DEFAULT,

@@ -14,10 +14,10 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.protocol.transport.Network;
-import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.testing.TestArchives;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
@@ -90,7 +90,7 @@ final class ReplicaFixture implements AutoCloseable {
             loop,
             null,
             memory,
-            HeapArchive::new,
+            TestArchives.createStore(memory),
             links,
             session,
             BatchLimits.DEFAULT,

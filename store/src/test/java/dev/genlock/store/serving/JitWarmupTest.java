@@ -3,7 +3,7 @@ package dev.genlock.store.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
-import dev.genlock.store.archive.HeapArchive;
+import dev.genlock.store.archive.MemoryArchiveFiles;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.node.StoreNodeSettings;
@@ -57,7 +57,7 @@ class JitWarmupTest {
                         network,
                         disk,
                         memory,
-                        HeapArchive::new,
+                        new MemoryArchiveFiles(loop),
                         (_, _) -> {},
                         (_, _) -> {},
                         meters,

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.store.archive.HeapArchive;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.testing.TestArchives;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -26,7 +26,7 @@ class InPlaceApplyTest {
   private final TableMemory memory = new TableMemory();
   private final TableMemory.Reader reader = memory.registerReader();
   private final ShardState state =
-      new ShardState(1, memory, HeapArchive::new, new SplittableRandom(1), false);
+      new ShardState(1, memory, TestArchives.createStore(memory), new SplittableRandom(1), false);
   private long initialBytes;
 
   @BeforeEach
