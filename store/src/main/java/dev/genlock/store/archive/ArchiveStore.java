@@ -1,7 +1,7 @@
 package dev.genlock.store.archive;
 
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.table.TableFactory;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 
@@ -24,7 +24,7 @@ public final class ArchiveStore implements ArchiveFactory {
   final int blockBytes;
 
   private final EventLoop loop;
-  private final TableMemory memory;
+  private final TableFactory memory;
   private final LinkedHashSet<FileArchive> drainingArchives = new LinkedHashSet<>();
   private final LinkedHashSet<FileArchive> archivesWithTail = new LinkedHashSet<>();
   private final LinkedHashSet<FileArchive> archivesToPurge = new LinkedHashSet<>();
@@ -34,7 +34,7 @@ public final class ArchiveStore implements ArchiveFactory {
   private boolean isRecovering = true;
 
   /** {@code blockBytes} is the size of a file access, and of one step on the loop. */
-  public ArchiveStore(EventLoop loop, TableMemory memory, ArchiveFiles files, int blockBytes) {
+  public ArchiveStore(EventLoop loop, TableFactory memory, ArchiveFiles files, int blockBytes) {
     this.loop = loop;
     this.memory = memory;
     this.files = files;
@@ -45,7 +45,7 @@ public final class ArchiveStore implements ArchiveFactory {
   @Override
   public RowArchive createArchive() {
     return new FileArchive(
-        this, nextFileId++, new RemovedRows(memory.createTable(loop.getRandom().nextLong())));
+        this, nextFileId++, new RemovedRows(memory.createSourceTable(loop.getRandom().nextLong())));
   }
 
   /** From now on, no call blocks. */

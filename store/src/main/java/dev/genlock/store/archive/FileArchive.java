@@ -4,7 +4,8 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.archive.ArchiveFiles.Block;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.SourceTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ final class FileArchive implements RowArchive {
   private final long fileId;
   private final RemovedRows removedRows;
   private final List<Block> blocks = new ArrayList<>();
-  private final ArrayDeque<RowTable> adoptedTables = new ArrayDeque<>(0);
+  private final ArrayDeque<SourceTable> adoptedTables = new ArrayDeque<>(0);
   private RowBlockWriter tail = new RowBlockWriter(0);
   private long drainCursor;
   private long byteCount;
@@ -41,7 +42,7 @@ final class FileArchive implements RowArchive {
   }
 
   @Override
-  public void adoptTable(RowTable table) {
+  public void adoptTable(SourceTable table) {
     checkNotDropped();
     adoptedTables.add(table);
     byteCount += table.getByteCount();
@@ -102,7 +103,7 @@ final class FileArchive implements RowArchive {
         return cursor;
       }
     }
-    return RowTable.SCAN_END;
+    return Table.SCAN_END;
   }
 
   @Override
@@ -113,7 +114,7 @@ final class FileArchive implements RowArchive {
   @Override
   public void drop() {
     isDropped = true;
-    adoptedTables.forEach(RowTable::drop);
+    adoptedTables.forEach(SourceTable::drop);
     adoptedTables.clear();
     removedRows.drop();
     takeTail();
@@ -134,7 +135,7 @@ final class FileArchive implements RowArchive {
   void drainRows(int maxBytes) {
     int previousSize = tail.size();
     drainCursor = adoptedTables.getFirst().scan(drainCursor, maxBytes, LIVE_ROW, tail);
-    if (drainCursor == RowTable.SCAN_END) {
+    if (drainCursor == Table.SCAN_END) {
       adoptedTables.removeFirst().drop();
       drainCursor = 0;
     }

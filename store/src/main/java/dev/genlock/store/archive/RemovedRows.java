@@ -2,7 +2,7 @@ package dev.genlock.store.archive;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.SourceTable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -11,10 +11,10 @@ import java.util.Arrays;
  * its removed rows, each after its length.
  */
 final class RemovedRows {
-  private final RowTable prefixesByKey;
+  private final SourceTable prefixesByKey;
   private byte[] prefixes = {};
 
-  RemovedRows(RowTable prefixesByKey) {
+  RemovedRows(SourceTable prefixesByKey) {
     this.prefixesByKey = prefixesByKey;
   }
 

@@ -2,7 +2,8 @@ package dev.genlock.store.archive;
 
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.SourceTable;
+import dev.genlock.store.table.Table;
 
 /**
  * The source rows of one replaced data version in one shard. It has no index, and may hold several
@@ -13,7 +14,7 @@ import dev.genlock.store.table.RowTable;
  */
 public interface RowArchive {
   /** Takes over the rows of {@code table}, which nobody else changes or drops from now on. */
-  void adoptTable(RowTable table);
+  void adoptTable(SourceTable table);
 
   /** Adds the key and row at the reader's position. */
   void addRow(RowBlockReader row);
@@ -30,7 +31,7 @@ public interface RowArchive {
    * nothing, and the caller repeats the call later.
    *
    * @param cursor 0, or the result of the previous call
-   * @return the next cursor, or {@link RowTable#SCAN_END}
+   * @return the next cursor, or {@link Table#SCAN_END}
    */
   long scan(long cursor, int maxBytes, int tableId, RowBlockWriter output);
 

@@ -6,7 +6,7 @@ import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class Backfill extends BackgroundTask {
     NodeContext node = shard.node();
     RowBlockWriter page = node.clearScannedRows();
     scan.readPage(pageBytes, view.getSourceId(), page);
-    RowTable viewRows = shard.state().findRows(getViewTableId());
+    Table viewRows = shard.state().findRows(getViewTableId());
     prefetchRows(viewRows, page);
     RowBlockWriter missingRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
@@ -72,8 +72,8 @@ final class Backfill extends BackgroundTask {
   @Override
   void addRows(Write write, RowBlockWriter expandedRows, long nowMicros) {
     int viewTableId = getViewTableId();
-    RowTable sourceRows = shard.state().findRows(scan.getTableId());
-    RowTable viewRows = shard.state().findRows(viewTableId);
+    Table sourceRows = shard.state().findRows(scan.getTableId());
+    Table viewRows = shard.state().findRows(viewTableId);
     for (RowBlockReader row = expandedRows.createReader(); row.next(); ) {
       if (RowExpander.isViewRow(row.getTableId())
           && !contains(viewRows, row)
@@ -87,14 +87,14 @@ final class Backfill extends BackgroundTask {
     return TableIds.isStaged(scan.getTableId()) ? TableIds.toStaged(view.getId()) : view.getId();
   }
 
-  private void prefetchRows(@Nullable RowTable rows, RowBlockWriter keys) {
+  private void prefetchRows(@Nullable Table rows, RowBlockWriter keys) {
     for (RowBlockReader key = keys.createReader(); rows != null && key.next(); ) {
-      shard.node().prefetcher.addKey(rows, key.computeKeyHash());
+      shard.state().getPrefetcher().addKey(rows, key.computeKeyHash());
     }
-    shard.node().prefetcher.flush();
+    shard.state().getPrefetcher().flush();
   }
 
-  private static boolean contains(@Nullable RowTable rows, RowBlockReader key) {
+  private static boolean contains(@Nullable Table rows, RowBlockReader key) {
     return rows != null
         && rows.contains(
             key.computeKeyHash(), key.getBuffer(), key.getKeyOffset(), key.getKeyLength());

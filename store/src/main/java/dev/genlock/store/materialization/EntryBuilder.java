@@ -8,7 +8,7 @@ import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.state.TableIds;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -80,7 +80,7 @@ final class EntryBuilder {
     int slot = writtenRows.findSlot(tableId, keyHash, key, currentRow);
     currentOffset = writtenRows.getRowOffset(slot);
     currentLength = writtenRows.getRowLength(slot);
-    RowTable rows = currentLength < 0 ? state.findRows(tableId) : null;
+    Table rows = currentLength < 0 ? state.findRows(tableId) : null;
     if (rows != null) {
       currentLength = copyStoredRow(rows, keyHash, key);
       currentRow = storedRow;
@@ -141,7 +141,7 @@ final class EntryBuilder {
         length);
   }
 
-  private int copyStoredRow(RowTable rows, long keyHash, RowBlockReader key) {
+  private int copyStoredRow(Table rows, long keyHash, RowBlockReader key) {
     int length =
         rows.copyRow(
             keyHash, key.getBuffer(), key.getKeyOffset(), key.getKeyLength(), storedRow, 0);

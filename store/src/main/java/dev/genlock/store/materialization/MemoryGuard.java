@@ -7,7 +7,7 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.state.ShardState;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.function.LongSupplier;
 
 /**
@@ -69,7 +69,7 @@ public final class MemoryGuard {
   private boolean needsMemory(ShardState state, byte[] block) {
     boolean allowsTombstones = usedBytes.getAsLong() < TOMBSTONE_FRACTION * limitBytes;
     for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
-      RowTable rows = state.findRows(row.getTableId());
+      Table rows = state.findRows(row.getTableId());
       int storedLength =
           rows == null
               ? -1

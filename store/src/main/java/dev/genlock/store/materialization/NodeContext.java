@@ -3,7 +3,6 @@ package dev.genlock.store.materialization;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.state.BatchLimits;
-import dev.genlock.store.table.RowPrefetcher;
 
 /** What the shard writers of one node share. Only the protocol loop uses it. */
 final class NodeContext {
@@ -16,7 +15,6 @@ final class NodeContext {
   final MemoryGuard memory;
   final ErasureIndex erasures = new ErasureIndex();
   final EntryBuilder entry = new EntryBuilder();
-  final RowPrefetcher prefetcher = new RowPrefetcher();
   final RowExpander expander;
   final RowMerger merger;
   final BackfillPacer backfillPacer;

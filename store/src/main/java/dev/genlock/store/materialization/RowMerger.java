@@ -10,8 +10,7 @@ import dev.genlock.core.row.RowOrder;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableIds;
-import dev.genlock.store.table.RowPrefetcher;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,6 @@ final class RowMerger {
   private final GenerationIndex generations;
   private final ErasureIndex erasures;
   private final EntryBuilder entry;
-  private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   // The source row being merged, which may have gained a trailer.
   private byte[] row = new byte[0];
@@ -120,13 +118,12 @@ final class RowMerger {
       IndexedSource source =
           RowExpander.isViewRow(next.getTableId()) ? null : findSource(write, id);
       int tableId = source == null ? 0 : getOwnTableId(write, source, id);
-      RowTable rows =
-          source == null || TableIds.isArchive(tableId) ? null : state.findRows(tableId);
+      Table rows = source == null || TableIds.isArchive(tableId) ? null : state.findRows(tableId);
       if (rows != null) {
-        prefetcher.addKey(rows, next.computeKeyHash());
+        state.getPrefetcher().addKey(rows, next.computeKeyHash());
       }
     }
-    prefetcher.flush();
+    state.getPrefetcher().flush();
   }
 
   /** Returns false if the row is superseded in the table that it is meant for. */

@@ -9,7 +9,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -121,11 +121,11 @@ final class VersionMerge extends BackgroundTask {
   private void countServedRows(RowBlockWriter page, long keptAfterMicros, long nowMicros) {
     NodeContext node = shard.node();
     int stagedTableId = TableIds.toStaged(source.getId());
-    RowTable stagedRows = shard.state().findRows(stagedTableId);
+    Table stagedRows = shard.state().findRows(stagedTableId);
     for (RowBlockReader row = page.createReader(); stagedRows != null && row.next(); ) {
-      node.prefetcher.addKey(stagedRows, row.computeKeyHash());
+      shard.state().getPrefetcher().addKey(stagedRows, row.computeKeyHash());
     }
-    node.prefetcher.flush();
+    shard.state().getPrefetcher().flush();
     long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
     for (RowBlockReader row = page.createReader(); row.next(); ) {
       long orderMicros = getOrderMicros(row);

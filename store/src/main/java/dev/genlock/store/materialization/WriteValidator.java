@@ -12,7 +12,7 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.serving.ClientRequest;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +41,7 @@ final class WriteValidator {
                 + " is retired or does not exist");
       }
       SourceGeneration generation = source.generation();
-      if (generation.keyspaceId() != keyspace.id()
-          || rows.getKeyLength() > RowTable.MAX_KEY_LENGTH) {
+      if (generation.keyspaceId() != keyspace.id() || rows.getKeyLength() > Table.MAX_KEY_LENGTH) {
         throw GenlockException.invalidArgument(
             "a key of %s with %d bytes does not belong to the keyspace of shard %d"
                 .formatted(source.getName(), rows.getKeyLength(), write.shardId()));

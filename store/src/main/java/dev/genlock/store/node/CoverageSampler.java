@@ -13,14 +13,14 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.IdentityHashMap;
 
 /** Estimates the fresh rows of view tables for one status request. */
 final class CoverageSampler {
   private final EventLoop loop;
   private final RegistrySession session;
-  private final IdentityHashMap<RowTable, Sample> samples = new IdentityHashMap<>();
+  private final IdentityHashMap<Table, Sample> samples = new IdentityHashMap<>();
 
   private record Sample(int rowCount, int freshRowCount) {}
 
@@ -44,7 +44,7 @@ final class CoverageSampler {
   }
 
   /** Uses the table's sample, or takes one if the node has begun to lead its shard since. */
-  long estimateFreshRows(RowTable table, ViewGeneration view) {
+  long estimateFreshRows(Table table, ViewGeneration view) {
     Sample sample =
         samples.computeIfAbsent(table, _ -> takeSample(table, view, new RowBlockWriter()));
     return sample.freshRowCount == 0
@@ -60,7 +60,7 @@ final class CoverageSampler {
   }
 
   /** A row with a failed expression does not count, so a broken transform cannot be promoted. */
-  private Sample takeSample(RowTable table, ViewGeneration view, RowBlockWriter sampledRows) {
+  private Sample takeSample(Table table, ViewGeneration view, RowBlockWriter sampledRows) {
     table.sample(loop.getRandom(), SamplingTasks.getSampleRowCount(table), 0, sampledRows);
     RowLayout layout = RowLayout.of(view.definition(), view.fingerprint());
     long maxStalenessMicros = Staleness.getMaxStalenessMicros(view.definition());

@@ -2,7 +2,7 @@ package dev.genlock.store.node;
 
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -25,11 +25,11 @@ final class SamplingTasks {
   }
 
   /** Returns the size of one sample of {@code table}, which is smaller if its rows are large. */
-  static int getSampleRowCount(RowTable table) {
+  static int getSampleRowCount(Table table) {
     return Math.clamp(MAX_SAMPLE_BYTES / getMeanRowBytes(table), 1, MAX_SAMPLE_ROW_COUNT);
   }
 
-  static long getMeanRowBytes(RowTable table) {
+  static long getMeanRowBytes(Table table) {
     return table.getByteCount() / Math.max(1, table.getRowCount()) + 1;
   }
 

@@ -9,7 +9,7 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -83,9 +83,9 @@ final class ShardComparison {
         missedMicros, request.newerId(), unconfirmedSinceMicros, matchedMicros, undecided);
   }
 
-  private void addNextKeys(RowTable table, RowBlockWriter sampledRows, Set<ByteBuffer> keys) {
+  private void addNextKeys(Table table, RowBlockWriter sampledRows, Set<ByteBuffer> keys) {
     int rowCount = SamplingTasks.getSampleRowCount(table);
-    if (cursor == RowTable.SCAN_END || table.getRowCount() <= rowCount) {
+    if (cursor == Table.SCAN_END || table.getRowCount() <= rowCount) {
       cursor = 0;
     }
     int maxBytes = (int) (rowCount * SamplingTasks.getMeanRowBytes(table));

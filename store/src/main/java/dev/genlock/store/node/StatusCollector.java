@@ -12,7 +12,7 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -123,7 +123,7 @@ final class StatusCollector {
     if (view == null) {
       return;
     }
-    RowTable rows = table.getRows();
+    Table rows = table.getRows();
     long freshRowCount = request.sampleCoverage() ? sampler.estimateFreshRows(rows, view) : -1;
     views.merge(
         table.getId(),

@@ -28,7 +28,7 @@ import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ReplicationMetrics;
 import dev.genlock.store.serving.ClientService;
-import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.table.TableFactory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -69,7 +69,7 @@ public final class StoreNode {
       EventLoop loop,
       Network network,
       ShardDisk disk,
-      TableMemory memory,
+      TableFactory tables,
       ArchiveFiles archiveFiles,
       TransformCompiler compiler,
       WorkerPool workers,
@@ -105,13 +105,13 @@ public final class StoreNode {
     throttle = new LinkThrottle(host.loop, settings.batchLimits(), session::getLease, links);
     archives =
         new ArchiveStore(
-            host.loop, host.memory, host.archiveFiles, settings.batchLimits().chunkBytes());
+            host.loop, host.tables, host.archiveFiles, settings.batchLimits().chunkBytes());
     replicas =
         new ReplicaSet(
             new ReplicaContext(
                 host.loop,
                 host.disk,
-                host.memory,
+                host.tables,
                 archives,
                 links,
                 session,
@@ -127,7 +127,7 @@ public final class StoreNode {
             settings.batchLimits(),
             throttle.entryBudget,
             new MemoryGuard(
-                settings.nodeId(), host.memory::getUsedBytes, settings.memoryLimitBytes()));
+                settings.nodeId(), host.tables::getUsedBytes, settings.memoryLimitBytes()));
     resharding =
         new ReshardParticipant(
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
@@ -138,7 +138,7 @@ public final class StoreNode {
             session,
             replicas,
             materializer,
-            host.memory,
+            host.tables,
             settings.batchLimits(),
             throttle.replyBudget,
             host.meterRegistry);
@@ -229,7 +229,7 @@ public final class StoreNode {
     materializer.tick();
     resharding.tick();
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
-      host.memory.reclaim();
+      host.tables.reclaim();
     }
   }
 
@@ -263,7 +263,7 @@ public final class StoreNode {
           settings.nodeId(),
           session.getSelf().incarnation(),
           session.getImage().epoch(),
-          host.memory.getUsedBytes(),
+          host.tables.getUsedBytes(),
           throttle.selectDueSuspects(replicas.getSuspects()),
           materializer.collectCompletedBackfills());
     }

@@ -6,7 +6,7 @@ import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
-import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.table.TableFactory;
 
 /** What the replicas of one node share. */
 public final class ReplicaContext {
@@ -22,7 +22,7 @@ public final class ReplicaContext {
 
   final EventLoop loop;
   final ShardDisk disk;
-  final TableMemory memory;
+  final TableFactory memory;
   final ArchiveFactory archives;
   final Purger purger;
   final PeerLinks links;
@@ -40,7 +40,7 @@ public final class ReplicaContext {
   public ReplicaContext(
       EventLoop loop,
       ShardDisk disk,
-      TableMemory memory,
+      TableFactory memory,
       ArchiveStore archives,
       PeerLinks links,
       RegistrySession session,

@@ -23,7 +23,8 @@ import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowTable;
-import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.table.Table;
+import dev.genlock.store.table.TableFactory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ public final class ClientService {
   private final RegistrySession session;
   private final ReplicaSet replicas;
 
-  private final TableMemory memory;
+  private final TableFactory memory;
   private final BatchLimits limits;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
   private final RouteIndex routeIndex = new RouteIndex();
@@ -56,7 +57,7 @@ public final class ClientService {
       RegistrySession session,
       ReplicaSet replicas,
       Materializer materializer,
-      TableMemory memory,
+      TableFactory memory,
       BatchLimits limits,
       ReplyBudget replyBudget,
       MeterRegistry meterRegistry) {
@@ -296,11 +297,11 @@ public final class ClientService {
     RowBlockWriter rows = new RowBlockWriter();
     long nextPosition =
         table == null
-            ? RowTable.SCAN_END
+            ? Table.SCAN_END
             : table.getRows().scan(position, limits.chunkBytes(), scan.tableId(), rows);
     return new ClientReply.ScanPage(
         rows.toByteArray(),
-        nextPosition == RowTable.SCAN_END
+        nextPosition == Table.SCAN_END
             ? null
             : new ClientRequest.ScanCursor(replica.getTerm(), nextPosition | versionBits));
   }

@@ -10,7 +10,7 @@ import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.congestion.ReplyBudget;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.table.LookupBatch;
-import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.table.TableFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -33,7 +33,7 @@ final class ReadExecutor {
   private static final long LAST_READ_RESOLUTION_MICROS = 1_000_000;
 
   private final EventLoop loop;
-  private final TableMemory.Reader memoryReader;
+  private final TableFactory.Reader memoryReader;
   private final ReplyBudget replyBudget;
   private final ServingMetrics metrics;
 
@@ -48,7 +48,7 @@ final class ReadExecutor {
   }
 
   ReadExecutor(
-      EventLoop loop, TableMemory memory, ReplyBudget replyBudget, ServingMetrics metrics) {
+      EventLoop loop, TableFactory memory, ReplyBudget replyBudget, ServingMetrics metrics) {
     this.loop = loop;
     this.replyBudget = replyBudget;
     this.metrics = metrics;

@@ -9,7 +9,7 @@ import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.LookupBatch;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -201,7 +201,7 @@ final class ReadPlanner {
         }
         int keyLength = LittleEndian.getUnsignedShort(buffer, position);
         position = keyOffset + keyLength;
-        if (position > end || keyLength > RowTable.MAX_KEY_LENGTH) {
+        if (position > end || keyLength > Table.MAX_KEY_LENGTH) {
           return Plan.MALFORMED;
         }
         long hash = KeyHash.compute(buffer, keyOffset, keyLength);

@@ -14,7 +14,7 @@ import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.state.TableCommand.Kind;
-import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.table.TableFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class WarmupData {
   private final byte[] key = new byte[Long.BYTES];
   private final byte[] row = new byte[MAX_ROW_BYTES];
 
-  WarmupData(TableMemory memory) {
+  WarmupData(TableFactory memory) {
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
       LogEntry.Content content = createContent();
       shards[shardIndex] =

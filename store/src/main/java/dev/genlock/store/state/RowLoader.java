@@ -2,8 +2,7 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.store.table.RowPrefetcher;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.SourceTable;
 
 /**
  * Puts row blocks into a shard's tables, where an empty row removes its key. It works in windows
@@ -13,7 +12,7 @@ final class RowLoader {
   private static final int WINDOW_ROWS = 32;
 
   private final ShardTable[] tables = new ShardTable[WINDOW_ROWS];
-  private final RowTable[] destinations = new RowTable[WINDOW_ROWS];
+  private final SourceTable[] destinations = new SourceTable[WINDOW_ROWS];
   private final long[] hashes = new long[WINDOW_ROWS];
   private final int[] keyOffsets = new int[WINDOW_ROWS];
   private final int[] keyLengths = new int[WINDOW_ROWS];
@@ -21,7 +20,6 @@ final class RowLoader {
   private final int[] rowLengths = new int[WINDOW_ROWS];
 
   private final boolean[] unshared = new boolean[WINDOW_ROWS];
-  private final RowPrefetcher prefetcher = new RowPrefetcher();
   private final ShardState state;
   private int count;
 
@@ -53,7 +51,7 @@ final class RowLoader {
         (isStaged ? source.newestStagedRow : source.newestRow).recordRow(rows);
       }
       tables[count] = table;
-      destinations[count] = isStaged ? state.getOrCreateStagedRows(table) : table.getRows();
+      destinations[count] = isStaged ? state.getOrCreateStagedRows(table) : table.rows;
       hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
       keyOffsets[count] = rows.getKeyOffset();
       keyLengths[count] = rows.getKeyLength();
@@ -71,11 +69,11 @@ final class RowLoader {
     int windowRowCount = count;
     count = 0;
     for (int i = 0; i < windowRowCount; i++) {
-      prefetcher.addKey(destinations[i], hashes[i]);
+      state.getPrefetcher().addKey(destinations[i], hashes[i]);
     }
-    prefetcher.flush();
+    state.getPrefetcher().flush();
     for (int i = 0; i < windowRowCount; i++) {
-      RowTable rows = destinations[i];
+      SourceTable rows = destinations[i];
       long byteCount = rows.getByteCount();
       if (rowLengths[i] == 0) {
         rows.remove(hashes[i], bytes, keyOffsets[i], keyLengths[i]);

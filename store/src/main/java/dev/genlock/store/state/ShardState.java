@@ -3,9 +3,12 @@ package dev.genlock.store.state;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.store.archive.ArchiveFactory;
 import dev.genlock.store.archive.RowArchive;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.KeyPrefetcher;
+import dev.genlock.store.table.SourceTable;
+import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableDirectory;
-import dev.genlock.store.table.TableMemory;
+import dev.genlock.store.table.TableFactory;
+import dev.genlock.store.table.ViewTable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -23,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * thread-safe. A reader must check {@link #getPendingKeys} before it reads a row: a key is added
  * before the entry is acknowledged and removed only after the entry is applied.
  *
- * <p>A reader must not read a pending row, and must enter the {@link TableMemory} before its check.
- * Once the readers that could have missed the pending keys have left, the rows of an entry are
- * therefore unshared, and are overwritten in place. Otherwise they are copied.
+ * <p>A reader must not read a pending row, and must enter the {@link TableFactory} before its
+ * check. Once the readers that could have missed the pending keys have left, the rows of an entry
+ * are therefore unshared, and are overwritten in place. Otherwise they are copied.
  */
 public final class ShardState {
   private final int shardId;
-  private final TableMemory memory;
+  private final TableFactory memory;
+  private final KeyPrefetcher prefetcher;
   private final ArchiveFactory archiveFactory;
   private final RandomGenerator random;
   private final TreeMap<Integer, ShardTable.Source> sources = new TreeMap<>();
@@ -52,15 +56,21 @@ public final class ShardState {
   /** A cache passes false for {@code keepsSources}. */
   public ShardState(
       int shardId,
-      TableMemory memory,
+      TableFactory memory,
       ArchiveFactory archiveFactory,
       RandomGenerator random,
       boolean keepsSources) {
     this.archiveFactory = archiveFactory;
     this.shardId = shardId;
     this.memory = memory;
+    prefetcher = memory.createPrefetcher();
     this.random = random;
     this.keepsSources = keepsSources;
+  }
+
+  /** Returns the prefetcher for keys of this shard. Flush it within the same call. */
+  public KeyPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   public int getShardId() {
@@ -74,14 +84,14 @@ public final class ShardState {
   }
 
   /** Returns the view's rows if this replica has applied the end of that backfill. */
-  public @Nullable RowTable findCompleteRows(int viewId, long backfillEpoch) {
+  public @Nullable Table findCompleteRows(int viewId, long backfillEpoch) {
     return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch
         ? view.getRows()
         : null;
   }
 
   /** Returns the served or staged rows that a {@link TableIds table id} names. */
-  public @Nullable RowTable findRows(int tableId) {
+  public @Nullable Table findRows(int tableId) {
     ShardTable table = findTable(TableIds.getBaseId(tableId));
     return table == null ? null : TableIds.isStaged(tableId) ? table.stagedRows : table.rows;
   }
@@ -241,9 +251,13 @@ public final class ShardState {
     return table != null || !keepsSources ? table : getOrCreateSource(tableId);
   }
 
-  RowTable getOrCreateStagedRows(ShardTable table) {
+  SourceTable getOrCreateStagedRows(ShardTable table) {
     if (table.stagedRows == null) {
-      table.stagedRows = memory.createTable(random.nextLong());
+      long seed = random.nextLong();
+      table.stagedRows =
+          table instanceof ShardTable.View
+              ? memory.createViewTable(seed)
+              : memory.createSourceTable(seed);
     }
     return table.stagedRows;
   }
@@ -284,7 +298,7 @@ public final class ShardState {
     if (table == null) {
       return;
     }
-    RowTable replacedRows = table.rows;
+    SourceTable replacedRows = table.rows;
     table.rows = getOrCreateStagedRows(table);
     table.stagedRows = null;
     addByteCount(table, -replacedRows.getByteCount());
@@ -303,7 +317,7 @@ public final class ShardState {
   }
 
   private void dropStagedRows(ShardTable table) {
-    RowTable rows = table.stagedRows;
+    SourceTable rows = table.stagedRows;
     if (rows != null) {
       table.stagedRows = null;
       addByteCount(table, -rows.getByteCount());
@@ -328,7 +342,7 @@ public final class ShardState {
       return existing;
     }
     ShardTable.Source source =
-        new ShardTable.Source(sourceId, memory.createTable(random.nextLong()));
+        new ShardTable.Source(sourceId, memory.createSourceTable(random.nextLong()));
     sources.put(sourceId, source);
     publish(source);
     return source;
@@ -339,7 +353,7 @@ public final class ShardState {
       return existing;
     }
     ShardTable.View view =
-        new ShardTable.View(viewId, sourceId, memory.createTable(random.nextLong()));
+        new ShardTable.View(viewId, sourceId, memory.createViewTable(random.nextLong()));
     views.put(viewId, view);
     if (keepsSources) {
       getOrCreateSource(sourceId).views.add(view);
@@ -350,7 +364,7 @@ public final class ShardState {
 
   private void completeView(ShardTable.View view, long backfillEpoch) {
     view.completedEpoch = backfillEpoch;
-    completeViews.publish(view.getId(), view.getRows(), backfillEpoch);
+    ((ViewTable) view.rows).publishTo(completeViews, view.getId(), backfillEpoch);
   }
 
   private void publish(ShardTable table) {
@@ -381,6 +395,6 @@ public final class ShardState {
     }
     dropStagedRows(table);
     addByteCount(table, -table.getRows().getByteCount());
-    table.getRows().drop();
+    table.rows.drop();
   }
 }

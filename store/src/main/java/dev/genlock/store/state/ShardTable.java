@@ -1,7 +1,9 @@
 package dev.genlock.store.state;
 
 import dev.genlock.protocol.control.NodeStatus.Interval;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.SourceTable;
+import dev.genlock.store.table.Table;
+import dev.genlock.store.table.ViewTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class ShardTable {
   private final int id;
-  RowTable rows;
-  @Nullable RowTable stagedRows;
+  SourceTable rows;
+  @Nullable SourceTable stagedRows;
 
-  private ShardTable(int id, RowTable rows) {
+  private ShardTable(int id, SourceTable rows) {
     this.id = id;
     this.rows = rows;
   }
@@ -24,12 +26,12 @@ public abstract sealed class ShardTable {
     return id;
   }
 
-  public final RowTable getRows() {
+  public final Table getRows() {
     return rows;
   }
 
   /** Returns the rows of the staged data version, or null while it has none. */
-  public final @Nullable RowTable findStagedRows() {
+  public final @Nullable Table findStagedRows() {
     return stagedRows;
   }
 
@@ -51,7 +53,7 @@ public abstract sealed class ShardTable {
     int versionId;
     int stagedVersionId;
 
-    Source(int id, RowTable rows) {
+    Source(int id, SourceTable rows) {
       super(id, rows);
       versionId = id;
     }
@@ -116,7 +118,7 @@ public abstract sealed class ShardTable {
     long backfillEpoch;
     volatile long completedEpoch;
 
-    View(int id, int sourceId, RowTable rows) {
+    View(int id, int sourceId, ViewTable rows) {
       super(id, rows);
       this.sourceId = sourceId;
     }

@@ -1,7 +1,7 @@
 package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class StateScan {
 
   private record SourceCopy(int tableId, VersionScan scan) {}
 
-  private record ViewCopy(int tableId, RowTable rows) {}
+  private record ViewCopy(int tableId, Table rows) {}
 
   /** {@code index} and {@code term} identify the last entry applied to {@code state}. */
   public StateScan(ShardState state, long index, long term, boolean includeSources) {
@@ -39,7 +39,7 @@ public final class StateScan {
     }
     for (ShardTable.View view : state.getViews()) {
       viewCopies.add(new ViewCopy(view.getId(), view.getRows()));
-      RowTable stagedRows = view.findStagedRows();
+      Table stagedRows = view.findStagedRows();
       if (stagedRows != null) {
         viewCopies.add(new ViewCopy(TableIds.toStaged(view.getId()), stagedRows));
       }
@@ -84,7 +84,7 @@ public final class StateScan {
       // A dropped table is empty.
       ViewCopy copy = viewCopies.getFirst();
       viewCursor = copy.rows.scan(viewCursor, maxBytes - chunk.size(), copy.tableId, chunk);
-      if (viewCursor == RowTable.SCAN_END) {
+      if (viewCursor == Table.SCAN_END) {
         viewCopies.removeFirst();
         viewCursor = 0;
       }

@@ -2,7 +2,7 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.archive.RowArchive;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,7 +42,7 @@ public final class VersionScan {
   }
 
   public boolean isFinished() {
-    return cursor == RowTable.SCAN_END;
+    return cursor == Table.SCAN_END;
   }
 
   /** Returns the {@link TableIds id} under which log entries hold the version's rows now. */
@@ -65,9 +65,8 @@ public final class VersionScan {
   public boolean readPage(int maxBytes, int outputTableId, RowBlockWriter output) {
     int tableId = getTableId();
     if (!TableIds.isArchive(tableId)) {
-      RowTable rows = state.findRows(tableId);
-      cursor =
-          rows == null ? RowTable.SCAN_END : rows.scan(cursor, maxBytes, outputTableId, output);
+      Table rows = state.findRows(tableId);
+      cursor = rows == null ? Table.SCAN_END : rows.scan(cursor, maxBytes, outputTableId, output);
       return true;
     }
     if (!hasReadArchive) {
@@ -77,7 +76,7 @@ public final class VersionScan {
     RowArchive archive = state.findArchive(versionId);
     int sizeBefore = output.size();
     cursor =
-        archive == null ? RowTable.SCAN_END : archive.scan(cursor, maxBytes, outputTableId, output);
+        archive == null ? Table.SCAN_END : archive.scan(cursor, maxBytes, outputTableId, output);
     return isFinished() || output.size() > sizeBefore;
   }
 }

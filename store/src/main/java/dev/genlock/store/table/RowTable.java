@@ -20,13 +20,10 @@ import org.jspecify.annotations.Nullable;
  * a {@link RowPrefetcher}.
  *
  * <p>{@link #copyRow}, {@link #contains} and {@link #isDropped} may be called from any thread
- * between {@link TableMemory.Reader#enter} and {@link TableMemory.Reader#exit}. The rest is for the
- * owner thread. {@code hash} must be the same in every call for one key.
+ * between {@link TableFactory.Reader#enter} and {@link TableFactory.Reader#exit}. The rest is for
+ * the owner thread.
  */
-public final class RowTable {
-  public static final long SCAN_END = -1;
-  public static final int MAX_KEY_LENGTH = 1024;
-
+public final class RowTable implements ViewTable {
   /** Above the limit for users' rows, which leaves room for the store's own prefixes. */
   public static final int MAX_ROW_LENGTH = (1 << 20) + (1 << 16);
 
@@ -55,7 +52,7 @@ public final class RowTable {
     heap = new RecordHeap(memory);
   }
 
-  /** Inserts or replaces the key's row. */
+  @Override
   public void put(
       long hash,
       byte[] key,
@@ -97,7 +94,7 @@ public final class RowTable {
     }
   }
 
-  /** Removes the key's row, and returns whether there was one. */
+  @Override
   public boolean remove(long hash, byte[] key, int keyOffset, int keyLength) {
     Objects.checkFromIndexSize(keyOffset, keyLength, key.length);
     int position = computePosition(hash);
@@ -132,10 +129,8 @@ public final class RowTable {
     }
   }
 
-  /**
-   * Like {@link #put}, for a row that no other thread can be reading. A record of unchanged size
-   * class is overwritten in place, which touches no new memory.
-   */
+  /** A record of unchanged size class is overwritten in place, which touches no new memory. */
+  @Override
   public void putUnshared(
       long hash,
       byte[] key,
@@ -161,29 +156,19 @@ public final class RowTable {
     }
   }
 
-  /**
-   * Copies the key's row to {@code output} if it fits there.
-   *
-   * @return the row's length, whether or not it was copied, or -1 if the key is absent
-   */
+  @Override
   public int copyRow(
       long hash, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
     return Records.copyRow(
         index.findRecord(computePosition(hash), key, keyOffset, keyLength), output, outputOffset);
   }
 
+  @Override
   public boolean contains(long hash, byte[] key, int keyOffset, int keyLength) {
     return index.findRecord(computePosition(hash), key, keyOffset, keyLength) != 0;
   }
 
-  /**
-   * Adds the next rows to {@code output}: at least one, if any is left, and then until their keys
-   * and rows reach {@code maxBytes}. A scan visits every key that is present throughout exactly
-   * once, and any other key at most once, with its current row, whatever is written between calls.
-   *
-   * @param cursor 0, or the result of the previous call
-   * @return the next cursor, or {@link #SCAN_END}
-   */
+  @Override
   public long scan(long cursor, int maxBytes, int tableId, RowBlockWriter output) {
     if (!isScanCursor(cursor)) {
       throw new IllegalArgumentException("cursor " + cursor + " did not come from a scan");
@@ -199,7 +184,7 @@ public final class RowTable {
     return cursor >= 0 && cursor < SlotIndex.POSITION_LIMIT;
   }
 
-  /** Adds {@code count} distinct, uniformly chosen rows to {@code output}, or all if fewer. */
+  @Override
   public void sample(RandomGenerator random, int count, int tableId, RowBlockWriter output) {
     Scratch scratch = SCRATCH.get();
     if (rowCount <= count) {
@@ -216,16 +201,17 @@ public final class RowTable {
     }
   }
 
+  @Override
   public long getRowCount() {
     return rowCount;
   }
 
-  /** Returns the total length of the current keys and rows, without overhead. */
+  @Override
   public long getByteCount() {
     return byteCount;
   }
 
-  /** Empties the table for good. Its memory returns in later {@link TableMemory#reclaim} calls. */
+  @Override
   public void drop() {
     if (dropped) {
       return;
@@ -309,6 +295,11 @@ public final class RowTable {
       }
     }
     return SlotIndex.POSITION_LIMIT;
+  }
+
+  @Override
+  public void publishTo(TableDirectory directory, int tableId, long version) {
+    directory.publish(tableId, this, version);
   }
 
   long getSeed() {

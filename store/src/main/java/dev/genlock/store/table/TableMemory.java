@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the tables of one node and decides when their memory may be reused.
+ * Owns the off-heap tables of one node and decides when their memory may be reused.
  *
  * <p>The owner thread retires what it has unlinked in batches, each stamped with an epoch. A reader
  * announces the epoch in which it entered, and a batch is freed once every reader that entered in
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only {@link #registerReader} and {@link #getUsedBytes} may be called from other threads.
  */
-public final class TableMemory implements AutoCloseable {
+public final class TableMemory implements TableFactory, AutoCloseable {
   private static final int MAX_BATCH_SIZE = 4096;
   private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_BATCHES_PER_RECLAIM = 4;
@@ -34,7 +34,7 @@ public final class TableMemory implements AutoCloseable {
     }
   }
 
-  private final List<Reader> readers = new CopyOnWriteArrayList<>();
+  private final List<EpochReader> readers = new CopyOnWriteArrayList<>();
   private final LinkedHashSet<RowTable> tables = new LinkedHashSet<>();
   private final ArrayDeque<RowTable> compactionQueue = new ArrayDeque<>(0);
   private final ArrayDeque<RetiredBatch> sealedBatches = new ArrayDeque<>(0);
@@ -58,27 +58,40 @@ public final class TableMemory implements AutoCloseable {
     return table;
   }
 
-  /** Returns a handle for one read thread. The owner thread reads without one. */
+  @Override
+  public SourceTable createSourceTable(long seed) {
+    return createTable(seed);
+  }
+
+  @Override
+  public ViewTable createViewTable(long seed) {
+    return createTable(seed);
+  }
+
+  @Override
+  public KeyPrefetcher createPrefetcher() {
+    return new RowPrefetcher();
+  }
+
+  @Override
   public Reader registerReader() {
-    Reader reader = new Reader();
+    EpochReader reader = new EpochReader();
     readers.add(reader);
     return reader;
   }
 
-  /**
-   * Ends the epoch and returns it. Readers that enter later see all earlier writes of the owner.
-   */
+  @Override
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner thread writes.
   public long endEpoch() {
     return epoch++;
   }
 
-  /** Returns whether every reader that entered in or before {@code endedEpoch} has left. */
+  @Override
   public boolean haveReadersLeft(long endedEpoch) {
     return getOldestReaderEpoch() > endedEpoch;
   }
 
-  /** Frees and compacts a bounded amount of memory. Call it about every 10 ms. */
+  @Override
   public void reclaim() {
     RowTable table = compactionQueue.peek();
     if (table != null && table.advanceCompaction(COMPACTION_BYTES_PER_RECLAIM)) {
@@ -88,7 +101,7 @@ public final class TableMemory implements AutoCloseable {
     freeBatches(MAX_BATCHES_PER_RECLAIM);
   }
 
-  /** Returns the off-heap bytes held, including those that await reclamation. */
+  @Override
   public long getUsedBytes() {
     return usedBytes;
   }
@@ -165,29 +178,29 @@ public final class TableMemory implements AutoCloseable {
   private long getOldestReaderEpoch() {
     VarHandle.fullFence();
     long oldestEpoch = NOT_READING;
-    for (Reader reader : readers) {
-      oldestEpoch = Math.min(oldestEpoch, reader.state.get(Reader.EPOCH_INDEX));
+    for (EpochReader reader : readers) {
+      oldestEpoch = Math.min(oldestEpoch, reader.state.get(EpochReader.EPOCH_INDEX));
     }
     return oldestEpoch;
   }
 
-  /** Protects one thread's reads. Calls do not nest. */
-  public final class Reader {
+  private final class EpochReader implements Reader {
     // The unused elements keep the epoch on a cache line of its own.
     private static final int EPOCH_INDEX = 8;
 
     private final AtomicLongArray state = new AtomicLongArray(2 * EPOCH_INDEX);
 
-    private Reader() {
+    EpochReader() {
       state.set(EPOCH_INDEX, NOT_READING);
     }
 
-    /** Starts a batch of reads. Keep it short, because no memory is reused until it ends. */
+    @Override
     public void enter() {
       state.setRelease(EPOCH_INDEX, epoch);
       VarHandle.fullFence();
     }
 
+    @Override
     public void exit() {
       state.setRelease(EPOCH_INDEX, NOT_READING);
     }

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.Table;
+import dev.genlock.store.table.TableFactory;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestArchives;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ class InPlaceApplyTest {
   private static final long KEY_HASH = KeyHash.compute(KEY, 0, KEY.length);
 
   private final TableMemory memory = new TableMemory();
-  private final TableMemory.Reader reader = memory.registerReader();
+  private final TableFactory.Reader reader = memory.registerReader();
   private final ShardState state =
       new ShardState(1, memory, TestArchives.createStore(memory), new SplittableRandom(1), false);
   private long initialBytes;
@@ -102,7 +103,7 @@ class InPlaceApplyTest {
   }
 
   private byte[] readRow() {
-    RowTable table = state.findTable(VIEW_ID).getRows();
+    Table table = state.findTable(VIEW_ID).getRows();
     byte[] row = new byte[ROW_LENGTH];
     assertThat(table.copyRow(KEY_HASH, KEY, 0, KEY.length, row, 0)).isEqualTo(ROW_LENGTH);
     return row;

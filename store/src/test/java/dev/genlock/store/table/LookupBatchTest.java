@@ -59,7 +59,7 @@ class LookupBatchTest {
     CompletableFuture<Void> reads =
         CompletableFuture.runAsync(
             () -> {
-              TableMemory.Reader reader = memory.registerReader();
+              TableFactory.Reader reader = memory.registerReader();
               SplittableRandom random = new SplittableRandom(1);
               int newest;
               do {

@@ -189,7 +189,7 @@ class RowTableTest {
     fillTable(10_000, 64);
     reclaimAll();
     long usedBytes = memory.getUsedBytes();
-    TableMemory.Reader reader = memory.registerReader();
+    TableFactory.Reader reader = memory.registerReader();
     reader.enter();
     table.drop();
     reclaimAll();
@@ -367,7 +367,7 @@ class RowTableTest {
 
   private void checkReads(
       SplittableRandom readerRandom, AtomicLongArray seenVersions, AtomicBoolean writing) {
-    TableMemory.Reader reader = memory.registerReader();
+    TableFactory.Reader reader = memory.registerReader();
     RowPrefetcher prefetcher = new RowPrefetcher();
     byte[] output = new byte[1024];
     do {

@@ -1,0 +1,30 @@
+package dev.genlock.store.table;
+
+/** A table with the operations that its owner needs. Only the protocol loop uses one. */
+public interface SourceTable extends Table {
+  /** Inserts or replaces the key's row. */
+  void put(
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength);
+
+  /** Like {@link #put}, for a row that no other thread can be reading, which may be faster. */
+  void putUnshared(
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] row,
+      int rowOffset,
+      int rowLength);
+
+  /** Removes the key's row, and returns whether there was one. */
+  boolean remove(long hash, byte[] key, int keyOffset, int keyLength);
+
+  /** Empties the table for good. Its memory returns in later {@link TableFactory#reclaim} calls. */
+  void drop();
+}
