@@ -12,6 +12,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,8 +40,12 @@ final class WriteDispatcher {
   /** A busy client flushes all lanes together at this interval, so that calls share messages. */
   private static final long FLUSH_INTERVAL_NANOS = 2_000_000L;
 
-  /** The properties that all rows of one message share. */
-  record LaneKey(int shardId, WriteMode mode) {}
+  /**
+   * The properties that all rows of one message share.
+   *
+   * @param costlySourceId the lane's only source, or 0 if it serves all that are not costly
+   */
+  record LaneKey(int shardId, WriteMode mode, int costlySourceId) {}
 
   /** One write call. It succeeds when every fragment of it has been saved. */
   static final class Call {
@@ -94,7 +99,8 @@ final class WriteDispatcher {
   private final Set<Call> calls = new LinkedHashSet<>();
 
   private final List<WriteLane> unflushedLanes = new ArrayList<>();
-  private final Set<Integer> overloadedShardIds = new HashSet<>();
+  private final Set<LaneKey> overloadedLanes = new HashSet<>();
+  private final BitSet costlySourceIds = new BitSet();
   private final Object bufferLock = new Object();
   private long bufferedBytes;
   private boolean sweepScheduled;
@@ -128,7 +134,7 @@ final class WriteDispatcher {
             ErrorCode.OUTCOME_UNKNOWN,
             future -> {
               if (mode.kind() == ClientRequest.WriteKind.PUSH && !waitForSpace) {
-                checkBacklogs(keyspaceId, block);
+                checkBacklogs(keyspaceId, block, mode);
               }
               long deadlineNanos =
                   context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
@@ -172,8 +178,8 @@ final class WriteDispatcher {
   }
 
   /** Refuses rows that would only wait until their deadline and delay all later ones. */
-  private void checkBacklogs(int keyspaceId, byte[] block) {
-    if (overloadedShardIds.isEmpty()) {
+  private void checkBacklogs(int keyspaceId, byte[] block, WriteMode mode) {
+    if (overloadedLanes.isEmpty()) {
       return;
     }
     Topology.ShardMap shardMap = topology.getShardMap(keyspaceId);
@@ -181,7 +187,7 @@ final class WriteDispatcher {
       int shardId =
           shardMap.getShard(KeyHash.compute(block, reader.getKeyOffset(), reader.getKeyLength()))
               .id;
-      if (overloadedShardIds.contains(shardId)) {
+      if (overloadedLanes.contains(getLaneKey(shardId, mode, reader.getTableId()))) {
         throw new GenlockException(
             ErrorCode.OVERLOADED,
             "the write was not sent, because shard "
@@ -220,23 +226,22 @@ final class WriteDispatcher {
   }
 
   private void enqueueRows(Call call, RowBlockReader reader) {
-    Map<Topology.Shard, Fragment> openFragments = new LinkedHashMap<>();
+    Map<LaneKey, Fragment> openFragments = new LinkedHashMap<>();
     byte[] block = reader.getBuffer();
     while (reader.next()) {
       int keyOffset = reader.getKeyOffset();
       int keyLength = reader.getKeyLength();
       Topology.Shard shard = call.shardMap.getShard(KeyHash.compute(block, keyOffset, keyLength));
-      Fragment fragment = openFragments.get(shard);
+      LaneKey laneKey = getLaneKey(shard.id, call.mode, reader.getTableId());
+      Fragment fragment = openFragments.get(laneKey);
       if (fragment == null
           || fragment.rows.size() + keyLength + reader.getRowLength()
               > WriteLane.MAX_MESSAGE_BYTES) {
         fragment = new Fragment(call, shard);
-        openFragments.put(shard, fragment);
+        openFragments.put(laneKey, fragment);
         call.unsavedFragmentCount++;
         lanes
-            .computeIfAbsent(
-                new LaneKey(shard.id, call.mode),
-                key -> new WriteLane(key, shard, context, topology, this))
+            .computeIfAbsent(laneKey, key -> new WriteLane(key, shard, context, topology, this))
             .add(fragment);
       }
       fragment.rows.append(
@@ -250,7 +255,18 @@ final class WriteDispatcher {
     }
   }
 
-  /** Assigns the rows of a fragment again, after its keyspace was first seen or has changed. */
+  private LaneKey getLaneKey(int shardId, WriteMode mode, int sourceId) {
+    return new LaneKey(shardId, mode, sourceId > 0 && costlySourceIds.get(sourceId) ? sourceId : 0);
+  }
+
+  /** Gives each of these sources lanes of its own from now on. */
+  void addCostlySources(List<Integer> sourceIds) {
+    sourceIds.forEach(costlySourceIds::set);
+  }
+
+  /**
+   * Assigns the rows of a fragment again, after its keyspace or its sources' lanes have changed.
+   */
   void reassignFragment(Fragment fragment) {
     fragment.call.unsavedFragmentCount--;
     enqueueRows(
@@ -345,12 +361,12 @@ final class WriteDispatcher {
       home.replaceIfOutdated();
     }
     lanes.values().removeIf(WriteLane::discardFinishedFragments);
-    overloadedShardIds.clear();
+    overloadedLanes.clear();
     lanes.forEach(
         (key, lane) -> {
           if (key.mode().kind() == ClientRequest.WriteKind.PUSH
               && lane.estimateDrainNanos() > timeoutNanos / BACKLOG_TIMEOUT_DIVISOR) {
-            overloadedShardIds.add(key.shardId());
+            overloadedLanes.add(key);
           }
         });
     if (!lanes.isEmpty()) {

@@ -161,6 +161,7 @@ final class WriteLane {
             key.mode().correctionEpoch(),
             key.mode().kind(),
             key.mode().writer(),
+            key.costlySourceId() == 0,
             rows.array()),
         ATTEMPT_TIMEOUT_NANOS,
         reply -> handleReply(messageNumber, ticket, reply));
@@ -190,6 +191,14 @@ final class WriteLane {
             fragment, written.supersededRows().get(firstRow, endRow).cardinality());
         firstRow = endRow;
       }
+      return;
+    }
+    if (reply instanceof ClientReply.CostlySources costly) {
+      dispatcher.addCostlySources(costly.sourceIds());
+      requeue(fragments);
+      List<WriteDispatcher.Fragment> unsent = List.copyOf(queue);
+      queue.clear();
+      unsent.forEach(dispatcher::reassignFragment);
       return;
     }
     ClientReply.Failure failure = (ClientReply.Failure) reply;

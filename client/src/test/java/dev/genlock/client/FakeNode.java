@@ -3,6 +3,7 @@ package dev.genlock.client;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -53,6 +54,7 @@ final class FakeNode {
   private long busyUntilNanos = Long.MIN_VALUE;
 
   long replyDelayMillis;
+  int costlySourceId;
   int readCount;
   int writeCount;
   int keyCount;
@@ -246,6 +248,11 @@ final class FakeNode {
       ClientRequest.Write write = (ClientRequest.Write) body;
       if (!cluster.shards.get(write.shardId()).primary().equals(id)) {
         return new ClientReply.Failure(ErrorCode.NOT_PRIMARY, "not the primary", cluster.epoch);
+      }
+      for (RowBlockReader rows = new RowBlockReader(write.rows()); rows.next(); ) {
+        if (write.sharesQueue() && rows.getTableId() == costlySourceId) {
+          return new ClientReply.CostlySources(List.of(costlySourceId));
+        }
       }
       savedWrites.add(write);
       return ClientReply.Written.NONE;

@@ -104,6 +104,24 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
+  void sendsTheRowsOfACostlySourceInMessagesOfTheirOwn() {
+    cluster.addSource(createSource("refunds", ORDERS.entities().get(0), null));
+    getNode("a").costlySourceId = cluster.sources.get("refunds").id();
+    SourceWriter orders = openWriter();
+    SourceWriter refunds = awaitResult(client.openWriterAsync("refunds", 1, null));
+
+    LongStream.range(0, 100)
+        .mapToObj(key -> (key % 2 == 0 ? orders : refunds).writeAsync(List.of(createRow(key, 0))))
+        .toList()
+        .forEach(this::awaitResult);
+
+    assertThat(listSavedKeys("a")).hasSize(100).doesNotHaveDuplicates();
+    assertThat(getNode("a").savedWrites)
+        .extracting(ClientRequest.Write::sharesQueue)
+        .containsExactlyInAnyOrder(true, true, false, false);
+  }
+
+  @Test
   void sendsLaterCallsWhileEarlierOnesAwaitTheirCommit() {
     SourceWriter writer = openWriter();
     awaitResult(writer.writeAsync(List.of(createRow(1, 0))));

@@ -51,7 +51,7 @@ public final class KafkaIngester implements AutoCloseable {
   private final WatermarkTracker watermarks;
   private final long intervalNanos;
   private final Counter savedRows;
-private final Counter supersededRows;
+  private final Counter supersededRows;
   private final Counter rejectedRecords;
   private final Counter gaps;
   private final TopicReader.Listener listener = new RecordListener();
@@ -87,7 +87,7 @@ private final Counter supersededRows;
                 MAX_INTERVAL_MICROS));
     Tags tags = Tags.of("source", settings.source().toString(), "topic", settings.topic());
     savedRows = meters.counter("genlock.ingest.rows", tags);
-supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
+    supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
     rejectedRecords = meters.counter("genlock.ingest.rejected.records", tags);
     gaps = meters.counter("genlock.ingest.gaps", tags);
     Gauge.builder("genlock.ingest.lag.offsets", () -> lagOffsetCount).tags(tags).register(meters);
@@ -191,7 +191,13 @@ supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
       pendingWrites.removeFirst().join();
     }
     pendingWrites.add(
-        session.writeBlockAsync(block.toByteArray()).thenAccept(result -> { savedRows.increment(rowCount); supersededRows.increment((double) result.supersededRowCount()); }));
+        session
+            .writeBlockAsync(block.toByteArray())
+            .thenAccept(
+                result -> {
+                  savedRows.increment(rowCount);
+                  supersededRows.increment((double) result.supersededRowCount());
+                }));
     block.clear();
   }
 

@@ -29,6 +29,12 @@ public record ClientReply(long requestId, Body body) {
     public static final Written NONE = new Written(new BitSet());
   }
 
+  /**
+   * Nothing was saved, because these sources have costly expressions. The client repeats their rows
+   * in a queue for each source, so that they delay no others.
+   */
+  public record CostlySources(List<Integer> sourceIds) implements Body {}
+
   /** A refusal or failure, with the node's epoch. */
   public record Failure(ErrorCode code, String message, long epoch) implements Body {}
 

@@ -57,6 +57,8 @@ public record ClientRequest(long requestId, Body body) {
    * @param epoch the newest epoch that the client has seen
    * @param correctionEpoch the epoch that began the correction, or 0 for an ordinary write
    * @param writer the fencing identity if {@code kind} is SESSION
+   * @param sharesQueue true if the client's writes to other sources wait behind this one, so that
+   *     the node may answer {@link ClientReply.CostlySources} instead
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Write(
@@ -65,6 +67,7 @@ public record ClientRequest(long requestId, Body body) {
       long correctionEpoch,
       WriteKind kind,
       @Nullable Writer writer,
+      boolean sharesQueue,
       byte[] rows)
       implements Body {
     public Write {

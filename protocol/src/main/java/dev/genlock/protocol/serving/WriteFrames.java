@@ -16,7 +16,7 @@ import java.util.BitSet;
  *
  * <pre>
  * request: u8 type, i64 requestId, i32 shardId, i64 epoch, i64 correctionEpoch, u8 kind,
- *          i32 writerNameLength, [writerName, i64 writerToken], rows
+ *          u8 sharesQueue, i32 writerNameLength, [writerName, i64 writerToken], rows
  * reply:   u8 type, i64 requestId, supersededRows
  * </pre>
  *
@@ -25,7 +25,7 @@ import java.util.BitSet;
  * ClientReply.Failure} in a frame of its own type.
  */
 final class WriteFrames {
-  private static final int REQUEST_FIELD_BYTES = 25;
+  private static final int REQUEST_FIELD_BYTES = 26;
   private static final int NO_WRITER = -1;
 
   private WriteFrames() {}
@@ -42,7 +42,8 @@ final class WriteFrames {
             .putInt(write.shardId())
             .putLong(write.epoch())
             .putLong(write.correctionEpoch())
-            .put((byte) write.kind().getWireNumber());
+            .put((byte) write.kind().getWireNumber())
+            .put((byte) (write.sharesQueue() ? 1 : 0));
     if (writer == null) {
       frame.putInt(NO_WRITER);
     } else {
@@ -57,12 +58,13 @@ final class WriteFrames {
     long epoch = frame.getLong();
     long correctionEpoch = frame.getLong();
     WriteKind kind = WriteKind.fromWireNumber(frame.get());
+    boolean sharesQueue = frame.get() != 0;
     int nameLength = frame.getInt();
     Writer writer =
         nameLength == NO_WRITER ? null : new Writer(decodeName(frame, nameLength), frame.getLong());
     byte[] rows = new byte[frame.remaining()];
     frame.get(rows);
-    return new Write(shardId, epoch, correctionEpoch, kind, writer, rows);
+    return new Write(shardId, epoch, correctionEpoch, kind, writer, sharesQueue, rows);
   }
 
   static byte[] encodeReply(long requestId, ClientReply.Written written) {

@@ -15,17 +15,17 @@ import org.junit.jupiter.api.Test;
 
 class ClientFramesTest {
   private static final int KIND_OFFSET = 29;
-  private static final int NAME_LENGTH_OFFSET = 30;
-  private static final int NAME_OFFSET = 34;
+  private static final int NAME_LENGTH_OFFSET = 31;
+  private static final int NAME_OFFSET = 35;
   private static final ClientRequest SESSION_WRITE =
       new ClientRequest(
-          1, new Write(2, 3, 4, WriteKind.SESSION, new Writer("j", 5), new byte[] {6, 7}));
+          1, new Write(2, 3, 4, WriteKind.SESSION, new Writer("j", 5), true, new byte[] {6, 7}));
 
   @Test
   void writeAndItsReplyHaveTheDocumentedLayout() {
     assertThat(HexFormat.of().formatHex(ClientFrames.encodeRequest(SESSION_WRITE)))
         .isEqualTo(
-            "05 0100000000000000 02000000 0300000000000000 0400000000000000 03 01000000 6a"
+            "05 0100000000000000 02000000 0300000000000000 0400000000000000 03 01 01000000 6a"
                     .replace(" ", "")
                 + "0500000000000000"
                 + "0607");
@@ -49,7 +49,8 @@ class ClientFramesTest {
         Arrays.fill(rows, (byte) 7);
         assertRoundTrip(
             new ClientRequest(
-                value, new Write((int) value, value ^ 1, value ^ 2, kind, writer, rows)));
+                value,
+                new Write((int) value, value ^ 1, value ^ 2, kind, writer, value % 2 == 0, rows)));
       }
       for (ClientReply.Body body :
           List.of(

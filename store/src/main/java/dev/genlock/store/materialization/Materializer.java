@@ -9,6 +9,7 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
+import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.congestion.EntryBudget;
@@ -18,7 +19,6 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.BatchLimits;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -132,9 +132,11 @@ public final class Materializer {
     }
   }
 
-  /** Queues a write, or throws. {@code onSaved} receives the indexes of its superseded rows. */
+  /** Queues a write, or throws. One of the two callbacks receives its outcome. */
   public void write(
-      ClientRequest.Write write, Consumer<BitSet> onSaved, Consumer<GenlockException> onFailure) {
+      ClientRequest.Write write,
+      Consumer<ClientReply.Body> onReply,
+      Consumer<GenlockException> onFailure) {
     ShardWriter writer = writers.get(write.shardId());
     if (writer == null) {
       throw new GenlockException(
@@ -154,12 +156,17 @@ public final class Materializer {
     Write.Callback callback =
         (supersededRows, failure) -> {
           if (failure == null) {
-            onSaved.accept(supersededRows);
+            onReply.accept(new ClientReply.Written(supersededRows));
           } else {
             onFailure.accept(failure);
           }
         };
-    if (!tryEnqueue(writer, Write.create(write, generations, loop.getNanoTime(), callback))) {
+    Write accepted = Write.create(write, generations, loop.getNanoTime(), callback);
+    List<Integer> costlySourceIds = accepted.listCostlySourceIds();
+    if (write.sharesQueue() && !costlySourceIds.isEmpty()) {
+      onReply.accept(new ClientReply.CostlySources(costlySourceIds));
+    } else if (!tryEnqueue(
+        writer, accepted, costlySourceIds.isEmpty() ? 0 : costlySourceIds.getFirst())) {
       throw new GenlockException(
           ErrorCode.OVERLOADED,
           "shard %d has %d bytes of waiting writes"
@@ -220,12 +227,12 @@ public final class Materializer {
           }
         };
     if (node.memory.allowsBackgroundWork()) {
-      tryEnqueue(writer, Write.createCopy(rows, generations, loop.getNanoTime(), callback));
+      Write copy = Write.createCopy(rows, generations, loop.getNanoTime(), callback);
+      tryEnqueue(writer, copy, copy.findCostlySourceId());
     }
   }
 
-  private boolean tryEnqueue(ShardWriter writer, Write write) {
-    int costlySourceId = write.findCostlySourceId();
+  private boolean tryEnqueue(ShardWriter writer, Write write, int costlySourceId) {
     long waitingBytes = 0;
     for (ShardWriter other : writers.values()) {
       waitingBytes += other.producer.waiting.getByteCount();

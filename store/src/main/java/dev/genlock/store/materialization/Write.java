@@ -4,7 +4,10 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -99,17 +102,24 @@ final class Write {
     return new RowBlockReader(rows, offset, rows.length - offset);
   }
 
-  /** Returns the first source with a costly plan among the remaining rows, or 0. */
-  int findCostlySourceId() {
+  /** Returns the sources with a costly plan among the remaining rows. */
+  List<Integer> listCostlySourceIds() {
+    Set<Integer> sourceIds = new TreeSet<>();
     int previousTableId = -1;
     for (RowBlockReader row = readRemainingRows(); row.next(); previousTableId = row.getTableId()) {
       TransformPlan plan =
           row.getTableId() == previousTableId ? null : plans.apply(row.getTableId());
       if (plan != null && plan.isCostly()) {
-        return plan.getSourceId();
+        sourceIds.add(plan.getSourceId());
       }
     }
-    return 0;
+    return List.copyOf(sourceIds);
+  }
+
+  /** Returns the first of {@link #listCostlySourceIds}, or 0. */
+  int findCostlySourceId() {
+    List<Integer> sourceIds = listCostlySourceIds();
+    return sourceIds.isEmpty() ? 0 : sourceIds.getFirst();
   }
 
   void complete(@Nullable GenlockException failure) {

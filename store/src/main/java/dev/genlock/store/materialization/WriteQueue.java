@@ -141,14 +141,11 @@ final class WriteQueue {
 
   /** Returns false if the first write is cheap enough for the protocol loop. */
   private boolean tryStartJob(Write first) {
-    if (first.findCostlySourceId() == 0) {
-      return false;
-    }
-    shard.node().merger.skipSavedRows(shard.state(), first);
     int sourceId = first.findCostlySourceId();
     if (sourceId == 0) {
       return false;
     }
+    shard.node().merger.skipSavedRows(shard.state(), first);
     int maxBytes = shard.node().limits.writeBytes();
     List<Slice> slices = planSlices(maxBytes);
     LongSupplier clock = shard.node().loop::getNanoTime;

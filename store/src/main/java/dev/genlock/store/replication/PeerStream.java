@@ -268,11 +268,11 @@ final class PeerStream {
           if (closed) {
             return;
           }
-          if (encodedEntries.isEmpty()) {
+          List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
+          if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
             startSnapshot();
             return;
           }
-          List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
           sendEntries(index, entries.getFirst().getPreviousTerm(), entries);
           if (sentIndex == lastIndex) {
             onReachedTail.run();

@@ -53,6 +53,7 @@ public final class ReplicaSet {
             context.memory.reclaim();
           }
         });
+    replicas.values().forEach(replica -> replica.getLog().shrinkOversizedEntries());
   }
 
   public @Nullable ShardReplica find(int shardId) {

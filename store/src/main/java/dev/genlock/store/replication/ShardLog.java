@@ -165,6 +165,22 @@ final class ShardLog {
     commit(entry.getCommitIndex());
   }
 
+  /**
+   * Replaces the recovered, uncommitted entries that fit in no frame. No other replica can hold
+   * them, so none has another entry under their term and index.
+   */
+  void shrinkOversizedEntries() {
+    if (uncommitted.stream().anyMatch(LogEntry::isOversized)) {
+      List<LogEntry> entries =
+          uncommitted.stream()
+              .map(entry -> entry.isOversized() ? entry.removeViewRows() : entry)
+              .toList();
+      uncommitted.clear();
+      storedIndex = commitIndex;
+      entries.forEach(this::append);
+    }
+  }
+
   /** Continues an empty log from a checkpoint or snapshot that is on disk. */
   void startAfter(CheckpointHeader header) {
     commitIndex = header.index();

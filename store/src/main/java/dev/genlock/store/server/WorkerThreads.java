@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads of a store node that compile and evaluate users' expressions. */
 final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseable {
-  /** Each busy source has a thread, up to this number. */
-  private static final int MAX_EVALUATOR_THREAD_COUNT = 64;
+  /** Each busy source has a thread, up to this number. One evaluation can take 30 MiB of heap. */
+  private static final int MAX_EVALUATOR_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 2, 64);
 
   private final EventLoop loop;
   private final Consumer<Throwable> onFailure;

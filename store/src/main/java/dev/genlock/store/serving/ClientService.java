@@ -194,8 +194,7 @@ public final class ClientService {
     switch (body) {
       case ClientRequest.Write write -> {
         metrics.writeRequests.increment();
-        materializer.write(
-            write, supersededRows -> reply.accept(new ClientReply.Written(supersededRows)), fail);
+        materializer.write(write, reply, fail);
       }
       case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
       case ClientRequest.Ping _ ->

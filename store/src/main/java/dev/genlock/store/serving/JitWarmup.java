@@ -48,7 +48,8 @@ public final class JitWarmup implements FrameHandler {
           new ClientRequest.Ping(),
           new ClientRequest.Subscribe(),
           new ClientRequest.ReleaseRoutes(List.of(new RouteKey("warmup", "warmup"))),
-          new ClientRequest.Write(0, 0, 0, ClientRequest.WriteKind.PUSH, null, new byte[1024]));
+          new ClientRequest.Write(
+              0, 0, 0, ClientRequest.WriteKind.PUSH, null, true, new byte[1024]));
 
   private final EventLoop loop;
   private final TableMemory memory;

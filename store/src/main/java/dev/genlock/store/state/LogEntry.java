@@ -3,10 +3,13 @@ package dev.genlock.store.state;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.protocol.transport.Connection;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,7 @@ public final class LogEntry {
   private static final int SOURCE_BYTES_OFFSET = 54;
   private static final int HEADER_BYTES = 58;
   private static final int COMMAND_BYTES = 17;
+  private static final int MAX_FRAME_OVERHEAD_BYTES = 64;
 
   private final byte[] bytes;
   private @Nullable LogEntry withoutSourceRows;
@@ -103,6 +107,36 @@ public final class LogEntry {
       withoutSourceRows = new LogEntry(copy);
     }
     return withoutSourceRows;
+  }
+
+  /** Returns whether the entry fits in no frame. Only format 1 has such entries. */
+  public boolean isOversized() {
+    return bytes.length > Connection.MAX_FRAME_BYTES - MAX_FRAME_OVERHEAD_BYTES;
+  }
+
+  /**
+   * Returns an entry that has the same effect once backfills have run again: it has no view rows,
+   * and drops the views whose rows this one writes.
+   */
+  public LogEntry removeViewRows() {
+    Set<TableCommand> commands = new LinkedHashSet<>();
+    for (int i = 0; i < getCommandCount(); i++) {
+      commands.add(getCommand(i));
+    }
+    for (RowBlockReader rows = readViewRows(); rows.next(); ) {
+      commands.add(new TableCommand(TableCommand.Kind.DROP_TABLE, rows.getTableId(), 0));
+    }
+    RowBlockWriter noRows = new RowBlockWriter();
+    RowBlockWriter sourceRows = new RowBlockWriter();
+    for (RowBlockReader rows = readSourceRows(); rows.next(); ) {
+      sourceRows.append(rows.getTableId(), rows);
+    }
+    return create(
+        getTerm(),
+        getIndex(),
+        getPreviousTerm(),
+        getCommitIndex(),
+        new Content(getTimeMicros(), List.copyOf(commands), noRows, noRows, sourceRows));
   }
 
   /** Returns the encoded entry, which must not be modified. */

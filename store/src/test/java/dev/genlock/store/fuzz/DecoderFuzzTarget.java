@@ -165,6 +165,7 @@ public final class DecoderFuzzTarget {
                 0,
                 ClientRequest.WriteKind.SESSION,
                 new ClientRequest.Writer("w", 1),
+                true,
                 new byte[9]))) {
       inputs.add(addSelector(0, ClientFrames.encodeRequest(new ClientRequest(1, body))));
     }

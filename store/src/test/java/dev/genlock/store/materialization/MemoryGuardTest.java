@@ -1,0 +1,66 @@
+package dev.genlock.store.materialization;
+
+import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MemoryGuardTest {
+  private static final long STORED_KEY = 1;
+  private static final long NEW_KEY = 2;
+
+  @AutoClose private final ShardFixture shard = new ShardFixture();
+
+  @BeforeEach
+  void storeRow() {
+    shard.push(new ShardFixture.Row(STORED_KEY, 1, 1.0));
+  }
+
+  @Test
+  void loadsStopBeforeStreams() {
+    assertThat(isAccepted(89, WriteKind.REPLACE, NEW_KEY, false)).isTrue();
+    assertThat(isAccepted(90, WriteKind.REPLACE, STORED_KEY, false)).isFalse();
+    assertThat(isAccepted(90, WriteKind.LOAD, NEW_KEY, false)).isFalse();
+    assertThat(isAccepted(90, WriteKind.LOAD, STORED_KEY, false)).isTrue();
+    assertThat(isAccepted(99, WriteKind.PUSH, NEW_KEY, false)).isTrue();
+    assertThat(isAccepted(100, WriteKind.PUSH, NEW_KEY, false)).isFalse();
+  }
+
+  @Test
+  void fullNodeAcceptsOverwritesAndDeletes() {
+    assertThat(isAccepted(200, WriteKind.SESSION, STORED_KEY, false)).isTrue();
+    assertThat(isAccepted(200, WriteKind.PUSH, STORED_KEY, true)).isTrue();
+    assertThat(isAccepted(104, WriteKind.PUSH, NEW_KEY, true)).isTrue();
+    assertThat(isAccepted(105, WriteKind.PUSH, NEW_KEY, true)).isFalse();
+  }
+
+  private boolean isAccepted(long usedPercent, WriteKind kind, long key, boolean isDelete) {
+    RowBlockWriter block = new RowBlockWriter();
+    new SourceRowEncoder(ShardFixture.SOURCE)
+        .appendTo(
+            block,
+            SOURCE_ID,
+            Map.of("id", key, "event_time", Instant.EPOCH, "x", 2.0, "_delete", isDelete),
+            0);
+    try {
+      new MemoryGuard("test", () -> usedPercent, 100)
+          .checkWrite(
+              shard.state,
+              new ClientRequest.Write(1, 1, 0, kind, null, false, block.toByteArray()));
+      return true;
+    } catch (GenlockException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);
+      return false;
+    }
+  }
+}
