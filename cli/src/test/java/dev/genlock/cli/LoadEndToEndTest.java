@@ -33,8 +33,16 @@ class LoadEndToEndTest {
       assertThat(merge.at("/ignored_columns/0").asString()).isEqualTo("note");
       assertThat(readVector(cluster, 19_999).at("/values/0").asDouble()).isEqualTo(19_999);
 
+      Path snapshot = writeRows(5000, "");
+      cluster
+          .runCommand("load", "prep_stats@1", snapshot, "--mode=replace")
+          .assertFailure(
+              ExitCodes.REFUSED, "delete 15000 of the 20000 fresh rows", "--max-delete-fraction");
+      assertThat(readVector(cluster, 19_999).at("/values/0").asDouble()).isEqualTo(19_999);
+
       JsonNode replace =
-          cluster.runForJson("load", "prep_stats@1", writeRows(5000, ""), "--mode", "replace");
+          cluster.runForJson(
+              "load", "prep_stats@1", snapshot, "--mode=replace", "--max-delete-fraction=0.75");
       assertThat(replace.path("deleted_row_count").asInt()).isEqualTo(15_000);
       assertThat(readVector(cluster, 4999).at("/values/0").asDouble()).isEqualTo(4999);
       assertThat(readVector(cluster, 5000).at("/statuses/0").asString()).isEqualTo("NOT_FOUND");

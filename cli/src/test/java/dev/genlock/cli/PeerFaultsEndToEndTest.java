@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -24,7 +25,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -175,7 +175,7 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
     }
 
     @Override
-    public CompletableFuture<Void> writeBlock(byte[] rowBlock) {
+    public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
       if (hasWritten.getAndSet(true)) {
         return CompletableFuture.failedFuture(
             new GenlockException(ErrorCode.UNAVAILABLE, "the test fails this block"));
@@ -199,8 +199,8 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
     }
 
     @Override
-    public void scanRows(Consumer<byte[]> consumer) {
-      target.scanRows(consumer);
+    public StagedVersion beginReplace(AdminRequest.BeginReplace request) {
+      return target.beginReplace(request);
     }
 
     @Override

@@ -5,19 +5,14 @@ import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.RowProgressBar;
 import dev.genlock.client.GenlockClient;
-import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.StatusReply;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,7 +36,7 @@ public final class BackupCommand implements Callable<Integer> {
   private Path outputDirectory;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     BackupIndex index;
     try (GenlockClient client = gatewayOptions.connectToStores();
         RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
@@ -55,30 +50,15 @@ public final class BackupCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private BackupIndex writeBackup(GenlockClient client, RowProgressBar bar) throws IOException {
+  private BackupIndex writeBackup(GenlockClient client, RowProgressBar bar)
+      throws IOException, InterruptedException {
     CatalogReply catalog = client.callAdmin(new AdminRequest.ExportCatalog());
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     StatusReply status = client.callAdmin(new AdminRequest.GetStatus(null, List.of(), List.of()));
     bar.startPhase(
         "Copying", status.sources().stream().mapToLong(StatusReply.Source::rowCount).sum());
-    List<BackupIndex.Source> sources = new ArrayList<>();
-    for (CatalogReply.SourceTable table : catalog.sources()) {
-      AtomicLong rowCount = new AtomicLong();
-      directory.writeRows(
-          table,
-          writeBlock ->
-              client.scan(
-                  table.keyspaceId(),
-                  table.tableId(),
-                  block -> {
-                    writeBlock.accept(block);
-                    int blockRowCount = BackupDirectory.countRows(block);
-                    rowCount.addAndGet(blockRowCount);
-                    bar.addRows(blockRowCount);
-                  }));
-      checkUnretired(client, GenerationName.parse(table.name()));
-      sources.add(new BackupIndex.Source(table, rowCount.get()));
-    }
+    List<BackupIndex.Source> sources =
+        new RowCopier(client, directory, bar).copySources(catalog.sources());
     BackupIndex index =
         new BackupIndex(
             BackupIndex.FORMAT_VERSION,
@@ -89,14 +69,5 @@ public final class BackupCommand implements Callable<Integer> {
             sources);
     directory.writeCatalog(catalog.catalog(), index);
     return index;
-  }
-
-  /** The scan of a dropped table ends early without an error. */
-  private static void checkUnretired(GenlockClient client, GenerationName source) {
-    if (client.callAdmin(new AdminRequest.GetSource(source.name(), source.number())).retired()) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "source " + source + " was retired during the backup; start a new backup");
-    }
   }
 }

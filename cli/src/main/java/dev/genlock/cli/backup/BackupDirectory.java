@@ -81,7 +81,7 @@ final class BackupDirectory {
     return backup;
   }
 
-  /** Saves the row blocks that {@code scan} passes to its argument. */
+  /** Saves the row blocks that {@code scan} passes to its argument, instead of any earlier ones. */
   void writeRows(CatalogReply.SourceTable table, Consumer<Consumer<byte[]>> scan)
       throws IOException {
     String fileName = getRowFileName(table);
@@ -89,10 +89,7 @@ final class BackupDirectory {
     try (DataOutputStream output =
         new DataOutputStream(
             new BufferedOutputStream(
-                new DigestOutputStream(
-                    Files.newOutputStream(
-                        directory.resolve(fileName), StandardOpenOption.CREATE_NEW),
-                    digest),
+                new DigestOutputStream(Files.newOutputStream(directory.resolve(fileName)), digest),
                 BUFFER_BYTES))) {
       scan.accept(
           block -> {

@@ -1,8 +1,12 @@
 package dev.genlock.cli.backup;
 
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code backup.json}.
@@ -18,8 +22,26 @@ record BackupIndex(
     List<Source> sources) {
   static final int FORMAT_VERSION = 1;
 
-  /** One source generation. The count includes tombstones, and rows that were scanned twice. */
-  record Source(CatalogReply.SourceTable table, long rowCount) {}
+  /**
+   * One source generation.
+   *
+   * @param rowCount includes tombstones, and rows that were scanned twice
+   * @param dataVersion null if the rows are of the version that the catalog serves
+   */
+  record Source(
+      CatalogReply.SourceTable table,
+      long rowCount,
+      AdminRequest.@Nullable CopiedVersion dataVersion) {}
+
+  Map<Integer, AdminRequest.CopiedVersion> getCopiedVersions() {
+    Map<Integer, AdminRequest.CopiedVersion> versions = new HashMap<>();
+    for (Source source : sources) {
+      if (source.dataVersion() != null) {
+        versions.put(source.table().tableId(), source.dataVersion());
+      }
+    }
+    return versions;
+  }
 
   long countRows() {
     return sources.stream().mapToLong(Source::rowCount).sum();

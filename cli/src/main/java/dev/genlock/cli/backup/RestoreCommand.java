@@ -70,7 +70,8 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       try (GenlockClient client = gatewayOptions.connectToStores()) {
         client.callAdmin(
-            new AdminRequest.BeginRestore(index.id(), catalog, skippedGenerationCount));
+            new AdminRequest.BeginRestore(
+                index.id(), catalog, skippedGenerationCount, index.getCopiedVersions()));
         bar.startPhase("Writing", index.countRows());
         for (BackupIndex.Source source : index.sources()) {
           directory.readRows(
@@ -93,7 +94,7 @@ public final class RestoreCommand implements Callable<Integer> {
     int rowCount = BackupDirectory.countRows(block);
     CompletableFuture<Void> saved =
         client
-            .writeBlockAsync(keyspaceId, block, ClientRequest.WriteKind.LOAD, null)
+            .writeBlockAsync(keyspaceId, block, ClientRequest.WriteKind.RESTORE, null)
             .thenRun(() -> bar.addRows(rowCount));
     unsavedBlocks.add(new UnsavedBlock(saved, block.length));
     unsavedBytes += block.length;

@@ -47,8 +47,15 @@ public final class LoadCommand implements Callable<Integer> {
       names = "--mode",
       paramLabel = "merge|replace",
       description =
-          "merge (the default) keeps stored rows that the files lack. replace deletes them, unless they are newer than the snapshot.")
+          "merge (the default) keeps stored rows that the files lack. replace switches to the files and the rows dated after them, all or nothing; see source rollback.")
   private LoadMode mode = LoadMode.MERGE;
+
+  @Option(
+      names = "--max-delete-fraction",
+      paramLabel = "F",
+      description =
+          "Refuse a replace that would delete more than F of the fresh rows. Default: 0.5.")
+  private @Nullable Double maxDeleteFraction;
 
   @Option(
       names = "--expect-rows",
@@ -77,12 +84,17 @@ public final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     GenerationName generation = GenerationName.parse(source);
+    if (maxDeleteFraction != null && mode != LoadMode.REPLACE) {
+      throw GenlockException.invalidArgument(
+          "--max-delete-fraction applies only to --mode replace");
+    }
     LoadRequest request =
         new LoadRequest(
             patterns,
             mode,
             expectedRowCount,
             parseAsOf(),
+            maxDeleteFraction,
             createdTimeColumn,
             fileOptions.toFileOptions());
     LoadResult result;
@@ -95,6 +107,10 @@ public final class LoadCommand implements Callable<Integer> {
               output.isInteractive() ? bar : LoadProgress.NONE);
     }
     result.warnings().forEach(warning -> output.printMessage("warning: " + warning));
+    SupersededRows.printWarning(
+        output,
+        result.supersededRowCount(),
+        mode == LoadMode.MERGE ? " To serve a snapshot as it is, use --mode replace." : "");
     output.printResult(result, () -> formatResult(generation, result));
     return ExitCodes.SUCCESS;
   }
@@ -117,8 +133,10 @@ public final class LoadCommand implements Callable<Integer> {
                     generation));
     if (mode == LoadMode.REPLACE) {
       text.append(
-          "Deleted %s that the files lack.%n"
-              .formatted(Output.formatCount(result.deletedRowCount(), "stored row")));
+          "Data version %d is served. Deleted %s that the files lack.%n"
+              .formatted(
+                  result.dataVersion(),
+                  Output.formatCount(result.deletedRowCount(), "stored row")));
     }
     if (!result.ignoredColumns().isEmpty()) {
       text.append("Ignored the columns that the source does not declare: ");

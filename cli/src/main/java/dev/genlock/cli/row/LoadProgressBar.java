@@ -13,7 +13,7 @@ final class LoadProgressBar implements LoadProgress, AutoCloseable {
         switch (phase) {
           case VALIDATE -> "Validating";
           case WRITE -> "Writing";
-          case DELETE -> "Comparing";
+          case SWITCH -> "Switching";
         },
         rowCount);
   }

@@ -38,14 +38,18 @@ final class StatusReport {
 
   private void appendSources(List<StatusReply.Source> sources) {
     TextTable table =
-        new TextTable("SOURCE", "STATE", "ROWS", "SIZE", "LAG", "NEWEST EVENT", "WRITERS");
+        new TextTable(
+            "SOURCE", "STATE", "ROWS", "SIZE", "DATA VERSION", "LAG", "NEWEST EVENT", "WRITERS");
     for (StatusReply.Source source : sources) {
       String name = source.name() + "@" + source.generation();
+      StatusReply.StagedDataVersion staged = source.stagedDataVersion();
       table.addRow(
           name,
           getSourceState(source),
           source.rowCount(),
           ByteSizes.format(source.byteCount()),
+          source.dataVersion()
+              + (staged == null ? "" : " (%d is %s)".formatted(staged.version(), staged.state())),
           Math.round(source.lagSeconds()) + " s",
           source.newestEventTime(),
           source.writers().stream()

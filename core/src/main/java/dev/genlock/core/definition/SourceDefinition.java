@@ -1,5 +1,6 @@
 package dev.genlock.core.definition;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.error.GenlockException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ public record SourceDefinition(
     List<ColumnDefinition> columns,
     InitialLoad initialLoad,
     @Nullable Duration maxLag,
-    @Nullable Duration retention,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration retention,
     @Nullable String description,
     @Nullable String owner) {
   public static final int MAX_ENTITY_COUNT = 8;

@@ -63,10 +63,6 @@ final class BlockEncoder implements RowConsumer {
     appendRow(key, fields.encodeRow(values, eventTimeMicros, createdTimeMicros, writer));
   }
 
-  void addTombstone(byte[] key, long eventTimeMicros, long createdTimeMicros) {
-    appendRow(key, writer.writeTombstone(eventTimeMicros, createdTimeMicros));
-  }
-
   @Override
   public void finishPart() {
     flush();

@@ -1,26 +1,31 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowBlockWriter;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Writes row blocks with a bounded number of bytes in flight, and counts the saved rows. */
 final class BlockUploader {
   private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
 
-  private final LoadTarget target;
+  private final Function<byte[], CompletableFuture<WriteResult>> writeBlock;
   private final LoadProgress progress;
   private final Semaphore freeBytes = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
   private final AtomicLong savedRowCount = new AtomicLong();
+  private final AtomicLong supersededRowCount = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-  BlockUploader(LoadTarget target, LoadProgress progress) {
-    this.target = target;
+  BlockUploader(
+      Function<byte[], CompletableFuture<WriteResult>> writeBlock, LoadProgress progress) {
+    this.writeBlock = writeBlock;
     this.progress = progress;
   }
 
@@ -32,12 +37,13 @@ final class BlockUploader {
     freeBytes.acquireUninterruptibly(size);
     try {
       checkFailure();
-      target
-          .writeBlock(block.toByteArray())
+      writeBlock
+          .apply(block.toByteArray())
           .whenComplete(
-              (_, error) -> {
+              (result, error) -> {
                 if (error == null) {
                   savedRowCount.addAndGet(rowCount);
+                  supersededRowCount.addAndGet(result.supersededRowCount());
                   progress.onRowsProcessed(rowCount);
                 } else {
                   failure.compareAndSet(null, error);
@@ -50,12 +56,12 @@ final class BlockUploader {
     }
   }
 
-  /** Waits until every block is saved, and returns their row count. */
-  long awaitSavedRows() {
+  /** Waits until every block is saved, and returns their row counts. */
+  WriteResult awaitSavedRows() {
     freeBytes.acquireUninterruptibly(MAX_BYTES_IN_FLIGHT);
     freeBytes.release(MAX_BYTES_IN_FLIGHT);
     checkFailure();
-    return savedRowCount.get();
+    return new WriteResult(savedRowCount.get(), supersededRowCount.get());
   }
 
   private void checkFailure() {

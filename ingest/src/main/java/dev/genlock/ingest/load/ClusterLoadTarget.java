@@ -1,25 +1,32 @@
 package dev.genlock.ingest.load;
 
 import dev.genlock.client.GenlockClient;
+import dev.genlock.client.ReplaceLoad;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A source generation in a cluster, reached through a client that the caller owns. */
 public final class ClusterLoadTarget implements LoadTarget {
   private final GenlockClient client;
+  private final SourceWriter writer;
   private final SourceGeneration source;
+  private final AdminOptions options =
+      AdminOptions.DEFAULT.withCaller(System.getProperty("user.name"));
 
   /** Resolves the generation, and refuses a {@code revision} other than the one it declares. */
   public ClusterLoadTarget(GenlockClient client, GenerationName name, @Nullable String revision) {
     this.client = client;
-    source = client.openWriter(name.name(), name.number(), revision).getSource();
+    writer = client.openWriter(name.name(), name.number(), revision);
+    source = writer.getSource();
   }
 
   @Override
@@ -40,18 +47,33 @@ public final class ClusterLoadTarget implements LoadTarget {
   }
 
   @Override
-  public CompletableFuture<Void> writeBlock(byte[] rowBlock) {
-    return client.writeBlockAsync(source.keyspaceId(), rowBlock, WriteKind.LOAD, null);
+  public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
+    return client.writeBlockAndCountAsync(source.keyspaceId(), rowBlock, WriteKind.LOAD, null);
   }
 
   @Override
-  public void scanRows(Consumer<byte[]> consumer) {
-    client.scan(source.keyspaceId(), source.id(), consumer);
+  public StagedVersion beginReplace(AdminRequest.BeginReplace request) {
+    ReplaceLoad load = client.getDataVersionClient().beginReplace(writer, request, options);
+    return new StagedVersion() {
+      @Override
+      public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
+        return load.writeBlockAsync(rowBlock);
+      }
+
+      @Override
+      public DataChangeReply seal() {
+        return load.seal();
+      }
+
+      @Override
+      public void close() {
+        load.close();
+      }
+    };
   }
 
   @Override
   public SealLoadReply sealLoad(AdminRequest.SealLoad request) {
-    return client.callAdmin(
-        request, AdminOptions.DEFAULT.withCaller(System.getProperty("user.name")));
+    return client.callAdmin(request, options);
   }
 }

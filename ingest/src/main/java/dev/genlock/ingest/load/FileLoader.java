@@ -2,45 +2,44 @@ package dev.genlock.ingest.load;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
-import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.LoadProgress.Phase;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
-import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one load: validates every row, writes them, deletes what a replace supersedes, and seals.
- *
- * <p>Writes commute, so a load that fails later can simply be run again.
+ * Runs one load: validates every row, writes them, and seals. A replace writes a data version of
+ * its own, and writes commute, so a load that fails can simply be run again.
  */
 public final class FileLoader {
-  private final DuckDatabase database;
+
   private final LoadTarget target;
   private final LoadRequest request;
   private final LoadProgress progress;
   private final SourceGeneration source;
-  private final SourceFields fields;
+
   private final long loadTimeMicros;
   private final LoadInput input;
   private final List<String> warnings = new ArrayList<>();
 
   private FileLoader(
       DuckDatabase database, LoadTarget target, LoadRequest request, LoadProgress progress) {
-    this.database = database;
+
     this.target = target;
     this.request = request;
     this.progress = progress;
     source = target.getSource();
-    fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     loadTimeMicros = target.getClusterTimeMicros();
     input = new LoadInput(database, source, request, loadTimeMicros);
     warnings.addAll(input.getWarnings());
@@ -55,52 +54,79 @@ public final class FileLoader {
       LoadTarget target, LoadRequest request, LoadProgress progress) {
     try (DuckDatabase database = new DuckDatabase()) {
       return new FileLoader(database, target, request, progress).runLoad();
-    } catch (SQLException e) {
-      throw DuckDatabase.createInternalError(e);
     }
   }
 
-  private LoadResult runLoad() throws SQLException {
+  private LoadResult runLoad() {
     if (request.asOf() != null) {
       BlockEncoder.checkNotFuture("--as-of", Timestamps.toMicros(request.asOf()), loadTimeMicros);
     }
     RowStatistics validated = validateRows();
+    return request.mode() == LoadMode.REPLACE ? replaceRows(validated) : mergeRows(validated);
+  }
+
+  private LoadResult mergeRows(RowStatistics validated) {
     target.checkCapacity(validated.estimateKeyCount(), validated.estimateByteCount());
-
-    long savedRowCount;
-    long deletedRowCount = 0;
-    try {
-      if (request.mode() == LoadMode.REPLACE) {
-        AbsentKeyFinder finder = new AbsentKeyFinder(database);
-        savedRowCount = writeRows(validated, finder::addFileRows);
-        deletedRowCount = deleteAbsentRows(finder, validated.getNewestEventTimeMicros());
-      } else {
-        savedRowCount = writeRows(validated, _ -> {});
-      }
-    } catch (GenlockException e) {
-      throw e.withContext("the load is incomplete and not sealed; run it again");
-    }
-
+    WriteResult written =
+        writeRows(
+            validated, target::writeBlock, "the load is incomplete and not sealed; run it again");
     SealLoadReply seal =
         target.sealLoad(
             new AdminRequest.SealLoad(
                 source.definition().name(),
                 source.number(),
-                savedRowCount,
+                written.rowCount(),
                 validated.getRowCount(),
                 request.asOf(),
-                savedRowCount == 0
-                    ? null
-                    : Timestamps.toInstant(validated.getNewestEventTimeMicros()),
-                request.mode() == LoadMode.REPLACE));
+                findNewestEventTime(validated),
+                false));
     warnings.addAll(seal.warnings());
+    return createResult(written, 0, null, seal.epoch());
+  }
+
+  private LoadResult replaceRows(RowStatistics validated) {
+    AdminRequest.BeginReplace begin =
+        new AdminRequest.BeginReplace(
+            source.definition().name(),
+            source.number(),
+            request.asOf(),
+            findNewestEventTime(validated),
+            validated.estimateKeyCount(),
+            validated.estimateByteCount(),
+            request.maxDeleteFraction(),
+            input.listFileNames());
+    try (LoadTarget.StagedVersion version = target.beginReplace(begin)) {
+      WriteResult written =
+          writeRows(
+              validated, version::writeBlock, "the load is not sealed, and none of it is served");
+      progress.onPhaseStarted(Phase.SWITCH, -1);
+      DataChangeReply change = version.seal();
+      DataChangeReply.Generation loaded = change.generations().getFirst();
+      if (loaded.keptRowCount() > 0) {
+        warnings.add(
+            "kept %d stored rows, because they are newer than the snapshot (%s); a later --as-of replaces them too"
+                .formatted(loaded.keptRowCount(), loaded.asOf()));
+      }
+      warnings.addAll(change.warnings());
+      return createResult(written, loaded.deletedRowCount(), loaded.version(), change.epoch());
+    }
+  }
+
+  private LoadResult createResult(
+      WriteResult written, long deletedRowCount, @Nullable Integer dataVersion, long epoch) {
     return new LoadResult(
-        input.getFileCount(),
-        savedRowCount,
+        input.listFileNames().size(),
+        written.rowCount(),
+        written.supersededRowCount(),
         deletedRowCount,
+        dataVersion,
         input.getIgnoredColumns(),
-        seal.epoch(),
+        epoch,
         List.copyOf(warnings));
+  }
+
+  private static @Nullable Instant findNewestEventTime(RowStatistics rows) {
+    return rows.getRowCount() == 0 ? null : Timestamps.toInstant(rows.getNewestEventTimeMicros());
   }
 
   private RowStatistics validateRows() {
@@ -119,51 +145,30 @@ public final class FileLoader {
       throw invalidArgument("a replace without rows needs --as-of, the time of the snapshot");
     }
     if (asOf != null && statistics.getNewestEventTimeMicros() > Timestamps.toMicros(asOf)) {
-      warnings.add(
+      String message =
           "the files hold rows up to %s, later than --as-of %s"
-              .formatted(Timestamps.format(statistics.getNewestEventTimeMicros()), asOf));
+              .formatted(Timestamps.format(statistics.getNewestEventTimeMicros()), asOf);
+      if (request.mode() == LoadMode.REPLACE) {
+        throw invalidArgument(message + "; a snapshot holds no row that is dated after it");
+      }
+      warnings.add(message);
     }
     return statistics;
   }
 
-  private long writeRows(RowStatistics validated, Consumer<RowBlockWriter> observer) {
+  /** {@code failureContext} tells the user what a failed write leaves behind. */
+  private WriteResult writeRows(
+      RowStatistics validated,
+      Function<byte[], CompletableFuture<WriteResult>> writeBlock,
+      String failureContext) {
     progress.onPhaseStarted(Phase.WRITE, validated.getRowCount() - input.getTiedRowCount());
-    BlockUploader uploader = new BlockUploader(target, progress);
-    input.readBlocks(observer.andThen(uploader::uploadBlock));
-    return uploader.awaitSavedRows() + input.getTiedRowCount();
-  }
-
-  /**
-   * Deletes the rows that the files lack, unless they are newer than the snapshot. Without a stated
-   * snapshot time, a tombstone takes its row's own event time, so that loading the row again undoes
-   * a mistaken replace.
-   */
-  private long deleteAbsentRows(AbsentKeyFinder finder, long newestEventTimeMicros)
-      throws SQLException {
-    progress.onPhaseStarted(Phase.DELETE, -1);
-    target.scanRows(block -> progress.onRowsProcessed(finder.addStoredRows(block)));
-    Instant asOf = request.asOf();
-    long snapshotMicros = asOf == null ? newestEventTimeMicros : Timestamps.toMicros(asOf);
-    BlockUploader uploader = new BlockUploader(target, LoadProgress.NONE);
-    BlockEncoder encoder = new BlockEncoder(source, fields, loadTimeMicros, uploader::uploadBlock);
-    AtomicLong keptRowCount = new AtomicLong();
-    finder.visitAbsentKeys(
-        (key, eventTimeMicros, createdTimeMicros) -> {
-          if (eventTimeMicros > snapshotMicros) {
-            keptRowCount.incrementAndGet();
-          } else {
-            encoder.addTombstone(
-                key,
-                asOf == null ? eventTimeMicros : snapshotMicros,
-                Math.max(loadTimeMicros, createdTimeMicros + 1));
-          }
-        });
-    encoder.flush();
-    if (keptRowCount.get() > 0) {
-      warnings.add(
-          "kept %d stored rows that the files lack, because they are newer than the snapshot (%s)"
-              .formatted(keptRowCount.get(), Timestamps.format(snapshotMicros)));
+    BlockUploader uploader = new BlockUploader(writeBlock, progress);
+    try {
+      input.readBlocks(uploader::uploadBlock);
+      WriteResult saved = uploader.awaitSavedRows();
+      return saved.includeDroppedRows(saved.rowCount() + input.getTiedRowCount());
+    } catch (GenlockException e) {
+      throw e.withContext(failureContext);
     }
-    return uploader.awaitSavedRows();
   }
 }

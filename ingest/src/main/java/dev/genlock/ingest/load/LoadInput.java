@@ -74,8 +74,8 @@ final class LoadInput {
     return tiedRows.getRowCount();
   }
 
-  int getFileCount() {
-    return files.paths().size();
+  List<String> listFileNames() {
+    return files.paths().stream().map(Object::toString).toList();
   }
 
   List<String> getIgnoredColumns() {

@@ -1,10 +1,10 @@
 package dev.genlock.ingest.load;
 
-/** What a load does to the stored rows whose keys its files lack. */
+/** What a load does to the stored rows. */
 public enum LoadMode {
-  /** They stay. */
+  /** Each key keeps its newest row, whether stored or loaded. */
   MERGE,
 
-  /** The files are a full snapshot, so those that are not newer than it are deleted. */
+  /** The files are a full snapshot, which replaces all rows that are not dated after it. */
   REPLACE
 }

@@ -8,7 +8,7 @@ public interface LoadProgress {
   enum Phase {
     VALIDATE,
     WRITE,
-    DELETE
+    SWITCH
   }
 
   /** Starts a phase of {@code rowCount} rows, which is -1 if unknown. */

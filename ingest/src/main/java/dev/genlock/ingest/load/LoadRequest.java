@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param patterns files, directories and globs
  * @param expectedRowCount the row count that the files must have, or null to trust them
  * @param asOf the time of the snapshot, or null for the newest event time in the files
+ * @param maxDeleteFraction the highest share of the fresh rows that a replace deletes; null for 0.5
  * @param createdTimeColumn the column that orders rows with equal event times, or null for {@code
  *     _created_time} where a file has it
  */
@@ -19,11 +20,12 @@ public record LoadRequest(
     LoadMode mode,
     @Nullable Long expectedRowCount,
     @Nullable Instant asOf,
+    @Nullable Double maxDeleteFraction,
     @Nullable String createdTimeColumn,
     FileOptions fileOptions) {
   /** Returns a merge with no other options. */
   public static LoadRequest forPatterns(String... patterns) {
     return new LoadRequest(
-        List.of(patterns), LoadMode.MERGE, null, null, null, FileOptions.DEFAULT);
+        List.of(patterns), LoadMode.MERGE, null, null, null, null, FileOptions.DEFAULT);
   }
 }

@@ -1,10 +1,11 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** The source generation that a load writes to. Thread-safe. */
 public interface LoadTarget {
@@ -16,10 +17,20 @@ public interface LoadTarget {
   void checkCapacity(long keyCount, long byteCount);
 
   /** Completes when every row of the block is saved. */
-  CompletableFuture<Void> writeBlock(byte[] rowBlock);
-
-  /** Gives every stored row to {@code consumer} at least once, one row block at a time. */
-  void scanRows(Consumer<byte[]> consumer);
+  CompletableFuture<WriteResult> writeBlock(byte[] rowBlock);
 
   SealLoadReply sealLoad(AdminRequest.SealLoad request);
+
+  StagedVersion beginReplace(AdminRequest.BeginReplace request);
+
+  /** The data version of a replace load. Closing it unsealed abandons it. */
+  interface StagedVersion extends AutoCloseable {
+    CompletableFuture<WriteResult> writeBlock(byte[] rowBlock);
+
+    /** Returns once every shard serves the version. */
+    DataChangeReply seal();
+
+    @Override
+    void close();
+  }
 }

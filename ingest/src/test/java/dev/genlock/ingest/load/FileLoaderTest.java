@@ -27,31 +27,47 @@ class FileLoaderTest extends LoadFixture {
   }
 
   @Test
-  void replaceDeletesOnlyOlderRowsThatTheFilesLack() {
-    loadFiles(
-        target, writeRows("1,2020-01-01,1", "2,2020-01-05,2", "3,2020-01-09,3", "4,2020-01-04,4"));
+  void supersededCountIncludesTiesAndRowsThatLoseToStoredOnes() {
+    loadFiles(target, writeRows("1,2020-01-03,3"));
+
+    LoadResult result =
+        loadFiles(target, writeRows("1,2020-01-01,9", "2,2020-01-01,8", "2,2020-01-01,7"));
+
+    assertThat(result.rowCount()).isEqualTo(3);
+    assertThat(result.supersededRowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void replaceWritesADataVersionAndReportsWhatTheShardsCounted() {
     LoadResult result = replaceRows(null, "4,2020-01-02,9", "5,2020-01-05,5");
-    assertThat(listValues()).containsExactly("3=3", "4=4", "5=5");
+
+    assertThat(target.stagedCalls).containsExactly("write", "seal", "close");
+    assertThat(target.seals).isEmpty();
+    AdminRequest.BeginReplace begin = target.replaces.getFirst();
+    assertThat(begin.newestEventTime()).isEqualTo("2020-01-05T00:00:00Z");
+    assertThat(begin.maxDeleteFraction()).isEqualTo(0.25);
+    assertThat(begin.files()).singleElement().asString().endsWith("rows.csv");
+    assertThat(result.dataVersion()).isEqualTo(4);
     assertThat(result.deletedRowCount()).isEqualTo(2);
     assertThat(result.warnings()).singleElement().asString().contains("kept 1 stored rows");
-    assertThat(target.seals.getLast().full()).isTrue();
   }
 
   @Test
-  void reloadingUndoesAReplaceWithoutAsOf() {
-    loadFiles(target, writeRows("1,2020-01-01,1"));
-    replaceRows(null, "2,2020-01-05,2");
-    assertThat(listValues()).containsExactly("2=2");
-    replaceRows(null, "1,2020-01-01,1", "2,2020-01-05,2");
-    assertThat(listValues()).containsExactly("1=1", "2=2");
+  void replaceThatFailsMidwayIsAbandoned() {
+    target.remainingWriteCount = 0;
+
+    assertThatThrownBy(() -> replaceRows(null, "1,2020-01-01,1"))
+        .hasMessageContaining("none of it is served");
+
+    assertThat(target.stagedCalls).containsExactly("write", "close");
   }
 
   @Test
-  void replaceWithAsOfAlsoSupersedesLateRowsBeforeThatTime() {
-    loadFiles(target, writeRows("1,2020-01-03,1", "2,2020-01-03,2"));
-    replaceRows(Instant.parse("2020-01-05T00:00:00Z"), "3,2020-01-01,3");
-    loadFiles(target, writeRows("1,2020-01-04,7", "2,2020-01-06,8"));
-    assertThat(listValues()).containsExactly("2=8", "3=3");
+  void replaceRefusesRowsDatedAfterItsAsOf() {
+    assertThatThrownBy(() -> replaceRows(Instant.parse("2020-01-05T00:00:00Z"), "1,2020-01-06,1"))
+        .hasMessageContaining("rows up to 2020-01-06")
+        .hasMessageContaining("--as-of 2020-01-05");
+    assertThat(target.replaces).isEmpty();
   }
 
   @Test
@@ -121,7 +137,8 @@ class FileLoaderTest extends LoadFixture {
             """);
     loadFiles(
         target,
-        new LoadRequest(List.of(file), LoadMode.MERGE, null, null, "created", FileOptions.DEFAULT));
+        new LoadRequest(
+            List.of(file), LoadMode.MERGE, null, null, null, "created", FileOptions.DEFAULT));
     assertThat(listValues()).containsExactly("1=1");
   }
 
@@ -133,14 +150,26 @@ class FileLoaderTest extends LoadFixture {
     return loadFiles(
         target,
         new LoadRequest(
-            List.of(writeRows(lines)), LoadMode.REPLACE, null, asOf, null, FileOptions.DEFAULT));
+            List.of(writeRows(lines)),
+            LoadMode.REPLACE,
+            null,
+            asOf,
+            0.25,
+            null,
+            FileOptions.DEFAULT));
   }
 
   private LoadResult loadExpecting(long rowCount, String... lines) {
     return loadFiles(
         target,
         new LoadRequest(
-            List.of(writeRows(lines)), LoadMode.MERGE, rowCount, null, null, FileOptions.DEFAULT));
+            List.of(writeRows(lines)),
+            LoadMode.MERGE,
+            rowCount,
+            null,
+            null,
+            null,
+            FileOptions.DEFAULT));
   }
 
   private List<String> listValues() {

@@ -48,7 +48,7 @@ abstract class LoadFixture {
 
   static LoadResult loadFiles(MemoryLoadTarget target, String file, FileOptions options) {
     return loadFiles(
-        target, new LoadRequest(List.of(file), LoadMode.MERGE, null, null, null, options));
+        target, new LoadRequest(List.of(file), LoadMode.MERGE, null, null, null, null, options));
   }
 
   static LoadResult loadFiles(MemoryLoadTarget target, LoadRequest request) {

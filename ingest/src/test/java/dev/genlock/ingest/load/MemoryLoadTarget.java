@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.InitialLoad;
@@ -10,11 +11,11 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockReader;
-import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Keeps each key's newest row, as the store does. Its source has {@code id} and {@code time}. */
@@ -35,6 +35,11 @@ final class MemoryLoadTarget implements LoadTarget {
           .thenComparing(Arrays::compareUnsigned);
 
   final List<AdminRequest.SealLoad> seals = new ArrayList<>();
+  final List<AdminRequest.BeginReplace> replaces = new ArrayList<>();
+
+  /** The calls of {@link StagedVersion}, in order. */
+  final List<String> stagedCalls = new ArrayList<>();
+
   int remainingWriteCount = Integer.MAX_VALUE;
   Runnable onCapacityCheck = () -> {};
   long estimatedKeyCount;
@@ -102,26 +107,50 @@ final class MemoryLoadTarget implements LoadTarget {
   }
 
   @Override
-  public synchronized CompletableFuture<Void> writeBlock(byte[] block) {
+  public synchronized CompletableFuture<WriteResult> writeBlock(byte[] block) {
     if (remainingWriteCount-- <= 0) {
       return CompletableFuture.failedFuture(new GenlockException(ErrorCode.UNAVAILABLE, "timeout"));
     }
-    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
-      rows.merge(
-          Arrays.copyOfRange(block, row.getKeyOffset(), row.getRowOffset()),
-          Arrays.copyOfRange(block, row.getRowOffset(), row.getRowOffset() + row.getRowLength()),
-          BinaryOperator.maxBy(ROW_ORDER));
+    int rowCount = 0;
+    int supersededRowCount = 0;
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); rowCount++) {
+      byte[] written =
+          Arrays.copyOfRange(block, row.getRowOffset(), row.getRowOffset() + row.getRowLength());
+      byte[] stored =
+          rows.merge(
+              Arrays.copyOfRange(block, row.getKeyOffset(), row.getRowOffset()),
+              written,
+              BinaryOperator.maxBy(ROW_ORDER));
+      supersededRowCount += Arrays.equals(written, stored) ? 0 : 1;
     }
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(new WriteResult(rowCount, supersededRowCount));
   }
 
+  /** Records the calls. Its seal reports 2 deleted rows and 1 that is kept. */
   @Override
-  public void scanRows(Consumer<byte[]> consumer) {
-    RowBlockWriter block = new RowBlockWriter();
-    rows.forEach((key, row) -> block.append(5, key, 0, key.length, row, 0, row.length));
-    // A scan may repeat rows after a failover.
-    consumer.accept(block.toByteArray());
-    consumer.accept(block.toByteArray());
+  public StagedVersion beginReplace(AdminRequest.BeginReplace request) {
+    replaces.add(request);
+    return new StagedVersion() {
+      @Override
+      public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
+        stagedCalls.add("write");
+        return MemoryLoadTarget.this.writeBlock(rowBlock);
+      }
+
+      @Override
+      public DataChangeReply seal() {
+        stagedCalls.add("seal");
+        DataChangeReply.Generation generation =
+            new DataChangeReply.Generation("stats@1", 4, 3, request.newestEventTime(), 2, 1);
+        return new DataChangeReply(
+            9, 6, DataChangeReply.State.SERVED, List.of(generation), null, List.of());
+      }
+
+      @Override
+      public void close() {
+        stagedCalls.add("close");
+      }
+    };
   }
 
   @Override

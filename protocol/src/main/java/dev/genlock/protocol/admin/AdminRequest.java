@@ -2,6 +2,7 @@ package dev.genlock.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.row.Timestamps;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -439,10 +440,36 @@ public sealed interface AdminRequest<R> {
    * the restore of {@code backupId} has begun and not finished.
    *
    * @param skippedGenerationCount how many source generation numbers to leave unused
+   * @param copiedVersions by the id of a source generation; an absent one has the catalog's version
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record BeginRestore(String backupId, byte[] catalog, int skippedGenerationCount)
-      implements Change {}
+  record BeginRestore(
+      String backupId,
+      byte[] catalog,
+      int skippedGenerationCount,
+      Map<Integer, CopiedVersion> copiedVersions)
+      implements Change {
+    /** The log of release 0.1.0 has no {@code copiedVersions}. */
+    public BeginRestore {
+      copiedVersions = copiedVersions == null ? Map.of() : new TreeMap<>(copiedVersions);
+    }
+
+    public BeginRestore(String backupId, byte[] catalog, int skippedGenerationCount) {
+      this(backupId, catalog, skippedGenerationCount, Map.of());
+    }
+  }
+
+  /**
+   * The data version whose rows a backup holds. They are copied after the catalog, so it can differ
+   * from the one that the catalog serves.
+   *
+   * @param asOf null for version 0
+   */
+  record CopiedVersion(int version, @Nullable Instant asOf) {
+    public long getAsOfMicros() {
+      return asOf == null ? Long.MIN_VALUE : Timestamps.toMicros(asOf);
+    }
+  }
 
   /**
    * Records that all rows of a backup are saved, and makes its views readable in one epoch. Refused

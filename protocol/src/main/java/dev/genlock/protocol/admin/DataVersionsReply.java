@@ -11,6 +11,7 @@ public record DataVersionsReply(long epoch, String source, List<Version> version
    * One data version. Version 0 holds what was written before the first replace load, so it has no
    * {@code time}, {@code caller}, {@code files}, {@code rowCount} or {@code asOf}.
    *
+   * @param stateEpoch the epoch at which {@code state} began
    * @param time when its load began
    * @param files the first few of its {@code fileCount} files
    * @param rowCount the rows of its load; null until they are all saved
@@ -19,6 +20,7 @@ public record DataVersionsReply(long epoch, String source, List<Version> version
   public record Version(
       int version,
       DataVersion.State state,
+      long stateEpoch,
       @Nullable Instant time,
       @Nullable String caller,
       List<String> files,

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import java.time.Instant;
 import java.util.List;
@@ -25,6 +26,8 @@ public record StatusReply(
    *
    * @param lastProgress null before the first write
    * @param lagSeconds the age of {@code lastProgress}
+   * @param dataVersion the served data version
+   * @param stagedDataVersion that of a replace load or rollback in progress, or null
    * @param problems why it is incomplete or lagging; empty if it is neither
    */
   public record Source(
@@ -37,9 +40,14 @@ public record StatusReply(
       @Nullable Instant newestEventTime,
       long rowCount,
       long byteCount,
+      int dataVersion,
+      @Nullable StagedDataVersion stagedDataVersion,
       List<Gap> gaps,
       List<Writer> writers,
       List<String> problems) {}
+
+  /** A data version that is not served yet. */
+  public record StagedDataVersion(int version, DataVersion.State state) {}
 
   /** A period whose updates may be missing from a source generation. */
   public record Gap(Instant start, Instant end, String reason) {}

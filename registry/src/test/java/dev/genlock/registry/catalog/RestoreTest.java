@@ -1,13 +1,18 @@
 package dev.genlock.registry.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.admin.WriterReply;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -132,6 +137,44 @@ class RestoreTest extends CatalogFixture {
 
     assertThat(target.getStatus().sources()).allMatch(source -> source.gaps().isEmpty());
     assertThat(target.rollBack("eta")).isEqualTo(oldManifest);
+  }
+
+  @Test
+  void restoredVersionIsTheOneThatWasCopiedAndAnUndoneLoadLeavesAGap() {
+    int sourceId = findSource(1).id();
+    Instant asOf = getNow();
+    int changeId = call(DataVersionFixture.createReplace(1, asOf)).changeId();
+    byte[] catalog = createBegin(0).catalog();
+
+    target.call(
+        new AdminRequest.BeginRestore(
+            "backup", catalog, 0, Map.of(sourceId, new AdminRequest.CopiedVersion(2, asOf))));
+    target.completeBackfills();
+    target.call(new AdminRequest.FinishRestore("backup", false));
+
+    assertThat(target.findSource(1).dataVersions())
+        .extracting(DataVersion::number, DataVersion::asOfMicros)
+        .containsExactly(tuple(2, Timestamps.toMicros(asOf)));
+    assertThat(target.getStatus().sources().getFirst().gaps()).isEmpty();
+    target.assertRefused(ErrorCode.NOT_FOUND, new AdminRequest.GetDataChange("stats", 1, changeId));
+    assertThat(
+            target
+                .call(DataVersionFixture.createReplace(1, asOf))
+                .generations()
+                .getFirst()
+                .version())
+        .isEqualTo(3);
+
+    CatalogFixture rolledBack = new CatalogFixture() {};
+    rolledBack.call(
+        new AdminRequest.BeginRestore(
+            "second",
+            target.call(new AdminRequest.ExportCatalog()).catalog(),
+            0,
+            Map.of(sourceId, new AdminRequest.CopiedVersion(0, null))));
+    assertThat(rolledBack.getStatus().sources().getFirst().gaps())
+        .extracting(StatusReply.Gap::reason)
+        .containsExactly("a load was undone during the backup");
   }
 
   private AdminRequest.BeginRestore createBegin(int skippedGenerationCount) {

@@ -12,6 +12,8 @@ public record LoadProofs(
     long snapshotMicros,
     long fullLoadMicros,
     long newestEventMicros,
+    long replacedMicros,
+    @Nullable Successor successor,
     SourceProgress.@Nullable Arrival provenEventTime,
     SourceProgress.@Nullable Arrival lastAsOf) {
 
@@ -22,6 +24,8 @@ public record LoadProofs(
         progress.snapshotMicros(),
         progress.fullLoadMicros(),
         progress.newestEventMicros(),
+        progress.replacedMicros(),
+        progress.successor(),
         progress.provenEventTime(),
         progress.lastAsOf());
   }
@@ -47,6 +51,8 @@ public record LoadProofs(
         Math.min(snapshotMicros, asOfMicros),
         Math.min(fullLoadMicros, currentAtMicros),
         Math.min(newestEventMicros, asOfMicros),
+        Math.min(replacedMicros, asOfMicros),
+        successor,
         truncateArrival(provenEventTime, asOfMicros),
         truncateArrival(lastAsOf, asOfMicros));
   }

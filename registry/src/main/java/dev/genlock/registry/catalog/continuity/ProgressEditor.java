@@ -307,6 +307,8 @@ public final class ProgressEditor {
     snapshotMicros = proofs.snapshotMicros();
     fullLoadMicros = proofs.fullLoadMicros();
     newestEventMicros = proofs.newestEventMicros();
+    replacedMicros = proofs.replacedMicros();
+    successor = successor != null ? successor : proofs.successor();
     provenEventTime = proofs.provenEventTime();
     lastAsOf = proofs.lastAsOf();
     observedProgressMicros = Math.min(observedProgressMicros, getLastProgressMicros());

@@ -4,6 +4,7 @@ import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Route;
@@ -172,6 +173,7 @@ final class StatusReporter {
       problems.addFirst("the initial load of source " + name + " is not sealed");
     }
     long lastMicros = progress.getLastProgressMicros();
+    DataVersion staged = continuity.source().findStagedVersion();
     return new StatusReply.Source(
         name.name(),
         name.number(),
@@ -182,6 +184,8 @@ final class StatusReporter {
         convertTime(progress.newestEventMicros()),
         getSourceReport(sourceId).rowCount(),
         getSourceReport(sourceId).byteCount(),
+        continuity.source().getServedVersion().number(),
+        staged == null ? null : new StatusReply.StagedDataVersion(staged.number(), staged.state()),
         progress.getGaps().stream()
             .map(
                 gap ->

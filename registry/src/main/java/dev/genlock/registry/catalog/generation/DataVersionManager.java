@@ -6,6 +6,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataVersionsReply;
+import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
@@ -14,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Owns the list of a source generation's data versions, and the expiry of the archived ones. */
 public final class DataVersionManager {
@@ -48,19 +50,62 @@ public final class DataVersionManager {
             ? Timestamps.toInstant(getArchive(editor, source, version).timeMicros())
                 .plus(editor.rollbackWindowMicros, ChronoUnit.MICROS)
             : null;
+    Instant asOf = version.number() == 0 ? null : Timestamps.toInstant(version.asOfMicros());
     return load == null
         ? new DataVersionsReply.Version(
-            version.number(), version.state(), null, null, List.of(), 0, null, null, expiresAt)
+            version.number(),
+            version.state(),
+            version.stateEpoch(),
+            null,
+            null,
+            List.of(),
+            0,
+            null,
+            asOf,
+            expiresAt)
         : new DataVersionsReply.Version(
             version.number(),
             version.state(),
+            version.stateEpoch(),
             Timestamps.toInstant(load.timeMicros()),
             load.caller(),
             load.files(),
             load.fileCount(),
             load.rowCount(),
-            Timestamps.toInstant(version.asOfMicros()),
+            asOf,
             expiresAt);
+  }
+
+  /**
+   * Reduces the data versions of a restored generation to the one whose rows the backup holds.
+   *
+   * @param copied null if that is the version which the backup's catalog serves
+   */
+  static void restoreVersion(
+      CatalogEditor editor, int sourceId, AdminRequest.@Nullable CopiedVersion copied) {
+    SourceGeneration source = editor.getSource(sourceId);
+    DataVersion served = source.getServedVersion();
+    int number = copied == null ? served.number() : copied.version();
+    long asOfMicros = copied == null ? served.asOfMicros() : copied.getAsOfMicros();
+    editor.image.sources.put(
+        source.withDataVersions(
+            List.of(
+                new DataVersion(
+                    number, sourceId, asOfMicros, DataVersion.State.SERVED, 0, Long.MIN_VALUE))));
+    if (number < served.number() || asOfMicros < served.asOfMicros()) {
+      long backupMicros = Objects.requireNonNull(editor.restore).backupMicros();
+      Gap gap = new Gap(backupMicros, editor.nowMicros, "a load was undone during the backup");
+      editor.editProgress(sourceId, progress -> progress.addGap(gap));
+    }
+    String name = source.definition().name();
+    if (number != 0 || editor.dataHistories.containsKey(name)) {
+      editor.editDataHistory(
+          name,
+          history ->
+              new DataHistory(history.lastNumber(), history.versions(), null, List.of())
+                  .withoutVersions(version -> version.sourceId() == sourceId)
+                  .withVersion(history.getVersion(sourceId, number).withArchive(null)));
+    }
   }
 
   /** Removes the archived versions of all sources that are past the rollback window. */

@@ -62,6 +62,7 @@ public final class DefinitionManager {
     definitions.sources().forEach(source -> sources.add(applySource(source)));
     List<DefinitionsReply.View> views = new ArrayList<>();
     definitions.views().forEach(view -> views.add(applyView(view)));
+    RetentionRules.checkViews(editor);
     if (checkMemory) {
       memory.checkFits("the backfill");
     }
@@ -84,7 +85,8 @@ public final class DefinitionManager {
     List<String> affectedWriters = new ArrayList<>();
     SourceGeneration source;
     if (existingId != null) {
-      source = editor.getSource(existingId).withDefinition(definition);
+      source =
+          RetentionRules.redefineSource(editor.getSource(existingId), definition, editor.nowMicros);
     } else {
       List<Integer> projectionIds = new ArrayList<>();
       for (int olderId : editor.sources.getUnretiredIds(name)) {

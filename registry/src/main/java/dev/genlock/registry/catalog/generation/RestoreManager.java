@@ -84,6 +84,8 @@ public final class RestoreManager {
     for (SourceGeneration source : backup.image().sources().values()) {
       editor.image.sources.put(source);
       fenceWriters(editor, source);
+      DataVersionManager.restoreVersion(
+          editor, source.id(), request.copiedVersions().get(source.id()));
     }
     for (ViewGeneration view : backup.image().views().values()) {
       editor.image.views.put(

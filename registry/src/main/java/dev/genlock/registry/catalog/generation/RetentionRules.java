@@ -1,0 +1,63 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.Durations;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Messages;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Owns the rules that a source's {@code retention} adds to an apply. */
+final class RetentionRules {
+  private RetentionRules() {}
+
+  /**
+   * Returns {@code source} with {@code definition}. If that lengthens or removes the retention, the
+   * writes that it had expired stay ignored: their tombstones are gone, so a replay would restore
+   * deleted rows.
+   */
+  static SourceGeneration redefineSource(
+      SourceGeneration source, SourceDefinition definition, long nowMicros) {
+    SourceGeneration redefined = source.withDefinition(definition);
+    // A primary with an older image goes on expiring rows until its lease ends.
+    long fenceMicros = nowMicros + LeaseTimes.FENCE_NANOS / 1000;
+    long floorMicros = source.getRetentionFloorMicros(fenceMicros);
+    if (redefined.getRetentionFloorMicros(fenceMicros) >= floorMicros) {
+      return redefined;
+    }
+    Long earlierMicros = source.expiredBeforeMicros();
+    return redefined.withExpiredBeforeMicros(
+        earlierMicros == null ? floorMicros : Math.max(earlierMicros, floorMicros));
+  }
+
+  /** Refuses an unretired view generation that would serve rows which its source has removed. */
+  static void checkViews(CatalogEditor editor) {
+    List<Refusal> refusals = new ArrayList<>();
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      Duration retention = editor.getSource(view.sourceId()).definition().retention();
+      if (retention == null) {
+        continue;
+      }
+      Duration maxStaleness = editor.getViewDefinition(view.id()).maxStaleness();
+      if (maxStaleness == null || maxStaleness.compareTo(retention) > 0) {
+        refusals.add(
+            new Refusal(
+                ErrorCode.INVALID_ARGUMENT,
+                ("retention %s of source %s is shorter than max_staleness %s of view %s;"
+                        + " lengthen retention, or shorten max_staleness and retire the older view generations")
+                    .formatted(
+                        Durations.format(retention),
+                        editor.getSourceName(view.sourceId()),
+                        Durations.format(maxStaleness),
+                        editor.getViewName(view.id()))));
+      }
+    }
+    Messages.throwIfRefused(refusals);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.genlock.registry.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DataChangeReply;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** The gates follow the data version that is served. */
+class DataVersionContinuityTest extends DataVersionFixture {
+  private static final String SETTINGS = "initial_load: none, max_lag: 1h";
+
+  private String manifest;
+
+  @Test
+  void replaceEndsTheGapOfEveryFedGenerationAndItsRollbackReopensThem() {
+    applySource(SETTINGS);
+    apply(formatSource(SETTINGS, "wider"));
+    push(2);
+    advanceTime(HOUR.multipliedBy(2));
+    push(2);
+    assertGateClosed("gap");
+
+    DataChangeReply load = stageReplace(2, getNow());
+    assertGateClosed("gap");
+    finishChange(load);
+    assertGateOpen();
+
+    assertThat(rollBackSource(2, null).warnings()).singleElement().asString().contains("gap");
+    assertGateClosed("gap");
+    assertThat(getStatus().sources()).hasSize(2).allMatch(source -> source.gaps().size() == 1);
+    rollBackSource(2, 1);
+    assertGateOpen();
+  }
+
+  @Test
+  void rollbackReopensAReportedGap() {
+    applySource(SETTINGS);
+    push(1);
+    call(new AdminRequest.RecoverShard(1));
+    advanceTime(MINUTE);
+    replace(1, getNow());
+    assertGateOpen();
+
+    rollBackSource(1, null);
+
+    assertGateClosed("was recovered");
+  }
+
+  @Test
+  void sourceLagsOnceTheLoadsThatKeptItCurrentAreRolledBack() {
+    applySource(SETTINGS);
+    loadEvery40Minutes(3);
+    assertGateOpen();
+
+    rollBackSource(1, null);
+    assertGateOpen();
+    rollBackSource(1, null);
+    assertGateClosed("lagging");
+
+    replace(1, getNow());
+    assertGateOpen();
+  }
+
+  @Test
+  void olderSnapshotTakesBackTheProgressOfTheLoadsThatItUndoes() {
+    applySource(SETTINGS);
+    Instant firstAsOf = getNow();
+    loadEvery40Minutes(3);
+
+    assertThat(replace(1, firstAsOf).warnings()).singleElement().asString().contains("lagging");
+    assertGateClosed("lagging");
+
+    replace(1, getNow());
+    assertGateOpen();
+  }
+
+  @Test
+  void rollbackKeepsTheProgressOfAStreamAndShowsTheOutageThatLoadsBridged() {
+    applySource(SETTINGS);
+    push(1);
+    replace(1, getNow());
+    for (int i = 0; i < 3; i++) {
+      advanceTime(MINUTE.multipliedBy(40));
+      push(1);
+    }
+    rollBackSource(1, 0);
+    assertGateOpen();
+
+    loadEvery40Minutes(3);
+    push(1);
+    assertGateOpen();
+    rollBackSource(1, 0);
+    assertGateClosed("gap");
+  }
+
+  @Test
+  void gateWaitsWhileTheShardsSwitch() {
+    applySource(SETTINGS);
+    replace(1, getNow());
+    call(new AdminRequest.RollBackSource("stats", 1, null));
+    assertGateOpen();
+
+    reportAllShards();
+
+    assertRefused(ErrorCode.UNAVAILABLE, createPromotion("eta", manifest)).contains("switching");
+  }
+
+  @Test
+  void firstReplaceIsTheInitialLoadAndCannotBeRolledBack() {
+    applySource("max_lag: 1h");
+    DataChangeReply load = stageReplace(1, getNow());
+    reportAllShards();
+    assertThat(getState("prep", 1)).isEqualTo(GenerationState.BACKFILLING);
+
+    finishChange(load);
+
+    assertThat(getState("prep", 1)).isEqualTo(GenerationState.READY);
+    assertRefused(ErrorCode.GENERATION_NOT_READY, new AdminRequest.RollBackSource("stats", 1, null))
+        .contains("never had its initial load");
+  }
+
+  private void applySource(String settings) {
+    applyAndBackfill(formatSource(settings) + formatView("prep", 1, "never"));
+    manifest = createManifest("prep@1:*");
+  }
+
+  private void loadEvery40Minutes(int loadCount) {
+    replace(1, getNow());
+    for (int i = 1; i < loadCount; i++) {
+      advanceTime(MINUTE.multipliedBy(40));
+      replace(1, getNow());
+    }
+  }
+
+  private void assertGateOpen() {
+    assertThat(call(createPromotion("eta", manifest), LOADER.withDryRun(true)).deployments())
+        .hasSize(1);
+  }
+
+  private void assertGateClosed(String reason) {
+    assertRefused(ErrorCode.GENERATION_NOT_MAINTAINED, createPromotion("eta", manifest))
+        .contains(reason);
+  }
+}
