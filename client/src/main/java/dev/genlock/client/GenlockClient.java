@@ -316,6 +316,11 @@ public final class GenlockClient implements AutoCloseable {
     return new DataVersionClient(this, context);
   }
 
+  /** Returns the calls that erase the rows of entity keys. */
+  public ErasureClient getErasureClient() {
+    return new ErasureClient(this, context);
+  }
+
   /**
    * Passes the rows of a source or view table to {@code consumer} as row blocks, on the calling
    * thread. Tombstones are included, and after a failover a row may be seen twice.

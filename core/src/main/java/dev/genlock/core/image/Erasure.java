@@ -19,6 +19,10 @@ public record Erasure(
     return digests.length / ErasureHasher.DIGEST_LENGTH;
   }
 
+  public Erasure withIdAndEpoch(long newId, long newEpoch) {
+    return new Erasure(newId, newEpoch, timeMicros, entityName, hashKey, digests);
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof Erasure erasure

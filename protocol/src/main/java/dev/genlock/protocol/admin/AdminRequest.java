@@ -1,6 +1,7 @@
 package dev.genlock.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.Timestamps;
 import java.time.Instant;
@@ -20,8 +21,8 @@ public sealed interface AdminRequest<R> {
   Class<R> getReplyType();
 
   /** Gives equal requests equal encodings, by which the registry recognizes a retry. */
-  private static Map<String, String> sortByName(@Nullable Map<String, String> deployments) {
-    return deployments == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(deployments));
+  private static <V> Map<String, V> sortByName(@Nullable Map<String, V> values) {
+    return values == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(values));
   }
 
   /** A request that changes nothing, so it can be retried without an idempotency key. */
@@ -359,6 +360,74 @@ public sealed interface AdminRequest<R> {
   /** Records an overwrite in the history. The reply's epoch orders the rows of the correction. */
   record RecordCorrection(String source, int generation, long rowCount)
       implements Change, SourceWrite {}
+
+  /**
+   * Removes every row whose key has one of these parts, and ignores replays of such rows.
+   *
+   * @param keys by entity name. The registry logs only their keyed hashes.
+   */
+  record Erase(Map<String, List<String>> keys) implements AdminRequest<ErasureReply> {
+    public static final int MAX_KEY_COUNT = 100_000;
+
+    public Erase {
+      keys = sortByName(keys);
+    }
+
+    public long countKeys() {
+      return keys.values().stream().mapToLong(List::size).sum();
+    }
+
+    @Override
+    public Class<ErasureReply> getReplyType() {
+      return ErasureReply.class;
+    }
+
+    /** Omits the keys, so that no log can receive them. */
+    @Override
+    public String toString() {
+      return "Erase[" + countKeys() + " keys of " + keys.keySet() + "]";
+    }
+  }
+
+  /** Returns the progress of the erasure at {@code epoch}. */
+  record GetErasure(long epoch) implements Query<ErasureReply> {
+    @Override
+    public Class<ErasureReply> getReplyType() {
+      return ErasureReply.class;
+    }
+  }
+
+  /** Lists the newest erasures. */
+  record GetErasures() implements Query<ErasuresReply> {
+    @Override
+    public Class<ErasuresReply> getReplyType() {
+      return ErasuresReply.class;
+    }
+  }
+
+  /** Returns the records of all erasures. */
+  record ExportErasures() implements Query<ErasureRecords> {
+    @Override
+    public Class<ErasureRecords> getReplyType() {
+      return ErasureRecords.class;
+    }
+  }
+
+  /** Applies the exported records that the cluster lacks. It is permitted during a restore. */
+  record ImportErasures(List<Erasure> records) implements AdminRequest<ErasureChangeReply> {
+    @Override
+    public Class<ErasureChangeReply> getReplyType() {
+      return ErasureChangeReply.class;
+    }
+  }
+
+  /** Removes the purged erasures that are dated before a time, so replays are accepted again. */
+  record DropErasures(Instant before) implements AdminRequest<ErasureChangeReply> {
+    @Override
+    public Class<ErasureChangeReply> getReplyType() {
+      return ErasureChangeReply.class;
+    }
+  }
 
   /** Starts a writer session, and fences the previous session of the same {@code writer}. */
   record OpenWriter(String source, int generation, String writer)

@@ -3,6 +3,7 @@ package dev.genlock.protocol.admin;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,12 @@ public record StatusReply(
     List<Deployment> deployments,
     NodesReply cluster,
     List<String> warnings) {
+
+  public StatusReply withAddedWarnings(List<String> addedWarnings) {
+    List<String> allWarnings = new ArrayList<>(warnings);
+    allWarnings.addAll(addedWarnings);
+    return new StatusReply(epoch, clusterTime, sources, views, deployments, cluster, allWarnings);
+  }
 
   /**
    * A source generation.

@@ -129,6 +129,8 @@ public final class Principal {
     } else if (request instanceof AdminRequest.GetStatus
         || request instanceof AdminRequest.GetHistory
         || request instanceof AdminRequest.GetKeyspaces
+        || request instanceof AdminRequest.GetErasure
+        || request instanceof AdminRequest.GetErasures
         || request instanceof AdminRequest.GetView
         || request instanceof AdminRequest.Diff) {
       checkMonitor();

@@ -2,12 +2,14 @@ package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.EpochReply;
+import dev.genlock.protocol.admin.ErasureRecords;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.KeyspacesReply;
 import dev.genlock.protocol.admin.NodesReply;
@@ -16,6 +18,7 @@ import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DataChangeManager;
 import dev.genlock.registry.catalog.generation.DataVersionManager;
+import dev.genlock.registry.catalog.generation.ErasedKeys;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.machine.CatalogExport;
@@ -54,11 +57,13 @@ public final class Coordinator {
   private final ShardMonitor monitor;
   private final BackfillTracker backfills;
   private final DataChangeTracker dataChanges;
+  private final ErasureTracker erasures;
   private int pendingRequestCount;
 
   public Coordinator(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
     leader = new Leader(host, stateMachine, rollbackWindow);
     monitor = new ShardMonitor(leader);
+    erasures = new ErasureTracker(leader);
     backfills = new BackfillTracker(leader);
     dataChanges = new DataChangeTracker(leader, monitor);
   }
@@ -133,6 +138,9 @@ public final class Coordinator {
                           call,
                           new Command.StageDataChange(begin, monitor.createMemoryReport()),
                           evidence));
+      case AdminRequest.Erase erase -> eraseKeys(call, erase);
+      case AdminRequest.ImportErasures _, AdminRequest.DropErasures _ ->
+          execute(call, leader.createEmptyEvidence());
       case AdminRequest.RetireSource retire -> retireSource(call, retire.source());
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
       case AdminRequest.UpgradeCluster _ ->
@@ -155,6 +163,13 @@ public final class Coordinator {
         dataChanges.recordLoaderContact(get.source(), get.changeId());
         yield encodeReply(change);
       }
+      case AdminRequest.GetErasure get -> encodeReply(erasures.describeErasure(get.epoch()));
+      case AdminRequest.GetErasures _ -> encodeReply(erasures.listErasures());
+      case AdminRequest.ExportErasures _ ->
+          leader.runInBackground(
+              () ->
+                  AdminCodec.encodeReply(
+                      new ErasureRecords(List.copyOf(editor.image.erasures.getAll().values()))));
       case AdminRequest.GetView get -> encodeReply(Queries.describeView(editor, get));
       case AdminRequest.Diff diff -> encodeReply(Queries.compareGenerations(editor, diff));
       case AdminRequest.GetManifest get ->
@@ -208,6 +223,28 @@ public final class Coordinator {
                         new Command.RegisterManifest(prepared.manifest()),
                         leader.createEmptyEvidence())
                     .thenApply(_ -> prepared.reply()));
+  }
+
+  /** The request's hash is salted with the idempotency key, because it is logged too. */
+  private CompletableFuture<byte[]> eraseKeys(AdminEnvelope call, AdminRequest.Erase request) {
+    record Prepared(ErasedKeys keys, String requestHash) {}
+    byte[] randomHashKey = new byte[ErasureHasher.HASH_KEY_LENGTH];
+    leader.host.getLoop().getRandom().nextBytes(randomHashKey);
+    AdminOptions salt = AdminOptions.DEFAULT.withIdempotencyKey(call.options().idempotencyKey());
+    return prepare(
+            editor ->
+                new Prepared(
+                    ErasedKeys.hashKeys(editor, request, randomHashKey),
+                    salt.idempotencyKey() == null
+                        ? ""
+                        : computeHash(new AdminEnvelope(request, salt))))
+        .thenCompose(
+            prepared ->
+                leader.execute(
+                    new Command.AddErasure(prepared.keys()),
+                    leader.createEmptyEvidence(),
+                    call.options(),
+                    prepared.requestHash()));
   }
 
   private CompletableFuture<byte[]> executeRollout(
@@ -319,10 +356,13 @@ public final class Coordinator {
             evidence -> {
               CatalogEditor editor = leader.createEditor();
               NodesReply nodes = leader.host.describeNodes();
+              List<String> warnings = erasures.listWarnings();
               return leader.runInBackground(
                   () ->
                       AdminCodec.encodeReply(
-                          new StatusReporter(editor, evidence).createStatus(request, nodes)));
+                          new StatusReporter(editor, evidence)
+                              .createStatus(request, nodes)
+                              .withAddedWarnings(warnings)));
             });
   }
 
@@ -368,7 +408,7 @@ public final class Coordinator {
     return leader.execute(operation, evidence, options, requestHash);
   }
 
-  private static String computeHash(AdminRequest<?> request) {
+  private static String computeHash(Object request) {
     try {
       byte[] hash = MessageDigest.getInstance("SHA-256").digest(MessageCodec.encode(request));
       return HexFormat.of().formatHex(hash, 0, 16);

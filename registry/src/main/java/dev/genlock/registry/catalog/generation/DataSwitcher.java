@@ -42,10 +42,13 @@ public final class DataSwitcher {
 
   /** Returns whether a change in {@code state} may advance. A reshard's switch delays the seal. */
   public static boolean canAdvance(DataVersion.State state, Keyspace keyspace) {
-    Reshard reshard = keyspace.reshard();
     return state == DataVersion.State.SWITCHING
-        || (state == DataVersion.State.MERGING
-            && (reshard == null || reshard.phase() == Reshard.Phase.COPYING));
+        || (state == DataVersion.State.MERGING && !isReshardSwitching(keyspace));
+  }
+
+  static boolean isReshardSwitching(Keyspace keyspace) {
+    Reshard reshard = keyspace.reshard();
+    return reshard != null && reshard.phase() != Reshard.Phase.COPYING;
   }
 
   /** Takes the next step, unless {@code reports} are of an earlier state or of replaced shards. */

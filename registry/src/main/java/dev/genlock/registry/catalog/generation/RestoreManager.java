@@ -70,6 +70,7 @@ public final class RestoreManager {
     editor.image.skipToEpoch(backup.image().epoch() + SKIPPED_EPOCH_COUNT);
     editor.replaceState(backup.state());
     editor.backfilledEpochs = CatalogState.EMPTY.backfilledEpochs();
+    editor.purgedErasureEpoch = 0;
     editor.restoredHistory = backup.history();
     editor.restore =
         new RestoreState(

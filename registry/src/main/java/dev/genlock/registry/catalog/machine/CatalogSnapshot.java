@@ -33,6 +33,7 @@ record CatalogSnapshot(
     List<ReplyCache.Entry> replies,
     List<HistoryReply.Entry> history,
     List<RecentCommand> recentCommands,
+    long purgedErasureEpoch,
     @Nullable RestoreState restore) {
 
   static final byte FORMAT_VERSION = 1;
@@ -86,6 +87,7 @@ record CatalogSnapshot(
         replies,
         history,
         recentCommands,
+        state.purgedErasureEpoch(),
         state.restore());
   }
 
@@ -100,6 +102,7 @@ record CatalogSnapshot(
         TreePMap.from(backfilledEpochs),
         indexValues(manifests, StoredManifest::id),
         indexValues(routeHistories, RouteHistory::deployment),
+        purgedErasureEpoch,
         restore);
   }
 

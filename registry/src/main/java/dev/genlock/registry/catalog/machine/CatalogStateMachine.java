@@ -16,6 +16,7 @@ import dev.genlock.registry.catalog.generation.DataChangeManager;
 import dev.genlock.registry.catalog.generation.DataSwitcher;
 import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
+import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
 import dev.genlock.registry.catalog.generation.ManifestManager;
@@ -189,6 +190,10 @@ public final class CatalogStateMachine {
       case Command.FailDataChange fail ->
           DataChangeManager.failChange(editor, fail.source(), fail.changeId(), fail.cause());
       case Command.ExpireDataVersions _ -> DataVersionManager.expireVersions(editor);
+      case Command.AddErasure add -> {
+        return ErasureManager.addErasure(editor, add.keys());
+      }
+      case Command.ConfirmPurge confirm -> ErasureManager.confirmPurge(editor, confirm.epoch());
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
@@ -205,10 +210,11 @@ public final class CatalogStateMachine {
 
   private static boolean isAllowedDuringRestore(Command.Operation operation) {
     return switch (operation) {
-      case Command.CompleteBackfills _, Command.RecordEvidence _ -> true;
+      case Command.CompleteBackfills _, Command.ConfirmPurge _, Command.RecordEvidence _ -> true;
       case Command.Execute(AdminRequest<?> request) ->
           request instanceof AdminRequest.BeginRestore
               || request instanceof AdminRequest.FinishRestore
+              || request instanceof AdminRequest.ImportErasures
               || request instanceof AdminRequest.MembershipChange;
       default -> false;
     };
@@ -222,6 +228,8 @@ public final class CatalogStateMachine {
       case AdminRequest.SealReplace seal -> DataChangeManager.sealReplace(editor, seal);
       case AdminRequest.AbandonDataChange abandon ->
           DataChangeManager.abandonChange(editor, abandon, caller);
+      case AdminRequest.ImportErasures records -> ErasureManager.importErasures(editor, records);
+      case AdminRequest.DropErasures drop -> ErasureManager.dropErasures(editor, drop);
       case AdminRequest.OpenWriter open -> WriterManager.openWriter(editor, open);
       case AdminRequest.CollectGarbage _ -> GarbageCollector.collectGarbage(editor, evidence);
       case AdminRequest.Change change -> {

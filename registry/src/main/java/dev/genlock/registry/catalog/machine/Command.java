@@ -8,6 +8,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DataSwitcher;
+import dev.genlock.registry.catalog.generation.ErasedKeys;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -69,6 +70,12 @@ public record Command(
 
   /** The removal of the data versions that are past the rollback window. */
   public record ExpireDataVersions() implements Operation {}
+
+  /** An erasure, without its keys. */
+  public record AddErasure(ErasedKeys keys) implements Operation {}
+
+  /** The erasures up to {@code epoch}, which every store node has purged. */
+  public record ConfirmPurge(long epoch) implements Operation {}
 
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}

@@ -46,6 +46,7 @@ public final class CatalogEditor {
   public PSortedMap<Integer, Long> backfilledEpochs;
   public PSortedMap<String, StoredManifest> manifests;
   public PSortedMap<String, RouteHistory> routeHistories;
+  public long purgedErasureEpoch;
   public @Nullable RestoreState restore;
 
   /** History entries from a backup, which precede {@link #getChanges}. */
@@ -82,6 +83,7 @@ public final class CatalogEditor {
 
   public void replaceState(CatalogState state) {
     lastTableId = state.lastTableId();
+    purgedErasureEpoch = state.purgedErasureEpoch();
     restore = state.restore();
     entities = state.entities();
     sources = state.sources();
@@ -104,6 +106,7 @@ public final class CatalogEditor {
         backfilledEpochs,
         manifests,
         routeHistories,
+        purgedErasureEpoch,
         restore);
   }
 

@@ -15,6 +15,7 @@ import org.pcollections.TreePMap;
  * @param dataHistories by the name of each source that has had a replace load
  * @param backfilledEpochs for each BACKFILLING view generation that only waits for its source's
  *     initial load, the backfill that every shard has committed
+ * @param purgedErasureEpoch every store node has purged the erasures up to this epoch
  * @param restore null unless the catalog came from a backup
  */
 public record CatalogState(
@@ -27,6 +28,7 @@ public record CatalogState(
     PSortedMap<Integer, Long> backfilledEpochs,
     PSortedMap<String, StoredManifest> manifests,
     PSortedMap<String, RouteHistory> routeHistories,
+    long purgedErasureEpoch,
     @Nullable RestoreState restore) {
 
   public static final CatalogState EMPTY =
@@ -40,5 +42,6 @@ public record CatalogState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
+          0,
           null);
 }

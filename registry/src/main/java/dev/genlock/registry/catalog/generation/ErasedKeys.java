@@ -1,0 +1,110 @@
+package dev.genlock.registry.catalog.generation;
+
+import static dev.genlock.core.error.GenlockException.formatValue;
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Messages;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The keys of an erase request as keyed hashes, which is the only form in which they may be logged.
+ *
+ * @param digestsByEntity distinct digests in sequence
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record ErasedKeys(byte[] hashKey, SortedMap<String, byte[]> digestsByEntity) {
+  /**
+   * Validates and hashes the keys, on any thread.
+   *
+   * @param randomHashKey used unless the cluster has a hash key already
+   */
+  public static ErasedKeys hashKeys(
+      CatalogEditor editor, AdminRequest.Erase request, byte[] randomHashKey) {
+    long keyCount = request.countKeys();
+    if (keyCount == 0) {
+      throw invalidArgument("keys is empty; expected at least one key of an entity");
+    }
+    if (keyCount > AdminRequest.Erase.MAX_KEY_COUNT) {
+      throw GenlockException.limitExceeded(
+          "the erasure has %d keys; the limit for one command is %d"
+              .formatted(keyCount, AdminRequest.Erase.MAX_KEY_COUNT));
+    }
+    Erasure newest = ErasureManager.findNewestRecord(editor.image.erasures.getAll());
+    byte[] hashKey = newest == null ? randomHashKey : newest.hashKey();
+    ErasureHasher hasher = new ErasureHasher(hashKey);
+    SortedMap<String, byte[]> digestsByEntity = new TreeMap<>();
+    request
+        .keys()
+        .forEach(
+            (entityName, keys) -> {
+              List<KeyCodec> codecs = listCodecs(editor, entityName);
+              SortedSet<byte[]> digests = new TreeSet<>(Arrays::compare);
+              for (String key : keys) {
+                for (Object part : canonicalizeKey(codecs, entityName, key)) {
+                  digests.add(hasher.computeDigest(entityName, part));
+                }
+              }
+              ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+              digests.forEach(bytes::writeBytes);
+              digestsByEntity.put(entityName, bytes.toByteArray());
+            });
+    return new ErasedKeys(hashKey, digestsByEntity);
+  }
+
+  /** Returns a codec for each type of the entity, which source generations may disagree on. */
+  private static List<KeyCodec> listCodecs(CatalogEditor editor, String entityName) {
+    Map<ValueType, KeyCodec> codecs = new EnumMap<>(ValueType.class);
+    Stream<EntityDefinition> sourceEntities =
+        editor.image.sources.getAll().values().stream()
+            .flatMap(source -> source.definition().entities().stream());
+    Stream.concat(editor.entities.values().stream(), sourceEntities)
+        .filter(entity -> entity.name().equals(entityName))
+        .forEach(
+            entity -> codecs.computeIfAbsent(entity.type(), _ -> KeyCodec.of(List.of(entity))));
+    if (codecs.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "entity %s does not exist; the entities are: %s"
+              .formatted(formatValue(entityName), Messages.formatList(editor.entities.keySet())));
+    }
+    return List.copyOf(codecs.values());
+  }
+
+  /** Returns the stored form of {@code key} for each type that accepts it. One must. */
+  private static List<Object> canonicalizeKey(
+      List<KeyCodec> codecs, String entityName, String key) {
+    List<Object> parts = new ArrayList<>();
+    List<GenlockException> refusals = new ArrayList<>();
+    for (KeyCodec codec : codecs) {
+      try {
+        byte[] encoded = codec.encodeParts(key);
+        parts.addAll(codec.decode(encoded, 0, encoded.length));
+      } catch (GenlockException e) {
+        refusals.add(e);
+      }
+    }
+    if (parts.isEmpty()) {
+      throw refusals.getFirst().withContext("entity " + entityName);
+    }
+    return parts;
+  }
+}

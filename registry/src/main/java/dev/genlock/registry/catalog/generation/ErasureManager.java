@@ -1,0 +1,208 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.ErasureChangeReply;
+import dev.genlock.protocol.admin.ErasureReply;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the erasures of the image. A record's id begins with its epoch, so ids and epochs have the
+ * same order. Shards and nodes report only the newest epoch that they have completed, so an added
+ * record's epoch must exceed that of every earlier one.
+ */
+public final class ErasureManager {
+  /**
+   * A node or producer whose clock leads the cluster time by up to this may have dated a row "now"
+   * before the erasure, whose replay must be ignored too.
+   */
+  public static final long CLOCK_MARGIN_MICROS = 250_000;
+
+  /** Every node holds the erasures on its heap: 32 bytes per key and 250 per record. */
+  static final int MAX_TOTAL_KEY_COUNT = 1_000_000;
+
+  static final int MAX_TOTAL_RECORD_COUNT = 100_000;
+  private static final int RECORD_INDEX_BITS = 20;
+
+  /** What makes two records of different clusters the same. */
+  private record Content(long timeMicros, String entityName, ByteBuffer digests) {
+    static Content of(Erasure record) {
+      return new Content(
+          record.timeMicros(), record.entityName(), ByteBuffer.wrap(record.digests()));
+    }
+  }
+
+  private ErasureManager() {}
+
+  public static ErasureReply addErasure(CatalogEditor editor, ErasedKeys keys) {
+    long epoch = editor.image.getNextEpoch();
+    long timeMicros = editor.nowMicros + CLOCK_MARGIN_MICROS;
+    int recordBytes = Erasure.MAX_KEY_COUNT * ErasureHasher.DIGEST_LENGTH;
+    List<Erasure> records = new ArrayList<>();
+    for (Map.Entry<String, byte[]> entity : keys.digestsByEntity().entrySet()) {
+      byte[] digests = entity.getValue();
+      for (int start = 0; start < digests.length; start += recordBytes) {
+        byte[] part =
+            Arrays.copyOfRange(digests, start, Math.min(start + recordBytes, digests.length));
+        records.add(new Erasure(0, epoch, timeMicros, entity.getKey(), keys.hashKey(), part));
+      }
+    }
+    addRecords(editor, records, "erase");
+    return new ErasureReply(
+        editor.getEpoch(),
+        Timestamps.toInstant(timeMicros),
+        countKeysByEntity(records),
+        ErasureReply.State.RECORDED,
+        List.of(),
+        List.of());
+  }
+
+  /**
+   * Adds the records that the cluster lacks. During a restore they keep their epochs as far as the
+   * order permits, because restored rows that were written after an erasure carry its epoch.
+   */
+  public static ErasureChangeReply importErasures(
+      CatalogEditor editor, AdminRequest.ImportErasures request) {
+    SortedMap<Long, Erasure> known = editor.image.erasures.getAll();
+    Set<Content> contents =
+        known.values().stream().map(Content::of).collect(Collectors.toCollection(HashSet::new));
+    long nextEpoch = editor.image.getNextEpoch();
+    long newestEpoch = Math.max(getNewestEpoch(known), editor.purgedErasureEpoch);
+    List<Erasure> records = new ArrayList<>();
+    for (Erasure record : request.records()) {
+      checkRecord(editor, record);
+      if (contents.add(Content.of(record))) {
+        boolean keepsEpoch =
+            editor.isRestoring() && record.epoch() > newestEpoch && record.epoch() < nextEpoch;
+        records.add(record.withIdAndEpoch(0, keepsEpoch ? record.epoch() : nextEpoch));
+      }
+    }
+    records.sort(Comparator.comparingLong(Erasure::epoch));
+    addRecords(editor, records, "import erasures");
+    return new ErasureChangeReply(editor.getEpoch(), countKeys(records));
+  }
+
+  /** Removes the purged erasures before a time. The others have work left that depends on them. */
+  public static ErasureChangeReply dropErasures(
+      CatalogEditor editor, AdminRequest.DropErasures request) {
+    List<Erasure> records =
+        editor.image.erasures.getAll().values().stream()
+            .filter(record -> record.epoch() <= editor.purgedErasureEpoch)
+            .filter(record -> Timestamps.toInstant(record.timeMicros()).isBefore(request.before()))
+            .toList();
+    records.forEach(record -> editor.image.erasures.remove(record.id()));
+    recordChange(editor, "drop erasures", records);
+    return new ErasureChangeReply(editor.getEpoch(), countKeys(records));
+  }
+
+  /** Records that every store node has purged the erasures up to {@code epoch}. */
+  public static void confirmPurge(CatalogEditor editor, long epoch) {
+    editor.purgedErasureEpoch = Math.max(editor.purgedErasureEpoch, epoch);
+  }
+
+  public static @Nullable Erasure findNewestRecord(SortedMap<Long, Erasure> erasures) {
+    return erasures.isEmpty() ? null : erasures.get(erasures.lastKey());
+  }
+
+  /** Returns 0 if there is no erasure. */
+  public static long getNewestEpoch(SortedMap<Long, Erasure> erasures) {
+    Erasure newest = findNewestRecord(erasures);
+    return newest == null ? 0 : newest.epoch();
+  }
+
+  /** Returns the records of the erasure at {@code epoch}. */
+  public static List<Erasure> listRecords(SortedMap<Long, Erasure> erasures, long epoch) {
+    return erasures.tailMap(epoch << RECORD_INDEX_BITS).values().stream()
+        .takeWhile(record -> record.epoch() == epoch)
+        .toList();
+  }
+
+  public static long countKeys(Collection<Erasure> records) {
+    return records.stream().mapToLong(Erasure::getKeyCount).sum();
+  }
+
+  public static SortedMap<String, Integer> countKeysByEntity(Collection<Erasure> records) {
+    SortedMap<String, Integer> keyCounts = new TreeMap<>();
+    records.forEach(r -> keyCounts.merge(r.entityName(), r.getKeyCount(), Integer::sum));
+    return keyCounts;
+  }
+
+  private static void addRecords(CatalogEditor editor, List<Erasure> records, String action) {
+    Collection<Erasure> known = editor.image.erasures.getAll().values();
+    checkTotal("erased keys", countKeys(known) + countKeys(records), MAX_TOTAL_KEY_COUNT);
+    checkTotal("erasure records", known.size() + records.size(), MAX_TOTAL_RECORD_COUNT);
+    checkNoReshardIsSwitching(editor, countKeysByEntity(records).keySet());
+    for (int index = 0; index < records.size(); index++) {
+      long epoch = records.get(index).epoch();
+      editor.image.erasures.put(
+          records.get(index).withIdAndEpoch(epoch << RECORD_INDEX_BITS | index, epoch));
+    }
+    recordChange(editor, action, records);
+  }
+
+  private static void checkTotal(String name, long count, int maxCount) {
+    if (count > maxCount) {
+      throw GenlockException.limitExceeded(
+          "the cluster would have %d %s; the limit is %d. 'genlock erasures drop' removes old ones"
+              .formatted(count, name, maxCount));
+    }
+  }
+
+  /** The old and the new shards of a switching reshard must hold the same rows. */
+  private static void checkNoReshardIsSwitching(CatalogEditor editor, Set<String> entityNames) {
+    for (SourceGeneration source : editor.image.sources.getAll().values()) {
+      if (source.definition().entities().stream().anyMatch(e -> entityNames.contains(e.name()))
+          && DataSwitcher.isReshardSwitching(
+              Objects.requireNonNull(editor.image.keyspaces.find(source.keyspaceId())))) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE,
+            "keyspace %d is switching to new shards; retry".formatted(source.keyspaceId()));
+      }
+    }
+  }
+
+  private static void checkRecord(CatalogEditor editor, Erasure record) {
+    Names.checkName("entity", record.entityName());
+    if (record.hashKey().length != ErasureHasher.HASH_KEY_LENGTH
+        || record.digests().length % ErasureHasher.DIGEST_LENGTH != 0
+        || record.getKeyCount() == 0
+        || record.getKeyCount() > Erasure.MAX_KEY_COUNT) {
+      throw GenlockException.invalidArgument(
+          "erasure record %d is malformed: its hash key has %d bytes and its digests have %d"
+              .formatted(record.id(), record.hashKey().length, record.digests().length));
+    }
+    if (record.timeMicros() > editor.nowMicros + TimeLimits.MAX_FUTURE_MICROS) {
+      throw GenlockException.invalidArgument(
+          "erasure record %d is dated %s, which is in the future"
+              .formatted(record.id(), Timestamps.toInstant(record.timeMicros())));
+    }
+  }
+
+  private static void recordChange(CatalogEditor editor, String action, List<Erasure> records) {
+    SortedMap<String, Integer> keyCounts = countKeysByEntity(records);
+    if (!keyCounts.isEmpty()) {
+      editor.recordChange(action, ErasureReply.formatKeyCounts(keyCounts), keyCounts.keySet());
+    }
+  }
+}
