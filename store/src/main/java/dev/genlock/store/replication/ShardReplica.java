@@ -231,7 +231,8 @@ public final class ShardReplica {
         .orElse(null);
   }
 
-  private boolean isCurrentPrimary() {
+  /** Returns whether this is a primary that has applied every entry that a read has returned. */
+  public boolean isCurrentPrimary() {
     return primary != null && primary.isCurrent();
   }
 

@@ -269,6 +269,11 @@ public final class ClientService {
       throw new GenlockException(
           ErrorCode.NOT_PRIMARY, "the node does not lead shard " + scan.shardId());
     }
+    if (scan.cursor() == null && !replica.isCurrentPrimary()) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "the primary of shard " + scan.shardId() + " has yet to apply a decided entry");
+    }
     ShardState state = replica.getState();
     ShardTable table = state.findTable(scan.tableId());
     // A cursor holds the data version above the position, because each has its own scan order.
