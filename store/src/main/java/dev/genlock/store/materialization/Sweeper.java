@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes a shard's erased and expired rows, by scanning its source tables. {@link RowMerger}
@@ -155,23 +156,38 @@ final class Sweeper {
       scans.add(scan);
     }
     budget.spend(page.size(), 0);
-    long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
+    long floorMicros =
+        isErasure ? Long.MIN_VALUE : source.generation().getRetentionFloorMicros(nowMicros);
     for (RowBlockReader row = page.createReader(); row.next(); ) {
-      if (isErasure
-          ? isErased(source, row)
-          : RowTrailer.getOrderMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength())
-              < floorMicros) {
+      Erasure erasure = isErasure ? node.erasures.findErasure(source, row) : null;
+      if (isRemoved(
+          row.getBuffer(), row.getRowOffset(), row.getRowLength(), erasure, floorMicros)) {
         int bytesBefore = node.entry.getRowBytes();
         node.entry.removeRow(state, tableId, row);
+        if (tableId == source.getId()) {
+          removeStagedRow(source, row, erasure, floorMicros);
+        }
         budget.spend(0, node.entry.getRowBytes() - bytesBefore);
       }
     }
     return hasRows;
   }
 
-  private boolean isErased(IndexedSource source, RowBlockReader row) {
-    Erasure erasure = node.erasures.findErasure(source, row);
-    return erasure != null
-        && ErasureIndex.isErased(erasure, row.getBuffer(), row.getRowOffset(), row.getRowLength());
+  /** Keeps a switch from restoring a row that has just left the served version. */
+  private void removeStagedRow(
+      IndexedSource source, RowBlockReader key, @Nullable Erasure erasure, long floorMicros) {
+    EntryBuilder entry = node.entry;
+    int tableId = TableIds.toStaged(source.getId());
+    if (entry.findCurrentRow(shard.state(), tableId, key.computeKeyHash(), key)
+        && isRemoved(
+            entry.currentRow, entry.currentOffset, entry.currentLength, erasure, floorMicros)) {
+      entry.removeRow(shard.state(), tableId, key);
+    }
+  }
+
+  private static boolean isRemoved(
+      byte[] row, int offset, int length, @Nullable Erasure erasure, long floorMicros) {
+    return RowTrailer.getOrderMicros(row, offset, length) < floorMicros
+        || (erasure != null && ErasureIndex.isErased(erasure, row, offset, length));
   }
 }

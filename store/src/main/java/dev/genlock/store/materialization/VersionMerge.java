@@ -33,7 +33,7 @@ final class VersionMerge extends BackgroundTask {
   private boolean isCommitted;
 
   /** The rows of {@code scan} that are ordered after {@code afterMicros} are copied. */
-  private record Input(VersionScan scan, long afterMicros) {}
+  private record Input(VersionScan scan, DataVersion version, long afterMicros) {}
 
   VersionMerge(ShardContext shard, IndexedSource source, DataVersion staged) {
     super(shard);
@@ -95,7 +95,8 @@ final class VersionMerge extends BackgroundTask {
     }
     RowBlockWriter copiedRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
-      if (getOrderMicros(row) > input.afterMicros) {
+      long orderMicros = getOrderMicros(row);
+      if (orderMicros > input.afterMicros && !hasExpiredEarlier(input.version, orderMicros)) {
         copiedRows.append(row.getTableId(), row);
       }
     }
@@ -109,13 +110,29 @@ final class VersionMerge extends BackgroundTask {
     shard.node().merger.addRows(shard.state(), write, expandedRows, nowMicros);
   }
 
+  /**
+   * Returns whether an archive's written row is below the floor of an earlier, shorter retention.
+   * The tombstone that superseded it may have expired, so copying it could restore a deleted key.
+   */
+  private boolean hasExpiredEarlier(DataVersion version, long orderMicros) {
+    IndexedSource current = shard.node().generations.findSource(source.getId());
+    Long floorMicros = current == null ? null : current.generation().expiredBeforeMicros();
+    return floorMicros != null
+        && orderMicros < floorMicros
+        && orderMicros > version.asOfMicros()
+        && version.state() == DataVersion.State.ARCHIVED;
+  }
+
   private void addWrittenRows(DataVersion version) {
     addInput(version, Math.max(version.asOfMicros(), staged.asOfMicros()));
   }
 
   private void addInput(DataVersion version, long afterMicros) {
     inputs.add(
-        new Input(new VersionScan(shard.state(), source.getId(), version.tableId()), afterMicros));
+        new Input(
+            new VersionScan(shard.state(), source.getId(), version.tableId()),
+            version,
+            afterMicros));
   }
 
   private void countServedRows(RowBlockWriter page, long keptAfterMicros, long nowMicros) {

@@ -49,6 +49,27 @@ class SweeperTest {
   }
 
   @Test
+  void rowThatExpiresDuringALoadLeavesTheStagedVersionToo() {
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.beginLoad(900);
+    shard.push(new Row(1, 950, 1.0));
+    shard.nowSeconds = 1100;
+    shard.sweepExpiredRows();
+    assertThat(ShardFixture.listRows(shard.state)).isEmpty();
+  }
+
+  @Test
+  void rollbackSkipsTheWrittenRowsThatAnEarlierRetentionExpired() {
+    shard.push(new Row(1, 899, 1.0), new Row(2, 900, 2.0));
+    shard.replace(950);
+    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isNull();
+    assertThat(shard.read(2)).isEqualTo(2.0);
+  }
+
+  @Test
   void erasureReachesTheServedStagedAndArchivedRows() {
     shard.push(new Row(1, 10, 1.0), new Row(2, 10, 2.0));
     shard.replace(20, new Row(1, 20, 1.0), new Row(2, 20, 2.0));
