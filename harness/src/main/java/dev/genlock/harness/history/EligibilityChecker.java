@@ -1,14 +1,11 @@
 package dev.genlock.harness.history;
 
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.harness.history.Operation.Write;
 import dev.genlock.harness.history.RouteModel.DeploymentState;
 import dev.genlock.harness.history.RouteTimeline.Change;
 import dev.genlock.harness.history.Violation.Promise;
 import dev.genlock.protocol.admin.AdminRequest;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -25,12 +22,7 @@ final class EligibilityChecker {
   private final RouteTimeline timeline;
   private final ValueOracle oracle;
   private final Consumer<Violation> report;
-
-  /** For each source generation, the newest event time that was acknowledged. */
-  private final SortedMap<GenerationName, RunningMaximum> savedEventTimes = new TreeMap<>();
-
-  /** For each source generation, the newest event time that was sent. */
-  private final SortedMap<GenerationName, RunningMaximum> sentEventTimes = new TreeMap<>();
+  private final SourceLag sourceLag;
 
   EligibilityChecker(
       History history, RouteTimeline timeline, ValueOracle oracle, Consumer<Violation> report) {
@@ -38,33 +30,15 @@ final class EligibilityChecker {
     this.timeline = timeline;
     this.oracle = oracle;
     this.report = report;
+    sourceLag = new SourceLag(history);
   }
 
   void check() {
-    List<Operation> writes =
-        history.operations().stream()
-            .filter(operation -> operation.call() instanceof Write)
-            .filter(operation -> operation.succeeded() || operation.hasUnknownOutcome())
-            .toList();
-    writes.stream()
-        .filter(Operation::succeeded)
-        .forEach(write -> addEventTimes(savedEventTimes, write, write.completeNanos()));
-    writes.stream()
-        .sorted(Comparator.comparingLong(Operation::invokeNanos))
-        .forEach(write -> addEventTimes(sentEventTimes, write, write.invokeNanos()));
     for (Change change : timeline.getChanges()) {
       if (history.isBefore(change.operation().completeNanos(), timeline.getUnknownSinceNanos())) {
         checkChange(change);
       }
     }
-  }
-
-  private void addEventTimes(
-      Map<GenerationName, RunningMaximum> eventTimes, Operation operation, long timeNanos) {
-    Write write = (Write) operation.call();
-    RunningMaximum maximum =
-        eventTimes.computeIfAbsent(write.source(), _ -> new RunningMaximum(history));
-    write.rows().forEach(row -> maximum.add(timeNanos, row.eventTimeMicros()));
   }
 
   private void checkChange(Change change) {
@@ -142,19 +116,11 @@ final class EligibilityChecker {
   private void checkSourceLag(Change change, GenerationName generation) {
     Operation operation = change.operation();
     GenerationName source = oracle.getSource(generation.name(), generation.number());
-    RunningMaximum sent = sentEventTimes.get(source);
-    long latestNanos = operation.completeNanos() + 4 * history.clockUncertaintyNanos() + 1;
-    long newestMicros = sent == null ? RunningMaximum.NONE : sent.getMaximumBefore(latestNanos);
-    savedEventTimes.forEach(
-        (other, saved) -> {
-          long lagMicros = saved.getMaximumBefore(operation.invokeNanos()) - newestMicros;
-          if (other.name().equals(source.name())
-              && other.number() > source.number()
-              && lagMicros > MAX_SOURCE_LAG_MICROS) {
-            String message =
-                "the source of %s is %d us behind %s".formatted(generation, lagMicros, other);
-            report.accept(new Violation(Promise.P6, message, operation));
-          }
-        });
+    long lagMicros = sourceLag.computeLagMicros(source, operation);
+    if (lagMicros > MAX_SOURCE_LAG_MICROS) {
+      String message =
+          "a key of %s is %d us behind a newer source generation".formatted(generation, lagMicros);
+      report.accept(new Violation(Promise.P6, message, operation));
+    }
   }
 }

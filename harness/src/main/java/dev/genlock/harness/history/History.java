@@ -10,6 +10,9 @@ import java.util.List;
  * @param clockUncertaintyNanos the largest difference between a recorded time and the true time
  */
 public record History(long clockUncertaintyNanos, List<Operation> operations) {
+  /** The error that cluster time may have: twice the clock skew that clients accept. */
+  private static final long CLUSTER_TIME_ERROR_MICROS = 500_000;
+
   public History {
     if (clockUncertaintyNanos < 0) {
       throw GenlockException.invalidArgument(
@@ -24,6 +27,11 @@ public record History(long clockUncertaintyNanos, List<Operation> operations) {
     return new History(
         histories.stream().mapToLong(History::clockUncertaintyNanos).max().orElse(0),
         histories.stream().flatMap(history -> history.operations.stream()).toList());
+  }
+
+  /** Returns the largest difference between a recorded time and a node's cluster time. */
+  long getClusterTimeErrorMicros() {
+    return CLUSTER_TIME_ERROR_MICROS + clockUncertaintyNanos / 1000;
   }
 
   /** Returns whether the first recorded time precedes the second, whatever the clocks' errors. */

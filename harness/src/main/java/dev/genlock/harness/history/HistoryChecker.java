@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Checks a history against every promise, in O(n log n) time. The history must hold all writes and
- * administrative changes of the sources, views and deployments that it reads.
+ * Checks a history against every promise. The history must hold all writes and administrative
+ * changes of the sources, views and deployments that it reads.
  */
 public final class HistoryChecker {
   /** The limit on the violations that one check returns. */
@@ -25,6 +25,8 @@ public final class HistoryChecker {
         };
     new GenerationChecker(history, report).check();
     new RowChecker(history, oracle, report).check();
+    new StalenessChecker(history, oracle, report).check();
+    new DataChecker(history, oracle, report).check();
     RouteTimeline timeline = new RouteTimeline(history);
     new EligibilityChecker(history, timeline, oracle, report).check();
     new RouteChecker(history, timeline, report).check();

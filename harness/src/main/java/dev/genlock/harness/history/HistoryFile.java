@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  * refuses it.
  */
 public final class HistoryFile implements Consumer<Operation>, AutoCloseable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final String END_LINE = "{\"end\":true}";
   private static final JsonMapper MAPPER =
       JsonMapper.builder().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();

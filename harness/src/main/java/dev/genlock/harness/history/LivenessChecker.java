@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the history has a quiet period in which reads and writes succeeded, no call was
- * unavailable, and at least one of the promotions and one of the rollbacks, if there were any, were
- * accepted. A store that refuses everything therefore fails. {@link RouteChecker} decides whether
- * the refusal of a manifest is right.
+ * unavailable, and at least one call of each other kind that was made, such as a promotion or a
+ * replace load, was accepted. A store that refuses everything therefore fails. {@link RouteChecker}
+ * decides whether the refusal of a manifest is right.
  */
 final class LivenessChecker {
   private final History history;
@@ -72,6 +72,10 @@ final class LivenessChecker {
       case Admin admin when admin.request() instanceof AdminRequest.PromoteDeployments ->
           "promotion";
       case Admin admin when admin.request() instanceof AdminRequest.Rollback -> "rollback";
+      case DataCall.Replace _ -> "replace load";
+      case DataCall.Revert _ -> "source rollback";
+      case DataCall.Correction _ -> "correction";
+      case DataCall.Push _ -> "push";
       default -> null;
     };
   }

@@ -5,6 +5,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,8 @@ public record Operation(
 
   /** What was asked and, on success, what was returned. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-  public sealed interface Call {}
+  public sealed interface Call
+      permits Read, Write, Admin, SessionCall, Load, QuietPeriod, DataCall {}
 
   /**
    * A read of vectors, or a failed attempt to open a manifest.
@@ -40,13 +42,28 @@ public record Operation(
       long key,
       FeatureStatus status,
       long eventTimeMicros,
-      long digest) {}
+      long digest) {
+    /** Returns whether this is what a read returns while {@code row} is stored. */
+    boolean shows(RowWrite row, ValueOracle oracle) {
+      boolean sameRow = !row.deleted() && eventTimeMicros == row.eventTimeMicros();
+      return switch (status) {
+        case NOT_FOUND -> row.deleted();
+        case STALE -> sameRow;
+        case PRESENT -> sameRow && digest == oracle.computeDigest(view, generation, row);
+        default -> false;
+      };
+    }
+  }
 
   /** A write to one source generation. */
   public record Write(GenerationName source, List<RowWrite> rows) implements Call {}
 
   /** A row or tombstone. Its key and its two times determine its content. */
-  public record RowWrite(long key, long eventTimeMicros, long createdTimeMicros, boolean deleted) {}
+  public record RowWrite(long key, long eventTimeMicros, long createdTimeMicros, boolean deleted) {
+    static final Comparator<RowWrite> ORDER =
+        Comparator.comparingLong(RowWrite::eventTimeMicros)
+            .thenComparingLong(RowWrite::createdTimeMicros);
+  }
 
   /**
    * An administrative call.

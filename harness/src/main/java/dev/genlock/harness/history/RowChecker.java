@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Checks values (P2), linearizability (P3) and statuses (P4).
+ * Checks values (P2), linearizability (P3) and NOT_FOUND (P4).
  *
  * <p>A source row is a register that holds the maximum of its writes in the row order, and every
  * generation's row is a function of it. Such a register is linearizable exactly if each read
@@ -27,13 +27,6 @@ import java.util.function.Consumer;
  * (NOT_FOUND or STALE) is matched with the lowest possible one, which constrains later reads least.
  */
 final class RowChecker {
-  /** The error that a staleness verdict may have: twice the clock skew that clients accept. */
-  static final long STALENESS_TOLERANCE_MICROS = 500_000;
-
-  private static final Comparator<RowWrite> ROW_ORDER =
-      Comparator.comparingLong(RowWrite::eventTimeMicros)
-          .thenComparingLong(RowWrite::createdTimeMicros);
-
   private final History history;
   private final ValueOracle oracle;
   private final Consumer<Violation> report;
@@ -53,7 +46,8 @@ final class RowChecker {
 
     void sortVersions() {
       versions.sort(
-          Comparator.comparing(Version::row, ROW_ORDER).thenComparingLong(Version::invokeNanos));
+          Comparator.comparing(Version::row, RowWrite.ORDER)
+              .thenComparingLong(Version::invokeNanos));
     }
 
     /** Returns the index of the first version that is not below {@code row}. */
@@ -61,7 +55,9 @@ final class RowChecker {
       Version probe = new Version(row, 0);
       return -1
           - Collections.binarySearch(
-              versions, probe, (version, _) -> ROW_ORDER.compare(version.row, row) < 0 ? -1 : 1);
+              versions,
+              probe,
+              (version, _) -> RowWrite.ORDER.compare(version.row, row) < 0 ? -1 : 1);
     }
   }
 
@@ -87,10 +83,7 @@ final class RowChecker {
       if (operation.succeeded() && operation.call() instanceof Write write) {
         write.rows().forEach(row -> checkAcknowledgedRow(operation, write.source(), row));
       } else if (operation.succeeded() && operation.call() instanceof Read read) {
-        for (RowRead row : read.rows()) {
-          checkStaleness(operation, row);
-          checkReturnedRow(operation, row);
-        }
+        read.rows().forEach(row -> checkReturnedRow(operation, row));
       }
     }
   }
@@ -103,30 +96,8 @@ final class RowChecker {
     Register register = getRegister(source, row.key());
     register.observed.add(operation.completeNanos(), register.findLowerBound(row));
     long leadMicros = row.eventTimeMicros() - operation.completeNanos() / 1000;
-    if (leadMicros > TimeLimits.MAX_FUTURE_MICROS + getToleranceMicros()) {
+    if (leadMicros > TimeLimits.MAX_FUTURE_MICROS + history.getClusterTimeErrorMicros()) {
       String message = row + " was saved although it is " + leadMicros + " us in the future";
-      report.accept(new Violation(Promise.P4, message, operation));
-    }
-  }
-
-  private long getToleranceMicros() {
-    return STALENESS_TOLERANCE_MICROS + history.clockUncertaintyNanos() / 1000;
-  }
-
-  private void checkStaleness(Operation operation, RowRead row) {
-    long boundMicros = oracle.getMaxStalenessMicros(row.view(), row.generation());
-    long lowestAgeMicros = operation.invokeNanos() / 1000 - row.eventTimeMicros();
-    long highestAgeMicros = operation.completeNanos() / 1000 - row.eventTimeMicros();
-    boolean wrong =
-        switch (row.status()) {
-          case PRESENT -> lowestAgeMicros - getToleranceMicros() > boundMicros;
-          case STALE -> highestAgeMicros + getToleranceMicros() <= boundMicros;
-          default -> false;
-        };
-    if (wrong) {
-      String message =
-          "%s is %d to %d us old, and max_staleness is %d us"
-              .formatted(row, lowestAgeMicros, highestAgeMicros, boundMicros);
       report.accept(new Violation(Promise.P4, message, operation));
     }
   }
@@ -149,7 +120,7 @@ final class RowChecker {
       if (!missing && version.row.eventTimeMicros() != row.eventTimeMicros()) {
         break;
       }
-      if (matches(row, version.row)
+      if (row.shows(version.row, oracle)
           && !history.isBefore(operation.completeNanos(), version.invokeNanos)) {
         written = true;
         long startNanos = Math.max(operation.invokeNanos(), version.invokeNanos);
@@ -170,16 +141,5 @@ final class RowChecker {
       String message = row + " is not what its generation computes from any write sent so far";
       report.accept(new Violation(Promise.P2, message, operation));
     }
-  }
-
-  private boolean matches(RowRead row, RowWrite write) {
-    return switch (row.status()) {
-      case NOT_FOUND -> write.deleted();
-      case STALE -> !write.deleted();
-      case PRESENT ->
-          !write.deleted()
-              && row.digest() == oracle.computeDigest(row.view(), row.generation(), write);
-      default -> false;
-    };
   }
 }

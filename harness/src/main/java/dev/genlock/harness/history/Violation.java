@@ -22,6 +22,10 @@ public record Violation(Promise promise, String message, @Nullable Operation ope
     P7,
     /** A writer session resumes at its last checkpoint, and fences the one that it replaces. */
     WRITER_SESSION,
+    /** A load is invisible unless it is sealed, and is not sealed once a newer one has begun. */
+    DATA_VERSION,
+    /** A write reports the number of its rows that lost. */
+    SUPERSEDED_COUNT,
     /** Calls succeed once the faults have ended. */
     LIVENESS
   }

@@ -26,7 +26,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -50,6 +52,7 @@ public record Caller(
     Consumer<Operation> recorder) {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Returns a clock that starts at the wall time and ignores later steps of it. */
   public static LongSupplier createRealClock() {
@@ -95,6 +98,38 @@ public record Caller(
     return result;
   }
 
+  /**
+   * Repeats {@code step} after random pauses with the mean {@code interval}. It notices within a
+   * short time that {@code stopped} is true, however long the pauses are.
+   */
+  CompletableFuture<Void> repeatRandomly(
+      Duration interval, BooleanSupplier stopped, Supplier<CompletableFuture<?>> step) {
+    return repeatUntil(
+        () ->
+            delayRandomly(POLL_INTERVAL)
+                .thenCompose(
+                    _ ->
+                        !stopped.getAsBoolean()
+                                && getRandom().nextLong(interval.toNanos())
+                                    < POLL_INTERVAL.toNanos()
+                            ? step.get().thenApply(_ -> false)
+                            : CompletableFuture.completedFuture(stopped.getAsBoolean())));
+  }
+
+  /** Starts {@code action} on the loop, from any thread. */
+  CompletableFuture<Void> runOnLoop(Supplier<CompletableFuture<Void>> action) {
+    return CompletableFuture.supplyAsync(action, loop::execute).thenCompose(run -> run);
+  }
+
+  /** Runs {@code step} for each of {@code elements}, one after another, on the loop. */
+  <T> CompletableFuture<Void> runInOrder(List<T> elements, Function<T, CompletableFuture<?>> step) {
+    CompletableFuture<Void> calls = CompletableFuture.completedFuture(null);
+    for (T element : elements) {
+      calls = calls.thenComposeAsync(_ -> step.apply(element), loop::execute).thenAccept(_ -> {});
+    }
+    return calls;
+  }
+
   private void runStep(Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> result) {
     CompletableFuture.completedFuture(null)
         .thenComposeAsync(_ -> step.get(), loop::execute)
@@ -124,21 +159,44 @@ public record Caller(
 
   /** Calls the registry until the outcome is known, and records that. A refusal yields empty. */
   public <R> CompletableFuture<Optional<R>> callAdmin(AdminRequest<R> request) {
+    return callAdmin(request, _ -> true);
+  }
+
+  /** The result fails after a refusal whose code {@code isExpected} does not accept. */
+  <R> CompletableFuture<Optional<R>> callAdmin(
+      AdminRequest<R> request, Predicate<ErrorCode> isExpected) {
     long invokeNanos = clock.getAsLong();
-    AdminOptions options = createAdminOptions();
-    return retryCall(() -> client.callAdminAsync(request, options), ErrorCode::isRetryable)
+    return callUnrecorded(request)
         .handle(
             (reply, failure) -> {
               recordCall(invokeNanos, describeCall(request, reply), failure);
+              if (failure != null && !isExpected.test(Objects.requireNonNull(getCode(failure)))) {
+                throw new CompletionException(failure);
+              }
               return Optional.ofNullable(reply);
             });
   }
 
-  /** Returns options with a new idempotency key. */
-  AdminOptions createAdminOptions() {
-    return AdminOptions.DEFAULT
-        .withCaller(name)
-        .withIdempotencyKey(name + "-" + Long.toHexString(getRandom().nextLong()));
+  /**
+   * Calls the registry until the outcome is known. The call is not recorded as an {@link Admin},
+   * because a history models the routes of only one operator.
+   */
+  <R> CompletableFuture<R> callUnrecorded(AdminRequest<R> request) {
+    AdminOptions options =
+        AdminOptions.DEFAULT
+            .withCaller(name)
+            .withIdempotencyKey(name + "-" + Long.toHexString(getRandom().nextLong()));
+    return retryCall(() -> client.callAdminAsync(request, options), ErrorCode::isRetryable);
+  }
+
+  /** Repeats {@code query} at short intervals until its reply is one that {@code isFinal} takes. */
+  <R> CompletableFuture<R> pollUntil(AdminRequest.Query<R> query, Predicate<R> isFinal) {
+    return callUnrecorded(query)
+        .thenCompose(
+            reply ->
+                isFinal.test(reply)
+                    ? CompletableFuture.completedFuture(reply)
+                    : delayRandomly(POLL_INTERVAL).thenCompose(_ -> pollUntil(query, isFinal)));
   }
 
   private static Admin describeCall(AdminRequest<?> request, @Nullable Object reply) {

@@ -10,7 +10,6 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.harness.history.Operation.Load;
 import dev.genlock.harness.history.Operation.RowWrite;
 import dev.genlock.harness.scenario.ScenarioSchema.View;
-import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
 import java.time.Duration;
@@ -70,7 +69,7 @@ final class Loader implements Actor {
     return callAdmin(
             new AdminRequest.Apply(
                 List.of(new AdminRequest.DefinitionFile("loaded.yaml", definition))))
-        .thenCompose(_ -> writer.getSourceWriter(source))
+        .thenCompose(_ -> writer.getSourceWriter(view, source))
         .thenCompose(sourceWriter -> writeRows(sourceWriter, source, rows))
         .thenCompose(_ -> isReady())
         .thenCompose(
@@ -87,10 +86,7 @@ final class Loader implements Actor {
 
   private CompletableFuture<Void> writeRows(
       SourceWriter sourceWriter, GenerationName source, List<RowWrite> rows) {
-    var fields =
-        rows.stream()
-            .map(row -> ScenarioSchema.createRow(source, view.getKeyField(), row))
-            .toList();
+    var fields = view.createRows(source.number(), rows);
     return retryCall(() -> sourceWriter.writeAsync(fields, WriteKind.LOAD));
   }
 
@@ -106,9 +102,15 @@ final class Loader implements Actor {
                     () -> caller.delayRandomly(POLL_INTERVAL).thenCompose(_ -> isReady())));
   }
 
+  /** Also restarts a backfill that has failed for lack of memory. */
   private CompletableFuture<Boolean> isReady() {
     return callAdmin(new AdminRequest.GetView(view.name(), generation))
-        .thenApply(reply -> reply.state() == GenerationState.READY);
+        .thenCompose(
+            reply ->
+                reply.state() == GenerationState.LAPSED
+                    ? callAdmin(new AdminRequest.BackfillView(view.name(), generation, false))
+                        .thenApply(_ -> false)
+                    : CompletableFuture.completedFuture(reply.state() == GenerationState.READY));
   }
 
   private CompletableFuture<Integer> countServedRows(List<RowWrite> rows) {
@@ -130,13 +132,17 @@ final class Loader implements Actor {
         == schema.computeDigest(view.name(), generation, row);
   }
 
-  /** The calls are not recorded, because a history models the changes of only one operator. */
   private <R> CompletableFuture<R> callAdmin(AdminRequest<R> request) {
-    AdminOptions options = caller.createAdminOptions();
-    return retryCall(() -> caller.client().callAdminAsync(request, options));
+    return retryCall(() -> caller.callUnrecorded(request));
   }
 
+  /** Repeats a call that a fault or a lack of memory has failed. */
   private <T> CompletableFuture<T> retryCall(Supplier<CompletableFuture<T>> attempt) {
-    return caller.retryCall(attempt, code -> code.isRetryable() || code == ErrorCode.CLOCK_SKEW);
+    return caller.retryCall(
+        attempt,
+        code ->
+            code.isRetryable()
+                || code == ErrorCode.CLOCK_SKEW
+                || code == ErrorCode.INSUFFICIENT_MEMORY);
   }
 }

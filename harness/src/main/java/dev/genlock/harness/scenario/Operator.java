@@ -1,6 +1,7 @@
 package dev.genlock.harness.scenario;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ViewBinding;
@@ -163,7 +164,9 @@ final class Operator implements Actor {
       case 17 -> backfillStoppedGeneration();
       default -> {
         View revised = schema.getViews().getLast();
-        yield writer.advanceSource(revised, pickGeneration(revised));
+        yield writer
+            .advanceSource(revised, pickGeneration(revised))
+            .thenCompose(_ -> writer.deleteUnusedKey(revised, pickGeneration(revised)));
       }
     };
   }
@@ -174,34 +177,24 @@ final class Operator implements Actor {
     DefinitionFile file =
         new DefinitionFile(
             view.name() + ".yaml", ScenarioSchema.formatDefinition(view, generation));
-    CompletableFuture<?> applied =
-        caller
-            .callAdmin(new Apply(List.of(file)))
-            .thenAccept(
-                reply -> {
-                  int number =
-                      reply
-                          .orElseThrow(
-                              () ->
-                                  new IllegalStateException(
-                                      "the definition of "
-                                          + view.name()
-                                          + "@"
-                                          + generation
-                                          + " was refused; the history has the error code"))
-                          .views()
-                          .getFirst()
-                          .generation();
-                  if (number != generation) {
-                    throw new IllegalStateException(
-                        view.name() + " got generation " + number + ", expected " + generation);
-                  }
-                  generationCounts.put(view, generation);
-                });
     int expired = generation - MAX_MAINTAINED_GENERATIONS;
-    return expired <= 1
-        ? applied
-        : applied.thenCompose(_ -> caller.callAdmin(new RetireView(view.name(), expired, true)));
+    return caller
+        .callAdmin(new Apply(List.of(file)), code -> code == ErrorCode.INSUFFICIENT_MEMORY)
+        .thenCompose(
+            reply -> {
+              if (reply.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              int number = reply.get().views().getFirst().generation();
+              if (number != generation) {
+                throw new IllegalStateException(
+                    view.name() + " got generation " + number + ", expected " + generation);
+              }
+              generationCounts.put(view, generation);
+              return expired <= 1
+                  ? CompletableFuture.completedFuture(Optional.empty())
+                  : caller.callAdmin(new RetireView(view.name(), expired, true));
+            });
   }
 
   private CompletableFuture<Void> waitUntilReady(View view) {

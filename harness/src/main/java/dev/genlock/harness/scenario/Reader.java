@@ -212,23 +212,28 @@ final class Reader implements Actor {
       FeatureVector vector = batch.getVector(vectorIndex);
       int featureIndex = 0;
       for (ViewBinding binding : bindings) {
-        int firstIndex = featureIndex;
-        FeatureStatus status = vector.getStatus(featureIndex);
-        boolean present = status != FeatureStatus.NOT_FOUND && status != FeatureStatus.STALE;
-        rows.add(
-            new RowRead(
-                binding.view(),
-                vector.getGeneration(featureIndex),
-                Objects.requireNonNull(keys.get(vectorIndex).get(binding.keyFields().getFirst())),
-                present ? FeatureStatus.PRESENT : status,
-                vector.getEventTimeMicros(featureIndex),
-                present
-                    ? ScenarioSchema.computeDigest(
-                        i -> vector.getStatus(firstIndex + i), i -> vector.getValue(firstIndex + i))
-                    : 0));
+        long key =
+            Objects.requireNonNull(keys.get(vectorIndex).get(binding.keyFields().getFirst()));
+        rows.add(describeRow(binding.view(), key, vector, featureIndex));
         featureIndex += ScenarioSchema.FEATURE_COUNT;
       }
     }
     return rows;
+  }
+
+  /** Describes the row of {@code view}, whose features start at {@code firstIndex}. */
+  static RowRead describeRow(String view, long key, FeatureVector vector, int firstIndex) {
+    FeatureStatus status = vector.getStatus(firstIndex);
+    boolean present = status != FeatureStatus.NOT_FOUND && status != FeatureStatus.STALE;
+    return new RowRead(
+        view,
+        vector.getGeneration(firstIndex),
+        key,
+        present ? FeatureStatus.PRESENT : status,
+        vector.getEventTimeMicros(firstIndex),
+        present
+            ? ScenarioSchema.computeDigest(
+                i -> vector.getStatus(firstIndex + i), i -> vector.getValue(firstIndex + i))
+            : 0);
   }
 }

@@ -7,8 +7,8 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +72,25 @@ public final class Scenario {
     startActor(caller, new Loader(caller, schema, settings));
   }
 
+  /**
+   * Starts replace loads, rollbacks of data, corrections, expiry and erasures, with writers and
+   * readers of their own. A history may have one process that does. The result completes once their
+   * views are served.
+   *
+   * @param createCaller starts a caller, given its role
+   */
+  public CompletableFuture<Void> startDataActors(
+      Function<String, Caller> createCaller, DataSettings dataSettings) {
+    DataActors actors =
+        new DataActors(
+            createCaller,
+            schema,
+            dataSettings,
+            caller -> new Writer(caller, schema, settings, _ -> {}));
+    startActor(actors.getCaller(), actors);
+    return actors.getSetup();
+  }
+
   /** Ends the random calls early, so that no later write conceals a lost one. */
   public void stopRandomCalls() {
     stopped = true;
@@ -102,7 +121,7 @@ public final class Scenario {
   }
 
   private void startActor(Caller caller, Actor actor) {
-    CompletableFuture<Void> run = runOnLoop(caller, () -> actor.run(() -> stopped));
+    CompletableFuture<Void> run = caller.runOnLoop(() -> actor.run(() -> stopped));
     run.exceptionally(this::reportFailure);
     members.add(new Member(caller, actor, run));
   }
@@ -111,7 +130,7 @@ public final class Scenario {
     return awaitAll(
         members.stream()
             .filter(member -> isSelected.test(member.actor))
-            .map(member -> runOnLoop(member.caller, member.actor::runFinalCalls)));
+            .map(member -> member.caller.runOnLoop(member.actor::runFinalCalls)));
   }
 
   /** Makes every reader open the manifest soon. */
@@ -136,12 +155,18 @@ public final class Scenario {
     return null;
   }
 
-  private static CompletableFuture<Void> runOnLoop(
-      Caller caller, Supplier<CompletableFuture<Void>> action) {
-    return CompletableFuture.supplyAsync(action, caller.loop()::execute).thenCompose(run -> run);
-  }
-
-  private static CompletableFuture<Void> awaitAll(Stream<CompletableFuture<Void>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  /** Completes when all {@code futures} have, or as soon as one fails. */
+  static CompletableFuture<Void> awaitAll(Stream<CompletableFuture<Void>> futures) {
+    List<CompletableFuture<Void>> started = futures.toList();
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new));
+    for (CompletableFuture<Void> future : started) {
+      future.exceptionally(
+          failure -> {
+            all.completeExceptionally(failure);
+            return null;
+          });
+    }
+    return all;
   }
 }

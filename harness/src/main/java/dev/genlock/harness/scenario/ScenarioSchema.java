@@ -1,17 +1,21 @@
 package dev.genlock.harness.scenario;
 
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.harness.history.Operation.RowWrite;
 import dev.genlock.harness.history.ValueOracle;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class ScenarioSchema implements ValueOracle {
   /** The number of features in each view. */
   static final int FEATURE_COUNT = 3;
+
+  private static final int MAX_EXTENDED_GENERATION = 3;
 
   @SuppressWarnings("InlineFormatString")
   private static final String DEFINITION =
@@ -34,8 +40,8 @@ public final class ScenarioSchema implements ValueOracle {
           timestamp_field: event_time
           initial_load: %7$s
           max_lag: never
-          revision: %3$s
-          columns:
+          revision: %3$s%8$s
+          columns:%9$s
             - {name: amount, type: int64}
             - {name: divisor, type: int64}
             - {name: label, type: string}
@@ -44,7 +50,7 @@ public final class ScenarioSchema implements ValueOracle {
           source: %2$s
           max_staleness: %5$s
           features:
-            - {name: scaled, type: int64, expression: "amount * 1000 + %6$d"}
+            - {name: scaled, type: int64, expression: "%10$s * 1000 + %6$d"}
             - {name: quotient, type: int64, expression: "amount / divisor"}
             - {name: label, type: string}
       """;
@@ -52,47 +58,145 @@ public final class ScenarioSchema implements ValueOracle {
   private final String prefix;
   private final List<View> views;
   private final View loadedView;
+  private final List<View> dataViews;
+
+  /** How the generations of a view relate to those of its source. */
+  enum SourceKind {
+    /** All use the source's only generation. */
+    SHARED,
+    /** Each has a source generation with another revision. */
+    REVISED,
+    /** The same, and the source needs an initial load. */
+    LOADED,
+    /** Every second one adds a column to the source, up to a limit. */
+    EXTENDED
+  }
 
   /**
    * A view of the scenario.
    *
    * @param maxStalenessSeconds 0 for never
-   * @param revised whether each generation has its own generation of the source
-   * @param loaded whether the source needs an initial load
    */
-  record View(
-      String name,
-      String source,
-      String entity,
-      int maxStalenessSeconds,
-      boolean revised,
-      boolean loaded) {
-    View(String name, String source, String entity, int maxStalenessSeconds, boolean revised) {
-      this(name, source, entity, maxStalenessSeconds, revised, false);
-    }
-
+  record View(String name, String source, String entity, int maxStalenessSeconds, SourceKind kind) {
     GenerationName getSourceGeneration(int generation) {
-      return new GenerationName(source, revised ? generation : 1);
+      return new GenerationName(
+          source,
+          switch (kind) {
+            case SHARED -> 1;
+            case REVISED, LOADED -> generation;
+            case EXTENDED -> Math.min(MAX_EXTENDED_GENERATION, (generation + 1) / 2);
+          });
     }
 
     String getKeyField() {
       return entity + "_id";
     }
+
+    /** Returns the deployment that serves the first generation of a data view. */
+    String getDeployment() {
+      return name + "_model";
+    }
+
+    /** Returns the oldest generation that follows a source generation. */
+    GenerationName getFirstGeneration(int sourceGeneration) {
+      int generation = 1;
+      while (getSourceGeneration(generation).number() < sourceGeneration) {
+        generation++;
+      }
+      return new GenerationName(name, generation);
+    }
+
+    String getRevision(int sourceGeneration) {
+      return "job-" + (kind == SourceKind.EXTENDED ? 1 : sourceGeneration);
+    }
+
+    /** Returns the columns that hold the amount: the first generation's, then the added ones. */
+    List<String> listAmountColumns(int sourceGeneration) {
+      return IntStream.rangeClosed(1, kind == SourceKind.EXTENDED ? sourceGeneration : 1)
+          .mapToObj(number -> number == 1 ? "amount" : "amount_" + number)
+          .toList();
+    }
+
+    /** Returns a row in the form that a source writer takes. */
+    Map<String, @Nullable Object> createRow(int sourceGeneration, RowWrite row) {
+      Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+      fields.put(getKeyField(), row.key());
+      fields.put("event_time", Timestamps.toInstant(row.eventTimeMicros()));
+      fields.put("_created_time", Timestamps.toInstant(row.createdTimeMicros()));
+      if (row.deleted()) {
+        fields.put("_delete", true);
+      } else {
+        Columns columns = computeColumns(sourceGeneration, row);
+        listAmountColumns(sourceGeneration).forEach(name -> fields.put(name, columns.amount));
+        fields.put("divisor", columns.divisor);
+        fields.put("label", columns.label);
+      }
+      return fields;
+    }
+
+    List<Map<String, @Nullable Object>> createRows(int sourceGeneration, List<RowWrite> rows) {
+      return rows.stream().map(row -> createRow(sourceGeneration, row)).toList();
+    }
+
+    private Columns computeColumns(int sourceGeneration, RowWrite row) {
+      SplittableRandom random =
+          new SplittableRandom(
+              combine(
+                  source,
+                  kind == SourceKind.EXTENDED ? 1 : sourceGeneration,
+                  row.key(),
+                  row.eventTimeMicros(),
+                  row.createdTimeMicros()));
+      return new Columns(
+          random.nextInt(16) == 0 ? null : random.nextLong(1L << 40),
+          random.nextInt(8),
+          Integer.toHexString(random.nextInt()).repeat(1 + random.nextInt(6)));
+    }
   }
 
-  private record Columns(@Nullable Long amount, long divisor, String label) {}
+  /** The values of a source row. */
+  record Columns(@Nullable Long amount, long divisor, String label) {
+    static Columns fromValues(Map<String, @Nullable Object> values) {
+      return new Columns(
+          (Long) values.get("amount"),
+          (Long) Objects.requireNonNull(values.get("divisor")),
+          String.valueOf(values.get("label")));
+    }
+
+    /** Returns the digest of the features that a view generation computes from them. */
+    long computeDigest(int generation) {
+      if (amount == null) {
+        return combine(FeatureStatus.NULL, FeatureStatus.NULL, label);
+      }
+      Object quotient = divisor == 0 ? FeatureStatus.TRANSFORM_ERROR : amount / divisor;
+      return combine(amount * 1000 + generation, quotient, label);
+    }
+  }
 
   /** Creates a schema whose names start with {@code prefix}, which must be new to the cluster. */
   public ScenarioSchema(String prefix) {
     this.prefix = prefix;
     views =
         List.of(
-            new View(prefix + "_orders", prefix + "_user_stats", prefix + "_user", 0, false),
-            new View(prefix + "_session", prefix + "_user_stats", prefix + "_user", 3, false),
-            new View(prefix + "_demand", prefix + "_zone_stats", prefix + "_zone", 0, false),
-            new View(prefix + "_risk", prefix + "_risk_scores", prefix + "_user", 0, true));
-    loadedView =
-        new View(prefix + "_history", prefix + "_exports", prefix + "_user", 0, true, true);
+            createView("orders", "user_stats", "user", 0, SourceKind.SHARED),
+            createView("session", "user_stats", "user", 3, SourceKind.SHARED),
+            createView("demand", "zone_stats", "zone", 0, SourceKind.SHARED),
+            createView("risk", "risk_scores", "user", 0, SourceKind.REVISED));
+    loadedView = createView("history", "exports", "user", 0, SourceKind.LOADED);
+    dataViews =
+        List.of(
+            createView("balance", "accounts", "account", 0, SourceKind.EXTENDED),
+            createView("activity", "logins", "account", 2, SourceKind.EXTENDED));
+  }
+
+  private View createView(
+      String name, String source, String entity, int maxStalenessSeconds, SourceKind kind) {
+    return new View(
+        prefix + "_" + name,
+        prefix + "_" + source,
+        prefix + "_" + entity,
+        maxStalenessSeconds,
+        kind);
   }
 
   @Override
@@ -108,14 +212,9 @@ public final class ScenarioSchema implements ValueOracle {
 
   @Override
   public long computeDigest(String view, int generation, RowWrite row) {
-    Columns columns = computeColumns(getSource(view, generation), row);
-    Long amount = columns.amount;
-    if (amount == null) {
-      return combine(FeatureStatus.NULL, FeatureStatus.NULL, columns.label);
-    }
-    Object quotient =
-        columns.divisor == 0 ? FeatureStatus.TRANSFORM_ERROR : amount / columns.divisor;
-    return combine(amount * 1000 + generation, quotient, columns.label);
+    return getView(view)
+        .computeColumns(getSource(view, generation).number(), row)
+        .computeDigest(generation);
   }
 
   /** Returns the digest of one returned row, given the status and value at each feature index. */
@@ -138,13 +237,17 @@ public final class ScenarioSchema implements ValueOracle {
     return loadedView;
   }
 
+  /** Returns the views of the {@link DataActors}. They are not among {@link #getViews}. */
+  List<View> getDataViews() {
+    return dataViews;
+  }
+
   View getView(String name) {
-    if (loadedView.name.equals(name)) {
-      return loadedView;
-    }
-    for (View view : views) {
-      if (view.name.equals(name)) {
-        return view;
+    for (List<View> group : List.of(views, dataViews, List.of(loadedView))) {
+      for (View view : group) {
+        if (view.name.equals(name)) {
+          return view;
+        }
       }
     }
     throw GenlockException.invalidArgument("the scenario has no view " + name);
@@ -155,13 +258,17 @@ public final class ScenarioSchema implements ValueOracle {
     return prefix + "_model_" + index;
   }
 
-  /** Returns the features of the manifest that deployments start with. */
-  List<String> getInitialFeatures() {
-    return views.stream().filter(view -> !view.revised).map(view -> view.name + "@1:*").toList();
+  /** Returns the deployment of the data view whose rows are never stale. */
+  public String getDataDeployment() {
+    return dataViews.getFirst().getDeployment();
   }
 
-  static String getRevision(GenerationName source) {
-    return "job-" + source.number();
+  /** Returns the features of the manifest that deployments start with. */
+  List<String> getInitialFeatures() {
+    return views.stream()
+        .filter(view -> view.kind == SourceKind.SHARED)
+        .map(view -> view.name + "@1:*")
+        .toList();
   }
 
   /** Returns the definition file of one generation. */
@@ -170,47 +277,26 @@ public final class ScenarioSchema implements ValueOracle {
   }
 
   static String formatDefinition(View view, int generation) {
+    return formatDefinition(view, generation, null);
+  }
+
+  static String formatDefinition(View view, int generation, @Nullable Duration retention) {
+    int sourceGeneration = view.getSourceGeneration(generation).number();
+    List<String> amountColumns = view.listAmountColumns(sourceGeneration);
     return DEFINITION.formatted(
         view.entity,
         view.source,
-        getRevision(view.getSourceGeneration(generation)),
+        view.getRevision(sourceGeneration),
         view.name,
         view.maxStalenessSeconds == 0 ? "never" : view.maxStalenessSeconds + "s",
         generation,
-        view.loaded ? "required" : "none");
-  }
-
-  /** Returns a row in the form that a source writer takes. */
-  static Map<String, @Nullable Object> createRow(
-      GenerationName source, String keyField, RowWrite row) {
-    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-    fields.put(keyField, row.key());
-    fields.put("event_time", Instant.EPOCH.plus(row.eventTimeMicros(), ChronoUnit.MICROS));
-    fields.put("_created_time", Instant.EPOCH.plus(row.createdTimeMicros(), ChronoUnit.MICROS));
-    if (row.deleted()) {
-      fields.put("_delete", true);
-    } else {
-      Columns columns = computeColumns(source, row);
-      fields.put("amount", columns.amount);
-      fields.put("divisor", columns.divisor);
-      fields.put("label", columns.label);
-    }
-    return fields;
-  }
-
-  private static Columns computeColumns(GenerationName source, RowWrite row) {
-    SplittableRandom random =
-        new SplittableRandom(
-            combine(
-                source.name(),
-                source.number(),
-                row.key(),
-                row.eventTimeMicros(),
-                row.createdTimeMicros()));
-    return new Columns(
-        random.nextInt(16) == 0 ? null : random.nextLong(1L << 40),
-        random.nextInt(8),
-        Integer.toHexString(random.nextInt()).repeat(1 + random.nextInt(6)));
+        view.kind == SourceKind.LOADED ? "required" : "none",
+        retention == null ? "" : "\n    retention: " + Durations.format(retention),
+        amountColumns.stream()
+            .skip(1)
+            .map(name -> "\n      - {name: " + name + ", type: int64}")
+            .collect(Collectors.joining()),
+        amountColumns.getLast());
   }
 
   /** Returns the digest of values, in which a status stands for a missing one. */

@@ -70,7 +70,7 @@ final class StreamJob implements Actor {
   private CompletableFuture<Boolean> openSession() {
     int number = ++sessionCount;
     return writer
-        .getSourceWriter(view.getSourceGeneration(1))
+        .getSourceWriter(view, view.getSourceGeneration(1))
         .thenCompose(
             sourceWriter -> {
               long invokeNanos = caller.clock().getAsLong();

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 final class Writer implements Actor {
   private static final int MAX_IN_FLIGHT_COUNT = 32;
   private static final long EVENT_TIME_RESOLUTION_MICROS = 50_000;
+  private static final long MAX_LEAD_MICROS = 12_000_000;
 
   private final Caller caller;
   private final ScenarioSettings settings;
@@ -43,7 +44,10 @@ final class Writer implements Actor {
     this.onKeySaved = onKeySaved;
     this.caller = caller;
     this.settings = settings;
-    streamedViews = schema.getViews().stream().filter(view -> !view.revised()).toList();
+    streamedViews =
+        schema.getViews().stream()
+            .filter(view -> view.kind() == ScenarioSchema.SourceKind.SHARED)
+            .toList();
   }
 
   @Override
@@ -72,8 +76,14 @@ final class Writer implements Actor {
   /** Writes one row, up to 12 s ahead, to the source of a generation of a revised view. */
   CompletableFuture<Void> advanceSource(View view, int generation) {
     long key = caller.pickKey(settings.keyCount());
-    long leadMicros = caller.getRandom().nextLong(12_000_000);
+    long leadMicros = caller.getRandom().nextLong(MAX_LEAD_MICROS);
     return writeRows(view, generation, () -> List.of(createRow(key, leadMicros, false)));
+  }
+
+  /** Deletes a key that has no row, which proves nothing about the source's producer. */
+  CompletableFuture<Void> deleteUnusedKey(View view, int generation) {
+    long key = settings.keyCount() + Reader.FINAL_KEY_COUNT;
+    return writeRows(view, generation, () -> List.of(createRow(key, MAX_LEAD_MICROS, true)));
   }
 
   /** Writes one row through {@code sender}. The result fails if the write does. */
@@ -104,7 +114,8 @@ final class Writer implements Actor {
     return rows;
   }
 
-  private RowWrite createRow(long key, long leadMicros, boolean deleted) {
+  /** Returns a row that is dated {@code leadMicros} from now, which may be negative. */
+  RowWrite createRow(long key, long leadMicros, boolean deleted) {
     long nowMicros = caller.clock().getAsLong() / 1000;
     long eventTimeMicros = nowMicros + leadMicros;
     // Callers that do not coordinate get distinct created times from a wide random range.
@@ -119,7 +130,7 @@ final class Writer implements Actor {
   private CompletableFuture<Void> writeRows(
       View view, int generation, Supplier<List<RowWrite>> createRows) {
     GenerationName source = view.getSourceGeneration(generation);
-    return getSourceWriter(source)
+    return getSourceWriter(view, source)
         .thenCompose(
             writer ->
                 sendRows(view, source, createRows.get(), writer::writeAsync)
@@ -136,10 +147,7 @@ final class Writer implements Actor {
       View view, GenerationName source, List<RowWrite> rows, Sender sender) {
     long invokeNanos = caller.clock().getAsLong();
     return sender
-        .send(
-            rows.stream()
-                .map(row -> ScenarioSchema.createRow(source, view.getKeyField(), row))
-                .toList())
+        .send(view.createRows(source.number(), rows))
         .whenComplete(
             (_, failure) -> {
               caller.recordCall(invokeNanos, new Write(source, rows), failure);
@@ -149,13 +157,13 @@ final class Writer implements Actor {
             });
   }
 
-  CompletableFuture<SourceWriter> getSourceWriter(GenerationName source) {
-    return writers.computeIfAbsent(source, this::openWriter);
+  CompletableFuture<SourceWriter> getSourceWriter(View view, GenerationName source) {
+    return writers.computeIfAbsent(source, _ -> openWriter(view, source));
   }
 
   /** Waits until the operator has defined the source. */
-  private CompletableFuture<SourceWriter> openWriter(GenerationName source) {
-    String revision = ScenarioSchema.getRevision(source);
+  private CompletableFuture<SourceWriter> openWriter(View view, GenerationName source) {
+    String revision = view.getRevision(source.number());
     return caller.retryCall(
         () -> caller.client().openWriterAsync(source.name(), source.number(), revision),
         code -> code.isRetryable() || code == ErrorCode.NOT_FOUND);

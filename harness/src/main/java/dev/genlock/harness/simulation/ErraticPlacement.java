@@ -38,10 +38,17 @@ final class ErraticPlacement {
     replaceTargets(target -> target.contains(nodeId), List.of(nodeId));
   }
 
-  void startReshard() {
-    List<Keyspace> keyspaces = List.copyOf(cluster.getImage().keyspaces().values());
-    if (!keyspaces.isEmpty()) {
-      Keyspace keyspace = keyspaces.get(random.nextInt(keyspaces.size()));
+  /** Starts to reshard a random keyspace, and returns its id, or 0 if there is none. */
+  int startReshard() {
+    List<Integer> ids = List.copyOf(cluster.getImage().keyspaces().keySet());
+    int keyspaceId = ids.isEmpty() ? 0 : ids.get(random.nextInt(ids.size()));
+    startReshard(keyspaceId);
+    return keyspaceId;
+  }
+
+  void startReshard(int keyspaceId) {
+    Keyspace keyspace = cluster.getImage().keyspaces().get(keyspaceId);
+    if (keyspace != null) {
       int shardCount = 1 + random.nextInt(MAX_SHARD_COUNT);
       submitCommand(
           new Command.ChangeShards(

@@ -36,6 +36,10 @@ enum Fault {
   SUSPENSION,
   /** Steps the wall clock of one host, the same throughout a run. */
   WALL_CLOCK_STEP,
+  /** Fills a store node's memory up to the share that is reserved for streams. */
+  MEMORY_PRESSURE,
+  /** Fills all of a store node's memory. */
+  MEMORY_EXHAUSTION,
   /** Elects a registry leader. */
   ELECTION,
   /** Starts another store node. */
@@ -45,5 +49,7 @@ enum Fault {
   /** Gives shards random voters, caches and primaries, as an erratic placement planner would. */
   SHARD_MOVE,
   /** Replaces the shards of a keyspace by another number of them. */
-  RESHARD
+  RESHARD,
+  /** Cancels a reshard and starts another at once, often while a store node misses both changes. */
+  RESHARD_RESTART
 }

@@ -2,6 +2,7 @@ package dev.genlock.harness.simulation;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.harness.scenario.Caller;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -43,14 +45,17 @@ final class FaultInjector {
   private final List<Fault> weightedFaults = new ArrayList<>();
   private final long meanGapNanos;
   private final double followUpProbability;
+  private final Future<?> setup;
   private long endNanos;
+  private boolean memoryExhausted;
   private @Nullable SimulatedHost wrongClockHost;
   private @Nullable Damage damage;
 
   /** A disk of {@code nodeId} that was replaced at {@code epoch}. */
   private record Damage(String nodeId, long epoch) {}
 
-  FaultInjector(SimulatedCluster cluster, Caller administrator) {
+  FaultInjector(SimulatedCluster cluster, Caller administrator, Future<?> setup) {
+    this.setup = setup;
     this.cluster = cluster;
     this.administrator = administrator;
     scheduler = cluster.scheduler;
@@ -70,6 +75,11 @@ final class FaultInjector {
   void start(long durationNanos) {
     endNanos = scheduler.getNowNanos() + durationNanos;
     injectPeriodically();
+  }
+
+  /** Returns whether a fault has taken the memory that is reserved for streams. */
+  boolean hasExhaustedMemory() {
+    return memoryExhausted;
   }
 
   void handleRosterChange(Roster roster) {
@@ -140,6 +150,8 @@ final class FaultInjector {
                   armSuspension(
                       pickElement(process.getLoops()), drawSuspension(host, durationNanos)));
       case WALL_CLOCK_STEP -> stepWallClock(host, durationNanos);
+      case MEMORY_PRESSURE -> fillMemory(store, MemoryLimits.BACKGROUND_FRACTION, durationNanos);
+      case MEMORY_EXHAUSTION -> fillMemory(store, 1, durationNanos);
       case ELECTION -> cluster.consensus.forceElection();
       case NODE_ADDITION -> {
         if (cluster.storeServers.size() < MAX_STORE_NODE_COUNT) {
@@ -153,6 +165,11 @@ final class FaultInjector {
       }
       case SHARD_MOVE -> placement.moveShards();
       case RESHARD -> placement.startReshard();
+      case RESHARD_RESTART -> {
+        int keyspaceId = placement.startReshard();
+        scheduler.schedule(
+            limitDuration(random.nextLong(SECOND_NANOS)), () -> restartReshard(keyspaceId, store));
+      }
     }
   }
 
@@ -170,6 +187,32 @@ final class FaultInjector {
 
   private long limitDuration(long durationNanos) {
     return Math.min(durationNanos, endNanos - scheduler.getNowNanos());
+  }
+
+  private void restartReshard(int keyspaceId, SimulatedStoreServer store) {
+    long pauseNanos = limitDuration(random.nextLong(SECOND_NANOS / 4));
+    disturbProcess(store.getHost(), process -> process.pause(pauseNanos));
+    administrator
+        .client()
+        .callAdminAsync(new AdminRequest.CancelReshard(keyspaceId))
+        .thenRun(
+            () -> {
+              scheduler.incrementCounter("reshard.cancelled");
+              if (scheduler.getNowNanos() < endNanos) {
+                placement.startReshard(keyspaceId);
+              }
+            });
+  }
+
+  /** The setup's backfills must succeed, so memory is filled only after it. */
+  private void fillMemory(SimulatedStoreServer store, double fraction, long durationNanos) {
+    if (setup.isDone()) {
+      memoryExhausted |= fraction >= 1;
+      for (SimulatedStoreServer each :
+          random.nextBoolean() ? List.of(store) : cluster.storeServers) {
+        each.fillMemory(fraction, durationNanos);
+      }
+    }
   }
 
   private void cutAllPower(SimulatedStoreServer store) {

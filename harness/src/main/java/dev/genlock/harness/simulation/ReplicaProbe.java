@@ -4,6 +4,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.KeyCodec;
@@ -13,7 +14,6 @@ import dev.genlock.core.row.RowLayout;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.history.Operation.Read;
 import dev.genlock.harness.history.Operation.RowRead;
-import dev.genlock.harness.history.Operation.Write;
 import dev.genlock.harness.scenario.ScenarioSchema;
 import dev.genlock.harness.simulation.machine.SimulatedLoop;
 import dev.genlock.harness.simulation.machine.SimulatedProcess;
@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,29 +52,41 @@ final class ReplicaProbe {
 
   private final SimulatedCluster cluster;
   private final String deploymentName;
+  private final Function<Read, Operation.Call> describeRead;
   private final Consumer<Operation> recorder;
   private final SimulatedLoop loop;
   private final Network network;
   private final Map<Address, Link> links = new HashMap<>();
-  private final Set<RowRead> observedRows = new HashSet<>();
+  private final Set<Observation> observedRows = new HashSet<>();
   private int nextRequestId;
 
   private record Request(Route route, ViewGeneration view, long key, long invokeNanos) {}
 
-  /** Reads the first view of the first manifest of {@code deploymentName}, which is never stale. */
-  ReplicaProbe(SimulatedCluster cluster, String deploymentName, Consumer<Operation> recorder) {
+  /** A rollback shows a row again, so each new data version makes every row a changed one. */
+  private record Observation(RowRead row, int newestVersionTableId) {}
+
+  /**
+   * Reads the first view of the first manifest of {@code deploymentName}, which is never stale.
+   *
+   * @param describeRead gives the call to record for a read
+   */
+  ReplicaProbe(
+      SimulatedCluster cluster,
+      String deploymentName,
+      Function<Read, Operation.Call> describeRead,
+      Consumer<Operation> recorder) {
+    this.describeRead = describeRead;
     this.cluster = cluster;
     this.deploymentName = deploymentName;
     this.recorder = recorder;
-    SimulatedProcess process = cluster.network.createHost("probe").startProcess();
+    SimulatedProcess process = cluster.network.createHost("probe-" + deploymentName).startProcess();
     loop = process.createLoop();
     network = cluster.network.attach(process);
   }
 
-  void readAcknowledgedRow(Write write) {
-    Request request = createRequest(write.rows().getFirst().key());
-    if (request != null
-        && request.view.definition().source().name().equals(write.source().name())) {
+  void readAcknowledgedKey(String sourceName, long key) {
+    Request request = createRequest(key);
+    if (request != null && request.view.definition().source().name().equals(sourceName)) {
       sendRequest(request, cluster.storeServers);
     }
   }
@@ -92,9 +105,14 @@ final class ReplicaProbe {
     }
   }
 
-  private void readChangedRow(RowRead row) {
+  private void readChangedRow(ViewGeneration view, RowRead row) {
+    SourceGeneration source =
+        Objects.requireNonNull(cluster.getImage().sources().get(view.sourceId()));
+    Observation observation = new Observation(row, source.dataVersions().getLast().tableId());
     Request request =
-        row.key() < HOT_KEY_COUNT && observedRows.add(row) ? createRequest(row.key()) : null;
+        row.key() < HOT_KEY_COUNT && observedRows.add(observation)
+            ? createRequest(row.key())
+            : null;
     if (request != null) {
       sendRequest(request, cluster.storeServers);
     }
@@ -184,8 +202,12 @@ final class ReplicaProbe {
                 List.of(decodeRow(request, frame, offset + ReadFrames.REPLY_HEADER_BYTES)));
         recorder.accept(
             new Operation(
-                "probe-" + address.host(), request.invokeNanos, completeNanos, read, null));
-        readChangedRow(read.rows().getFirst());
+                "probe-" + address.host(),
+                request.invokeNanos,
+                completeNanos,
+                describeRead.apply(read),
+                null));
+        readChangedRow(request.view, read.rows().getFirst());
       }
     }
 

@@ -24,6 +24,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   final Scheduler scheduler;
   final ClusterShape shape;
+  final long memoryLimitBytes;
   final SimulatedNetwork network;
   final SimulatedConsensus consensus;
   final List<Address> registryAddresses = new ArrayList<>();
@@ -31,8 +32,14 @@ final class SimulatedCluster implements AutoCloseable {
   final List<SimulatedStoreServer> storeServers = new ArrayList<>();
   final List<SimulatedHost> clientHosts = new ArrayList<>();
 
-  /** Starts the registry and store nodes. */
+  /** Starts a cluster with ample memory. */
   SimulatedCluster(Scheduler scheduler, ClusterShape shape) {
+    this(scheduler, shape, 1L << 32);
+  }
+
+  /** Starts the registry and store nodes. */
+  SimulatedCluster(Scheduler scheduler, ClusterShape shape, long memoryLimitBytes) {
+    this.memoryLimitBytes = memoryLimitBytes;
     this.scheduler = scheduler;
     this.shape = shape;
     network = new SimulatedNetwork(scheduler, shape.maxLatencyNanos());

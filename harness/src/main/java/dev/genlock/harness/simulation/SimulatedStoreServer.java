@@ -2,6 +2,8 @@ package dev.genlock.harness.simulation;
 
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
 import dev.genlock.harness.simulation.machine.SimulatedDisk;
 import dev.genlock.harness.simulation.machine.SimulatedHost;
 import dev.genlock.harness.simulation.machine.SimulatedLoop;
@@ -16,6 +18,7 @@ import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.node.StoreNodeSettings;
 import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.transform.ViewTransform;
 import io.micrometer.core.instrument.Counter;
@@ -33,7 +36,7 @@ final class SimulatedStoreServer implements Server {
   private static final int CLIENT_PORT = 1;
   private static final int PEER_PORT = 2;
   private static final int ZONE_COUNT = 3;
-  private static final long MEMORY_LIMIT_BYTES = 1L << 32;
+  private static final int BALLAST_ROW_BYTES = 32 << 10;
   private static final long MAX_COMPILE_NANOS = 100_000_000;
   private static final long MAX_WORKER_NANOS = 20_000_000;
   private static final long RESTART_DELAY_NANOS = 100_000_000;
@@ -65,7 +68,7 @@ final class SimulatedStoreServer implements Server {
             new Address(name, CLIENT_PORT),
             new Address(name, PEER_PORT),
             cluster.registryAddresses,
-            MEMORY_LIMIT_BYTES,
+            cluster.memoryLimitBytes,
             new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
             CAPABILITIES);
     disk = createDisk();
@@ -150,6 +153,19 @@ final class SimulatedStoreServer implements Server {
 
   SimulatedDisk getDisk() {
     return disk;
+  }
+
+  /** Adds a table of no shard until the running process uses {@code fraction} of its memory. */
+  void fillMemory(double fraction, long durationNanos) {
+    TableMemory memory = memories.getLast();
+    RowTable ballast = memory.createTable(0);
+    byte[] row = new byte[BALLAST_ROW_BYTES];
+    for (long index = 0; memory.getUsedBytes() < fraction * cluster.memoryLimitBytes; index++) {
+      byte[] key = KeyCodec.encodeInt64(index);
+      ballast.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
+    }
+    cluster.scheduler.trace(host.getName(), () -> "uses " + memory.getUsedBytes() + " bytes");
+    cluster.scheduler.schedule(durationNanos, ballast::drop);
   }
 
   /** Remembers the present contents of the disk for {@link #replaceDisk}. */

@@ -1,6 +1,7 @@
 package dev.genlock.harness.simulation;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.harness.history.DataCall;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryChecker;
 import dev.genlock.harness.history.Operation;
@@ -9,6 +10,7 @@ import dev.genlock.harness.history.Operation.Call;
 import dev.genlock.harness.history.Operation.Read;
 import dev.genlock.harness.history.Violation;
 import dev.genlock.harness.scenario.Caller;
+import dev.genlock.harness.scenario.DataSettings;
 import dev.genlock.harness.scenario.Scenario;
 import dev.genlock.harness.scenario.ScenarioSchema;
 import dev.genlock.harness.scenario.ScenarioSettings;
@@ -20,7 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +44,13 @@ public final class Simulation {
   /** With more keys, a poll too rarely meets a write of its key. */
   private static final int MAX_POLLED_KEY_COUNT = 16;
 
+  /** Far more than the scenario's rows need, and little enough to fill quickly. */
+  private static final long MEMORY_LIMIT_BYTES = 32 << 20;
+
   private final Scheduler scheduler;
   private final ScenarioSchema schema = new ScenarioSchema("sim");
   private final List<Operation> operations = new ArrayList<>();
+  private BooleanSupplier hasExhaustedMemory = () -> false;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
@@ -71,7 +79,7 @@ public final class Simulation {
             Duration.ofMillis(random.nextInt(60, 300)),
             Duration.ofMillis(random.nextInt(200, 1500)));
     scheduler.trace("simulator", () -> shape + " " + settings);
-    try (SimulatedCluster cluster = new SimulatedCluster(scheduler, shape)) {
+    try (SimulatedCluster cluster = new SimulatedCluster(scheduler, shape, MEMORY_LIMIT_BYTES)) {
       cluster.network.setFrameFormatter(FrameFormatter::formatFrame);
       Scenario scenario = new Scenario(schema, settings);
       scenario.getCompletion().exceptionally(this::reportFailure);
@@ -80,19 +88,39 @@ public final class Simulation {
       for (int number = 1; number <= 3; number++) {
         scenario.startReader(cluster.startCaller("reader-" + number, this::recordOperation));
       }
-      ReplicaProbe probe =
-          new ReplicaProbe(cluster, schema.getDeployment(0), this::recordOperation);
-      Consumer<Operation> recordAndProbe =
-          operation -> {
-            recordOperation(operation);
-            if (operation.succeeded() && operation.call() instanceof Operation.Write write) {
-              probe.readAcknowledgedRow(write);
-            }
-          };
+      List<ReplicaProbe> probes = new ArrayList<>();
+      probes.add(
+          new ReplicaProbe(cluster, schema.getDeployment(0), read -> read, this::recordOperation));
+      Function<String, Caller> startProbedCaller =
+          name ->
+              cluster.startCaller(
+                  name,
+                  operation -> {
+                    recordOperation(operation);
+                    probes.forEach(probe -> probeAcknowledgedKey(probe, operation));
+                  });
       for (int number = 1; number <= 2; number++) {
-        scenario.startWriter(cluster.startCaller("writer-" + number, recordAndProbe));
+        scenario.startWriter(startProbedCaller.apply("writer-" + number));
       }
-      FaultInjector injector = new FaultInjector(cluster, operator);
+      RandomGenerator optionalActors = scheduler.splitRandom();
+      if (optionalActors.nextInt(3) == 0) {
+        scenario.startPipelines(startProbedCaller.apply("pipelines"));
+      }
+      if (optionalActors.nextInt(3) > 0) {
+        DataSettings dataSettings = drawDataSettings(optionalActors, settings);
+        scheduler.trace("simulator", dataSettings::toString);
+        setup =
+            CompletableFuture.allOf(
+                setup, scenario.startDataActors(startProbedCaller, dataSettings));
+        probes.add(
+            new ReplicaProbe(
+                cluster,
+                schema.getDataDeployment(),
+                read -> new DataCall.Lookup(read.rows()),
+                this::recordOperation));
+      }
+      FaultInjector injector = new FaultInjector(cluster, operator, setup);
+      hasExhaustedMemory = injector::hasExhaustedMemory;
       new RosterObserver(cluster, injector::handleRosterChange).poll();
       if (random.nextInt(10) > 0) {
         runUntilDone(setup, "the setup");
@@ -100,7 +128,7 @@ public final class Simulation {
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
       if (settings.keyCount() <= MAX_POLLED_KEY_COUNT) {
-        probe.pollHotKeys(scheduler.getNowNanos() + faultNanos);
+        probes.forEach(probe -> probe.pollHotKeys(scheduler.getNowNanos() + faultNanos));
       }
       if (random.nextInt(4) > 0) {
         scheduler.schedule(
@@ -109,6 +137,34 @@ public final class Simulation {
       scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
       scheduler.trace("simulator", () -> "the quiet period begins");
       runUntilDone(scenario.finish(), "the final calls");
+    }
+  }
+
+  /** Corrections and erasures conceal lost rows, so some seeds have few of them. */
+  private static DataSettings drawDataSettings(RandomGenerator random, ScenarioSettings settings) {
+    return new DataSettings(
+        settings.keyCount(),
+        settings.readInterval().dividedBy(2),
+        settings.writeInterval(),
+        Duration.ofMillis(400 << random.nextInt(4)),
+        Duration.ofMillis(300 << 3 * random.nextInt(3)),
+        Duration.ofMillis(600 << 3 * random.nextInt(3)),
+        Duration.ofMillis(500 << random.nextInt(4)));
+  }
+
+  private static void probeAcknowledgedKey(ReplicaProbe probe, Operation operation) {
+    if (operation.succeeded()) {
+      switch (operation.call()) {
+        case Operation.Write write ->
+            probe.readAcknowledgedKey(write.source().name(), write.rows().getFirst().key());
+        case DataCall.Push push ->
+            probe.readAcknowledgedKey(push.source().name(), push.rows().getFirst().key());
+        case DataCall.Correction correction ->
+            probe.readAcknowledgedKey(correction.source().name(), correction.row().key());
+        case DataCall.Replace load ->
+            probe.readAcknowledgedKey(load.source().name(), load.rows().getLast().key());
+        default -> {}
+      }
     }
   }
 
@@ -142,6 +198,23 @@ public final class Simulation {
     if (operation.error() == ErrorCode.INTERNAL) {
       reportFailure(new IllegalStateException("a call failed with INTERNAL: " + operation));
     }
+    if (operation.error() == ErrorCode.INSUFFICIENT_MEMORY && !mayLackMemory(operation.call())) {
+      reportFailure(new IllegalStateException("MEMORY: a write was refused: " + operation));
+    }
+  }
+
+  /** Streams have memory of their own, and deletes need none. */
+  private boolean mayLackMemory(Call call) {
+    return switch (call) {
+      case Operation.Write write -> mayLackMemory(write.rows());
+      case DataCall.Push push -> mayLackMemory(push.rows());
+      default -> true;
+    };
+  }
+
+  private boolean mayLackMemory(List<Operation.RowWrite> rows) {
+    return hasExhaustedMemory.getAsBoolean()
+        && !rows.stream().allMatch(Operation.RowWrite::deleted);
   }
 
   /** After an exception the history may lack writes in flight, so it is not checked. */

@@ -9,6 +9,7 @@ import dev.genlock.harness.cluster.HttpCaller;
 import dev.genlock.harness.history.HistoryFile;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.scenario.Caller;
+import dev.genlock.harness.scenario.DataSettings;
 import dev.genlock.harness.scenario.Scenario;
 import dev.genlock.harness.scenario.ScenarioSchema;
 import dev.genlock.protocol.netty.NettyNetwork;
@@ -33,6 +34,7 @@ public final class CallerGroup implements AutoCloseable {
 
   private final Settings settings;
   private final Scenario scenario;
+  private final DataSettings dataSettings;
   private final HistoryFile historyFile;
   private final NettyNetwork network = new NettyNetwork();
   private final HttpCaller http;
@@ -58,6 +60,7 @@ public final class CallerGroup implements AutoCloseable {
     this.settings = settings;
     http = new HttpCaller(settings.clientOptions().credentials());
     scenario = new Scenario(new ScenarioSchema(settings.prefix()), load.toSettings());
+    dataSettings = load.toDataSettings();
     historyFile = new HistoryFile(settings.historyPath(), settings.clockUncertainty().toNanos());
     for (int number = 1; number <= load.readerCount(); number++) {
       scenario.startReader(createCaller("reader-" + number, historyFile));
@@ -78,9 +81,15 @@ public final class CallerGroup implements AutoCloseable {
         "the setup");
   }
 
-  /** Starts the history's one writer session and its loads, after the operator. */
+  /**
+   * Starts the history's one writer session, its loads, and the actors that replace, correct and
+   * erase rows, after the operator.
+   */
   public void startPipelines() {
     scenario.startPipelines(createCaller("pipelines", historyFile));
+    awaitPhase(
+        scenario.startDataActors(role -> createCaller(role, historyFile), dataSettings),
+        "the setup of the data views");
   }
 
   public void startGatewayReader(URI gatewayUrl) {

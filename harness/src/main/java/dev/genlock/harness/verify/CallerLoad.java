@@ -1,5 +1,6 @@
 package dev.genlock.harness.verify;
 
+import dev.genlock.harness.scenario.DataSettings;
 import dev.genlock.harness.scenario.ScenarioSettings;
 import dev.genlock.harness.workload.WorkloadSpec;
 import java.time.Duration;
@@ -14,6 +15,7 @@ public record CallerLoad(
   public static final int MAX_KEY_COUNT = 5_000;
   public static final int MAX_READS_PER_SECOND = 4_000;
   public static final int MAX_WRITES_PER_SECOND = 1_000;
+  private static final int MAX_DATA_KEY_COUNT = 200;
   private static final int MAX_READER_COUNT = 4;
   private static final int MAX_WRITER_COUNT = 2;
   private static final Duration CHANGE_INTERVAL = Duration.ofMillis(700);
@@ -41,6 +43,18 @@ public record CallerLoad(
         Duration.ofNanos((long) (1e9 * readerCount / readsPerSecond)),
         Duration.ofNanos((long) (1e9 * writerCount / writesPerSecond)),
         CHANGE_INTERVAL);
+  }
+
+  /** These rates do not follow the workload, because the checker searches each key's states. */
+  DataSettings toDataSettings() {
+    return new DataSettings(
+        Math.min(keyCount, MAX_DATA_KEY_COUNT),
+        Duration.ofMillis(5),
+        Duration.ofMillis(20),
+        Duration.ofSeconds(2),
+        Duration.ofMillis(500),
+        Duration.ofSeconds(3),
+        Duration.ofSeconds(5));
   }
 
   @Override

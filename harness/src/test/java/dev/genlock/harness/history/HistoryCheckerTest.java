@@ -299,6 +299,16 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsRollbackAlthoughOtherKeysOfTheOldSourceAreRecent() {
+    promote(4, 20, "revised");
+    add(20, 21, new Write(ORACLE.getSource(VIEW, 3), List.of(row(20))), null);
+    write(20, 21, new RowWrite(2, row(20).eventTimeMicros(), 0, true));
+    write(20, 21, new RowWrite(3, row(20).eventTimeMicros(), 0, false));
+    change(22, 30, new AdminRequest.Rollback(DEPLOYMENTS, null, null, false));
+    assertThat(check()).containsExactly(Promise.P6);
+  }
+
+  @Test
   void reportsOldModelThatIsRefused() {
     promote(4, 20, "new");
     add(50, 51, new Read("eta", "old", 0, List.of()), ErrorCode.UNAVAILABLE);

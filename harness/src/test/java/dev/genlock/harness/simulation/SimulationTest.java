@@ -62,6 +62,15 @@ class SimulationTest {
             "call.Rollback.OK",
             "call.Rollback.GENERATION_NOT_MAINTAINED",
             "call.Read.MANIFEST_NOT_ADMITTED",
+            "call.Load.OK",
+            "call.SessionCall.WRITER_FENCED",
+            "call.Scan.OK",
+            "call.Replace.OK",
+            "call.Replace.WRITER_FENCED",
+            "call.Replace.INSUFFICIENT_MEMORY",
+            "call.Revert.OK",
+            "call.Correction.OK",
+            "reshard.cancelled",
             "row.STALE");
   }
 

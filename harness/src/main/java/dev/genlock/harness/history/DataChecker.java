@@ -1,0 +1,191 @@
+package dev.genlock.harness.history;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.harness.history.DataCall.Correction;
+import dev.genlock.harness.history.DataCall.Erase;
+import dev.genlock.harness.history.DataCall.Lookup;
+import dev.genlock.harness.history.DataCall.Push;
+import dev.genlock.harness.history.DataCall.Replace;
+import dev.genlock.harness.history.DataCall.Scan;
+import dev.genlock.harness.history.DataCall.SetRetention;
+import dev.genlock.harness.history.KeyModel.WriteOutcomes;
+import dev.genlock.harness.history.Operation.RowRead;
+import dev.genlock.harness.history.Operation.RowWrite;
+import dev.genlock.harness.history.StateSearch.Mismatch;
+import dev.genlock.harness.history.Violation.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Checks the {@link DataCall}s. Each key of each source generation must be linearizable under its
+ * {@link KeyModel}. The switch of a load is one call on all keys, and is left out unless the load
+ * was sealed, so every key shows the same version whenever no switch is running.
+ */
+final class DataChecker {
+  private static final int MAX_LISTED_STATE_COUNT = 4;
+
+  private final History history;
+  private final ValueOracle oracle;
+  private final Consumer<Violation> report;
+  private final SortedMap<GenerationName, SortedMap<Long, KeyModel>> models = new TreeMap<>();
+  private final Map<GenerationName, RetentionTimeline> retentions = new HashMap<>();
+  private final List<PushResult> pushResults = new ArrayList<>();
+
+  private record PushResult(Operation operation, Push push, List<WriteOutcomes> outcomes) {}
+
+  DataChecker(History history, ValueOracle oracle, Consumer<Violation> report) {
+    this.history = history;
+    this.oracle = oracle;
+    this.report = report;
+  }
+
+  void check() {
+    forEachCall(Lookup.class, this::checkRefusal);
+    // Erasures and switches apply to the generations and keys that already have a model.
+    forEachCall(
+        Lookup.class,
+        (operation, lookup) -> lookup.rows().forEach(r -> getModel(r).addLookup(operation, r)));
+    forEachCall(
+        Scan.class,
+        (operation, scan) -> scan.rows().forEach(row -> getModel(row).addScan(operation, row)));
+    forEachCall(
+        SetRetention.class, (call, change) -> getRetention(change.source()).addChange(call));
+    forEachCall(Erase.class, this::addErasure);
+    forEachCall(Correction.class, this::addCorrection);
+    forEachCall(Push.class, this::addPush);
+    new VersionTimeline(history, report).listSwitches().forEach(this::addSwitch);
+
+    boolean linearizable = true;
+    for (var source : models.entrySet()) {
+      for (var key : source.getValue().entrySet()) {
+        Mismatch<KeyState> mismatch = key.getValue().findMismatch();
+        if (mismatch != null) {
+          linearizable = false;
+          reportMismatch(source.getKey(), key.getKey(), mismatch);
+        }
+      }
+    }
+    if (linearizable) {
+      pushResults.forEach(this::checkSupersededCount);
+    }
+  }
+
+  private <C extends DataCall> void forEachCall(Class<C> type, BiConsumer<Operation, C> action) {
+    for (Operation operation : history.operations()) {
+      if (type.isInstance(operation.call())) {
+        action.accept(operation, type.cast(operation.call()));
+      }
+    }
+  }
+
+  private void checkRefusal(Operation operation, Lookup lookup) {
+    if (!operation.succeeded()
+        && !operation.hasUnknownOutcome()
+        && operation.error() != ErrorCode.CLOCK_SKEW) {
+      report.accept(new Violation(Promise.P7, "a READY generation was refused", operation));
+    }
+  }
+
+  private void addErasure(Operation operation, Erase erase) {
+    for (GenerationName source : models.keySet()) {
+      erase.keys().forEach(key -> getModel(source, key).addErasure(operation));
+    }
+  }
+
+  private void addCorrection(Operation operation, Correction correction) {
+    for (GenerationName fed : listFedGenerations(correction.source())) {
+      getModel(fed, correction.row().key()).addCorrection(operation, correction);
+    }
+  }
+
+  private void addPush(Operation operation, Push push) {
+    for (GenerationName fed : listFedGenerations(push.source())) {
+      List<WriteOutcomes> outcomes =
+          push.rows().stream().map(r -> getModel(fed, r.key()).addWrite(operation, r)).toList();
+      if (operation.succeeded() && fed.equals(push.source())) {
+        pushResults.add(new PushResult(operation, push, outcomes));
+      }
+    }
+  }
+
+  private void addSwitch(VersionTimeline.Switch change) {
+    Map<Long, RowWrite> fileRows = new HashMap<>();
+    if (change.load() != null && change.load().call() instanceof Replace load) {
+      load.rows().forEach(row -> fileRows.put(row.key(), row));
+    }
+    models
+        .getOrDefault(change.source(), new TreeMap<>())
+        .forEach((key, model) -> model.addSwitch(change, fileRows.get(key)));
+  }
+
+  private void checkSupersededCount(PushResult result) {
+    long lowestCount = result.outcomes.stream().filter(row -> !row.canBeStored).count();
+    List<RowWrite> rows = result.push.rows();
+    // A row that one write repeats loses to its own copy.
+    long highestCount =
+        IntStream.range(0, rows.size())
+            .filter(i -> result.outcomes.get(i).canBeSuperseded || rows.indexOf(rows.get(i)) < i)
+            .count();
+    long count = result.push.supersededRowCount();
+    if (count < lowestCount || count > highestCount) {
+      String message =
+          "supersededRowCount is %d, expected %d to %d".formatted(count, lowestCount, highestCount);
+      report.accept(new Violation(Promise.SUPERSEDED_COUNT, message, result.operation));
+    }
+  }
+
+  /** Only a read can fit no state. */
+  private void reportMismatch(GenerationName source, long key, Mismatch<KeyState> mismatch) {
+    Operation operation = mismatch.action().operation();
+    List<RowRead> rows =
+        (operation.call() instanceof Scan scan ? scan.rows() : ((Lookup) operation.call()).rows())
+            .stream().filter(row -> row.key() == key).distinct().toList();
+    Promise promise =
+        rows.stream().anyMatch(this::isFromUnsealedLoad) ? Promise.DATA_VERSION : Promise.P3;
+    String message =
+        "%s returned %s%s, but the possible states of that key include only %s"
+            .formatted(
+                source,
+                rows,
+                promise == Promise.DATA_VERSION ? " of a load that was never sealed" : "",
+                mismatch.states().stream().limit(MAX_LISTED_STATE_COUNT).toList());
+    report.accept(new Violation(promise, message, operation));
+  }
+
+  private boolean isFromUnsealedLoad(RowRead row) {
+    return row.status() == FeatureStatus.PRESENT
+        && history.operations().stream()
+            .filter(load -> !load.succeeded() && load.call() instanceof Replace)
+            .flatMap(load -> ((Replace) load.call()).rows().stream())
+            .anyMatch(fileRow -> fileRow.key() == row.key() && row.shows(fileRow, oracle));
+  }
+
+  private KeyModel getModel(RowRead row) {
+    return getModel(oracle.getSource(row.view(), row.generation()), row.key());
+  }
+
+  private KeyModel getModel(GenerationName source, long key) {
+    return models
+        .computeIfAbsent(source, _ -> new TreeMap<>())
+        .computeIfAbsent(key, _ -> new KeyModel(history, oracle, getRetention(source)));
+  }
+
+  private RetentionTimeline getRetention(GenerationName source) {
+    return retentions.computeIfAbsent(source, _ -> new RetentionTimeline(history));
+  }
+
+  static List<GenerationName> listFedGenerations(GenerationName source) {
+    return IntStream.rangeClosed(1, source.number())
+        .mapToObj(number -> new GenerationName(source.name(), number))
+        .toList();
+  }
+}

@@ -1,0 +1,263 @@
+package dev.genlock.harness.history;
+
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.harness.history.DataCall.Correction;
+import dev.genlock.harness.history.DataCall.Erase;
+import dev.genlock.harness.history.DataCall.Replace;
+import dev.genlock.harness.history.KeyState.StoredRow;
+import dev.genlock.harness.history.KeyState.Version;
+import dev.genlock.harness.history.Operation.RowRead;
+import dev.genlock.harness.history.Operation.RowWrite;
+import dev.genlock.harness.history.StateSearch.Action;
+import dev.genlock.harness.history.StateSearch.Mismatch;
+import dev.genlock.harness.history.StateSearch.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the calls on one key of one source generation, and defines what each may do to its
+ * {@link KeyState}. Where the result depends on a node's clock, every possible one is allowed.
+ */
+final class KeyModel {
+  private final History history;
+  private final ValueOracle oracle;
+  private final RetentionTimeline retention;
+  private final List<Operation> erasures = new ArrayList<>();
+  private final Map<Long, Operation> correctionsByNumber = new HashMap<>();
+  private final List<Action<KeyState>> actions = new ArrayList<>();
+
+  /** Whether a written row can be counted as superseded, and whether it can be left uncounted. */
+  static final class WriteOutcomes {
+    boolean canBeSuperseded;
+    boolean canBeStored;
+  }
+
+  KeyModel(History history, ValueOracle oracle, RetentionTimeline retention) {
+    this.history = history;
+    this.oracle = oracle;
+    this.retention = retention;
+  }
+
+  /** Returns the first call that cannot have had its result, or null. */
+  @Nullable Mismatch<KeyState> findMismatch() {
+    return new StateSearch<>(KeyState.EMPTY, this::expireRows).findMismatch(actions);
+  }
+
+  /** Erasures succeed, do not overlap, and are added in order before all other calls. */
+  void addErasure(Operation operation) {
+    erasures.add(operation);
+    int count = erasures.size();
+    addAction(operation, false, state -> List.of(state.erase(count)));
+  }
+
+  /** Corrections are added before the writes. */
+  void addCorrection(Operation operation, Correction correction) {
+    correctionsByNumber.put(correction.number(), operation);
+    RowWrite row = correction.row();
+    boolean overlapsErasure =
+        erasures.stream()
+            .anyMatch(
+                erasure ->
+                    getStartNanos(erasure) <= getDeadlineNanos(operation)
+                        && getStartNanos(operation) <= getDeadlineNanos(erasure));
+    long highestFloorMicros = retention.getHighestFloorMicros(operation.completeNanos());
+    addAction(
+        operation,
+        false,
+        state -> {
+          if (state.correctionNumber() >= correction.number() || isErased(state, row)) {
+            return List.of(state);
+          }
+          KeyState corrected = state.addCorrection(row, correction.number());
+          boolean mayBeIgnored =
+              Objects.requireNonNull(corrected.served()).orderMicros() < highestFloorMicros
+                  || overlapsErasure;
+          return mayBeIgnored ? List.of(state, corrected) : List.of(corrected);
+        });
+  }
+
+  /** The result is complete after {@link #findMismatch}. */
+  WriteOutcomes addWrite(Operation operation, RowWrite row) {
+    WriteOutcomes outcomes = new WriteOutcomes();
+    boolean mayBeErased = mayBeErased(operation, row);
+    long lowestFloorMicros = retention.getLowestFloorMicros(operation.invokeNanos());
+    long highestFloorMicros = retention.getHighestFloorMicros(operation.completeNanos());
+    addAction(
+        operation,
+        canCopyReappear(operation, row),
+        state -> {
+          List<KeyState> results = new ArrayList<>();
+          for (StoredRow stored : listPositions(state, row)) {
+            boolean mustIgnore =
+                stored.orderMicros() < lowestFloorMicros
+                    || stored.orderMicros() <= state.expiredThroughMicros()
+                    || isErased(state, row);
+            if (mustIgnore || mayBeErased || stored.orderMicros() < highestFloorMicros) {
+              results.add(state);
+              outcomes.canBeSuperseded = true;
+            }
+            KeyState next = mustIgnore ? state : state.addWrite(stored);
+            results.add(next);
+            boolean isServed = next.served() != null && next.served().row().equals(row);
+            outcomes.canBeStored |= isServed;
+            outcomes.canBeSuperseded |= !isServed;
+          }
+          return results;
+        });
+    return outcomes;
+  }
+
+  /**
+   * Returns the positions that a written row can get. If a correction replaced a row from the
+   * future, the rows that are dated between the correction and that row share its position.
+   */
+  private List<StoredRow> listPositions(KeyState state, RowWrite row) {
+    StoredRow own = new StoredRow(row);
+    StoredRow served = state.served();
+    if (served == null
+        || served.correctionNumber() == 0
+        || row.eventTimeMicros() >= served.orderMicros()) {
+      return List.of(own);
+    }
+    Operation correction =
+        Objects.requireNonNull(correctionsByNumber.get(served.correctionNumber()));
+    StoredRow shared = new StoredRow(row, served.orderMicros(), served.correctionNumber());
+    long errorMicros = history.getClusterTimeErrorMicros();
+    if (row.eventTimeMicros() <= correction.invokeNanos() / 1000 - errorMicros) {
+      return List.of(own);
+    }
+    return row.eventTimeMicros() > getDeadlineNanos(correction) / 1000 + errorMicros
+        ? List.of(shared)
+        : List.of(own, shared);
+  }
+
+  /** {@code fileRow} is the row that the load of the new version has for the key. */
+  void addSwitch(VersionTimeline.Switch change, @Nullable RowWrite fileRow) {
+    Operation operation = change.operation();
+    Operation load = change.load();
+    Version version = change.version();
+    addAction(
+        operation,
+        false,
+        state -> {
+          if (state.version().changeId() >= version.changeId()) {
+            return List.of(state);
+          }
+          KeyState withoutRow = state.switchVersion(version, null);
+          if (load == null || fileRow == null || isErased(state, fileRow)) {
+            return List.of(withoutRow);
+          }
+          KeyState withRow = state.switchVersion(version, fileRow);
+          if (state.erasureCount() == 0) {
+            return List.of(withRow);
+          }
+          // The row is dated after the last erasure, which removed it only if it was written first.
+          Operation erasure = getLastErasure(state);
+          if (history.isBefore(load.invokeNanos(), erasure.invokeNanos())) {
+            return List.of(withoutRow);
+          }
+          return history.isBefore(erasure.completeNanos(), ((Replace) load.call()).beginNanos())
+              ? List.of(withRow)
+              : List.of(withRow, withoutRow);
+        });
+  }
+
+  void addLookup(Operation operation, RowRead row) {
+    addAction(operation, false, state -> isReturned(row, state) ? List.of(state) : List.of());
+  }
+
+  /** A scan must also return the tombstone that supersedes later replays. */
+  void addScan(Operation operation, RowRead row) {
+    addAction(
+        operation,
+        false,
+        state -> {
+          StoredRow served = state.served();
+          boolean sameTime =
+              served == null || served.row().eventTimeMicros() == row.eventTimeMicros();
+          return sameTime && isReturned(row, state) ? List.of(state) : List.of();
+        });
+  }
+
+  private boolean isReturned(RowRead row, KeyState state) {
+    StoredRow served = state.served();
+    return served == null
+        ? row.status() == FeatureStatus.NOT_FOUND
+        : row.shows(served.row(), oracle);
+  }
+
+  private List<KeyState> expireRows(KeyState state, long nowNanos) {
+    List<KeyState> results = new ArrayList<>(0);
+    StoredRow served = state.served();
+    if (served != null && served.orderMicros() < retention.getRemovalFloorMicros(nowNanos)) {
+      results.add(state.expireThrough(served.orderMicros()));
+    }
+    StoredRow written = state.written();
+    if (written != null
+        && written.orderMicros() <= state.version().asOfMicros()
+        && written.orderMicros() < retention.getHighestFloorMicros(nowNanos)) {
+      results.add(state.dropWrittenRow());
+    }
+    return results;
+  }
+
+  /** A shard ignores the writes that an erasure covers before it has removed the stored row. */
+  private boolean mayBeErased(Operation write, RowWrite row) {
+    return erasures.stream()
+        .anyMatch(
+            erasure ->
+                !history.isBefore(write.completeNanos(), erasure.invokeNanos())
+                    && row.eventTimeMicros() <= ((Erase) erasure.call()).timeMicros());
+  }
+
+  private Operation getLastErasure(KeyState state) {
+    return erasures.get(state.erasureCount() - 1);
+  }
+
+  private boolean isErased(KeyState state, RowWrite row) {
+    for (int index = 0; index < state.erasureCount(); index++) {
+      if (row.eventTimeMicros() <= ((Erase) erasures.get(index).call()).timeMicros()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a retry that the network delayed past the acknowledgement could be stored. Only
+   * an erasure or a correction makes room for it, and only if the row is dated after that.
+   */
+  private boolean canCopyReappear(Operation write, RowWrite row) {
+    long latestNanos = (row.eventTimeMicros() + history.getClusterTimeErrorMicros()) * 1000;
+    return Stream.concat(erasures.stream(), correctionsByNumber.values().stream())
+        .anyMatch(
+            removal ->
+                removal.invokeNanos() < latestNanos
+                    && getDeadlineNanos(removal) >= getStartNanos(write));
+  }
+
+  private void addAction(Operation operation, boolean outlivesDeadline, Step<KeyState> step) {
+    actions.add(
+        new Action<>(
+            operation,
+            getStartNanos(operation),
+            getDeadlineNanos(operation),
+            outlivesDeadline,
+            step));
+  }
+
+  private long getStartNanos(Operation operation) {
+    return operation.invokeNanos() - history.clockUncertaintyNanos();
+  }
+
+  private long getDeadlineNanos(Operation operation) {
+    return operation.succeeded()
+        ? operation.completeNanos() + history.clockUncertaintyNanos()
+        : Long.MAX_VALUE;
+  }
+}

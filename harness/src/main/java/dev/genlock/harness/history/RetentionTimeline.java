@@ -1,0 +1,77 @@
+package dev.genlock.harness.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Bounds the retention floor of one source generation: the event time below which rows expire. */
+final class RetentionTimeline {
+  /** A store node acts on an outdated image for at most this long (P5). */
+  private static final long PROPAGATION_MICROS = 5_000_000;
+
+  private final long errorMicros;
+  private final List<Operation> changes = new ArrayList<>();
+
+  RetentionTimeline(History history) {
+    errorMicros = history.getClusterTimeErrorMicros();
+  }
+
+  /** Adds a successful {@link DataCall.SetRetention}. These do not overlap, and come in order. */
+  void addChange(Operation change) {
+    // An apply that keeps the retention is no change.
+    if (changes.isEmpty() || !changes.getLast().call().equals(change.call())) {
+      changes.add(change);
+    }
+  }
+
+  /** Returns the floor below which a node may have removed served rows at {@code timeNanos}. */
+  long getRemovalFloorMicros(long timeNanos) {
+    return getHighestFloorMicros(timeNanos, false);
+  }
+
+  /**
+   * Returns the floor below which a node may ignore writes and archived rows at {@code timeNanos}.
+   * A longer retention does not accept what an outdated node can still remove under the old one.
+   */
+  long getHighestFloorMicros(long timeNanos) {
+    return getHighestFloorMicros(timeNanos, true);
+  }
+
+  private long getHighestFloorMicros(long timeNanos, boolean anticipatesRemovals) {
+    long floorMicros = Long.MIN_VALUE;
+    for (int index = 0; index < changes.size(); index++) {
+      long endMicros = timeNanos / 1000;
+      if (index + 1 < changes.size() && changes.get(index + 1).invokeNanos() <= timeNanos) {
+        long lastMicros = changes.get(index + 1).completeNanos() / 1000 + PROPAGATION_MICROS;
+        endMicros = anticipatesRemovals ? lastMicros : Math.min(endMicros, lastMicros);
+      }
+      if (changes.get(index).invokeNanos() <= timeNanos) {
+        floorMicros = Math.max(floorMicros, getFloorMicros(index, endMicros + errorMicros));
+      }
+    }
+    return floorMicros;
+  }
+
+  /** Returns the floor that every node has reached at {@code timeNanos}. */
+  long getLowestFloorMicros(long timeNanos) {
+    long floorMicros = Long.MIN_VALUE;
+    for (int index = 0; index < changes.size(); index++) {
+      long endMicros = timeNanos / 1000;
+      if (index + 1 < changes.size()) {
+        endMicros = Math.min(endMicros, changes.get(index + 1).invokeNanos() / 1000);
+      }
+      // The first retention is part of the generation's first image.
+      long knownMicros =
+          changes.get(index).completeNanos() / 1000 + (index == 0 ? 0 : PROPAGATION_MICROS);
+      if (knownMicros <= timeNanos / 1000) {
+        floorMicros = Math.max(floorMicros, getFloorMicros(index, endMicros - errorMicros));
+      }
+    }
+    return floorMicros;
+  }
+
+  private long getFloorMicros(int changeIndex, long clusterTimeMicros) {
+    Long retentionMicros =
+        ((DataCall.SetRetention) changes.get(changeIndex).call()).retentionMicros();
+    return retentionMicros == null ? Long.MIN_VALUE : clusterTimeMicros - retentionMicros;
+  }
+}

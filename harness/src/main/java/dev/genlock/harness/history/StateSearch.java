@@ -1,0 +1,129 @@
+package dev.genlock.harness.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that overlapping calls on one object fit a sequential model with states of type {@code S}.
+ *
+ * <p>It keeps every state that the object can be in, each with the running calls that can have
+ * taken effect on the way to it. When a call ends, only the states that it can have preceded
+ * remain. A running call may take effect any number of times, as one with retries does. Paths to
+ * the same state are merged, which keeps the cost polynomial and never rejects a correct history.
+ */
+final class StateSearch<S> {
+  /** The effect of a call on a state: its possible successors, or none if it cannot occur there. */
+  interface Step<S> {
+    List<S> apply(S state);
+  }
+
+  /**
+   * One call's part in the object.
+   *
+   * @param deadlineNanos the time by which it has taken effect, or {@code Long.MAX_VALUE}
+   * @param outlivesDeadline whether a delayed copy can still take effect afterwards
+   */
+  record Action<S>(
+      Operation operation,
+      long startNanos,
+      long deadlineNanos,
+      boolean outlivesDeadline,
+      Step<S> step) {}
+
+  /** An action that fits none of the {@code states} that were possible at its deadline. */
+  record Mismatch<S>(Action<S> action, Set<S> states) {}
+
+  private final BiFunction<S, Long, List<S>> passTime;
+  private final Map<S, BitSet> appliedSlotsByState = new LinkedHashMap<>();
+  private final List<@Nullable Action<S>> runningActions = new ArrayList<>();
+  private final IdentityHashMap<Action<S>, Integer> slots = new IdentityHashMap<>();
+
+  /** {@code passTime} gives the states that a state can have become by itself at a time. */
+  StateSearch(S initialState, BiFunction<S, Long, List<S>> passTime) {
+    this.passTime = passTime;
+    appliedSlotsByState.put(initialState, new BitSet());
+  }
+
+  /** Returns the first action that no order of {@code actions} explains, or null. */
+  @Nullable Mismatch<S> findMismatch(List<Action<S>> actions) {
+    ArrayDeque<Action<S>> unstarted =
+        new ArrayDeque<>(
+            actions.stream().sorted(Comparator.comparingLong(Action::startNanos)).toList());
+    for (Action<S> ending :
+        actions.stream()
+            .filter(action -> action.deadlineNanos != Long.MAX_VALUE)
+            .sorted(Comparator.comparingLong(Action::deadlineNanos))
+            .toList()) {
+      while (!unstarted.isEmpty() && unstarted.element().startNanos <= ending.deadlineNanos) {
+        startAction(unstarted.remove());
+      }
+      addReachableStates(ending.deadlineNanos);
+      int slot = Objects.requireNonNull(slots.remove(ending));
+      if (appliedSlotsByState.values().stream().noneMatch(applied -> applied.get(slot))) {
+        return new Mismatch<>(ending, appliedSlotsByState.keySet());
+      }
+      appliedSlotsByState.values().removeIf(applied -> !applied.get(slot));
+      if (!ending.outlivesDeadline) {
+        runningActions.set(slot, null);
+        appliedSlotsByState.values().forEach(applied -> applied.clear(slot));
+      }
+    }
+    return null;
+  }
+
+  private void startAction(Action<S> action) {
+    int slot = runningActions.indexOf(null);
+    if (slot < 0) {
+      slot = runningActions.size();
+      runningActions.add(null);
+    }
+    runningActions.set(slot, action);
+    slots.put(action, slot);
+  }
+
+  private void addReachableStates(long nowNanos) {
+    ArrayDeque<S> changedStates = new ArrayDeque<>(appliedSlotsByState.keySet());
+    for (S state = changedStates.poll(); state != null; state = changedStates.poll()) {
+      BitSet applied = appliedSlotsByState.getOrDefault(state, new BitSet());
+      List<Map.Entry<S, Integer>> successors = new ArrayList<>();
+      for (int slot = 0; slot < runningActions.size(); slot++) {
+        Action<S> action = runningActions.get(slot);
+        for (S next : action == null ? List.<S>of() : action.step.apply(state)) {
+          if (next.equals(state)) {
+            applied.set(slot);
+          } else {
+            successors.add(Map.entry(next, slot));
+          }
+        }
+      }
+      for (S next : passTime.apply(state, nowNanos)) {
+        addState(next, (BitSet) applied.clone(), changedStates);
+      }
+      for (Map.Entry<S, Integer> successor : successors) {
+        BitSet nextApplied = (BitSet) applied.clone();
+        nextApplied.set(successor.getValue());
+        addState(successor.getKey(), nextApplied, changedStates);
+      }
+    }
+  }
+
+  private void addState(S state, BitSet applied, ArrayDeque<S> changedStates) {
+    BitSet known = appliedSlotsByState.put(state, applied);
+    if (known != null) {
+      applied.or(known);
+    }
+    if (!applied.equals(known)) {
+      changedStates.add(state);
+    }
+  }
+}

@@ -1,0 +1,348 @@
+package dev.genlock.harness.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.harness.history.DataCall.Correction;
+import dev.genlock.harness.history.DataCall.Erase;
+import dev.genlock.harness.history.DataCall.Lookup;
+import dev.genlock.harness.history.DataCall.Push;
+import dev.genlock.harness.history.DataCall.Replace;
+import dev.genlock.harness.history.DataCall.Revert;
+import dev.genlock.harness.history.DataCall.Scan;
+import dev.genlock.harness.history.DataCall.SetRetention;
+import dev.genlock.harness.history.Operation.RowRead;
+import dev.genlock.harness.history.Operation.RowWrite;
+import dev.genlock.harness.history.Violation.Promise;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Times are in seconds. Each view generation follows the source generation with its number. */
+class DataCheckerTest {
+  private static final long SECOND_MICROS = 1_000_000;
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long KEY = 1;
+  private static final GenerationName SOURCE = new GenerationName("accounts", 1);
+  private static final GenerationName WIDER_SOURCE = new GenerationName("accounts", 2);
+  private static final RowWrite NO_ROW = new RowWrite(KEY, Long.MIN_VALUE, 0, true);
+  private static final ValueOracle ORACLE =
+      new ValueOracle() {
+        @Override
+        public GenerationName getSource(String view, int generation) {
+          return new GenerationName(SOURCE.name(), generation);
+        }
+
+        @Override
+        public long getMaxStalenessMicros(String view, int generation) {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
+        public long computeDigest(String view, int generation, RowWrite row) {
+          return row.eventTimeMicros() + row.createdTimeMicros() + generation;
+        }
+      };
+
+  private final List<Operation> operations = new ArrayList<>();
+  private long clockUncertaintyNanos;
+
+  @Test
+  void acceptsEitherVersionDuringASwitchButNoReturnToTheOldOne() {
+    push(10, createRow(5), 0);
+    load(20, 30, 1, 15, createRow(3));
+    read(21, createRow(5));
+    read(23, createRow(3));
+    assertThat(check()).isEmpty();
+    read(25, createRow(5));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsOldVersionAfterTheAcknowledgement() {
+    push(10, createRow(5), 0);
+    load(20, 30, 1, 15);
+    read(31, createRow(5));
+    assertThat(check()).containsExactly(Promise.P3);
+    clockUncertaintyNanos = SECOND_NANOS;
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void reportsNewVersionBeforeItsSealWasRequested() {
+    load(20, 30, 1, 15, createRow(3));
+    read(18, createRow(3));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsRowOfALoadThatWasNeverSealed() {
+    add(20, 30, createLoad(SOURCE, 1, 19, 15, createRow(3)), ErrorCode.CONFLICT);
+    read(25, NO_ROW);
+    assertThat(check()).isEmpty();
+    read(27, createRow(3));
+    assertThat(check()).containsExactly(Promise.DATA_VERSION);
+  }
+
+  @Test
+  void reportsStreamRowThatALoadLost() {
+    push(17, createRow(16), 0);
+    load(20, 30, 1, 15, createRow(3));
+    read(31, createRow(3));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsReplayThatPassedTheAsOfTime() {
+    load(20, 30, 1, 15, createRow(3));
+    push(31, createRow(15), 1);
+    read(33, createRow(3));
+    assertThat(check()).isEmpty();
+    read(35, createRow(15));
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void expectsARollbackToShowTheWritesThatTheAsOfTimeHid() {
+    push(10, createRow(5), 0);
+    load(20, 30, 1, 15, createRow(3));
+    push(31, createRow(12), 1);
+    add(40, 41, new Revert(SOURCE, null, 2, Map.of(1, 0)), null);
+    assertThat(checkWithRead(42, createRow(12))).isEmpty();
+    assertThat(checkWithRead(42, createRow(5))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void expectsAnEarlierSnapshotToReplaceTheFileRowsButNotTheWrites() {
+    push(10, createRow(9), 0);
+    load(20, 30, 1, 15, createRow(14));
+    load(40, 41, 2, 8, createRow(2));
+    assertThat(checkWithRead(42, createRow(9))).isEmpty();
+    assertThat(checkWithRead(42, createRow(14))).containsExactly(Promise.P3);
+    assertThat(checkWithRead(42, createRow(2))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsLoadThatWasSealedAfterANewerOneBegan() {
+    add(20, 30, createLoad(SOURCE, 1, 10, 5), null);
+    add(40, 41, createLoad(SOURCE, 2, 25, 5), null);
+    assertThat(check()).isEmpty();
+    add(39, 39, createLoad(SOURCE, 3, 38, 5), ErrorCode.CONFLICT);
+    assertThat(check()).containsExactly(Promise.DATA_VERSION);
+  }
+
+  @Test
+  void expectsWritesAndLoadsToReachTheOlderGeneration() {
+    add(10, 11, new Push(WIDER_SOURCE, List.of(createRow(5)), 0), null);
+    assertThat(checkWithRead(12, NO_ROW)).containsExactly(Promise.P3);
+    add(20, 21, createLoad(WIDER_SOURCE, 1, 19, 15), null);
+    assertThat(checkWithRead(22, NO_ROW)).isEmpty();
+    assertThat(checkWithRead(22, createRow(5))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsRollbackToAnotherVersionOrOfTooFewGenerations() {
+    add(20, 21, createLoad(WIDER_SOURCE, 1, 19, 15), null);
+    add(22, 23, createLoad(WIDER_SOURCE, 2, 21, 15), null);
+    for (Map<Integer, Integer> restored : List.of(Map.of(2, 1), Map.of(1, 1, 2, 0))) {
+      add(30, 31, new Revert(WIDER_SOURCE, null, 3, restored), null);
+      assertThat(check()).containsExactly(Promise.DATA_VERSION);
+      operations.removeLast();
+    }
+    add(30, 31, new Revert(WIDER_SOURCE, null, 3, Map.of(1, 1, 2, 1)), null);
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
+  void reportsReplayThatUndidACorrection() {
+    push(10, createRow(200), 0);
+    add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
+    push(22, createRow(200), 1);
+    push(24, createRow(18), 1);
+    load(30, 31, 1, 29, createRow(3));
+    assertThat(checkWithRead(32, createRow(15))).isEmpty();
+    assertThat(checkWithRead(32, createRow(200))).containsExactly(Promise.P3);
+    assertThat(checkWithRead(32, createRow(18))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void expectsNewRowsToReplaceACorrection() {
+    push(10, createRow(200), 0);
+    add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
+    push(30, createRow(30), 0);
+    assertThat(checkWithRead(32, createRow(30))).isEmpty();
+    assertThat(checkWithRead(32, createRow(15))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsCorrectionThatReplacedALaterOne() {
+    add(20, 21, new Correction(SOURCE, 1, createRow(15)), ErrorCode.OUTCOME_UNKNOWN);
+    add(22, 23, new Correction(SOURCE, 2, createRow(12)), null);
+    assertThat(checkWithRead(24, createRow(12))).isEmpty();
+    assertThat(checkWithRead(24, createRow(15))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsErasedRowThatAReplayOrARollbackRestored() {
+    push(10, createRow(5), 0);
+    load(12, 13, 1, 11, createRow(3));
+    load(14, 15, 2, 11, createRow(4));
+    add(20, 21, new Erase(List.of(KEY), 20 * SECOND_MICROS), null);
+    push(22, createRow(19), 1);
+    add(24, 25, new Revert(SOURCE, null, 3, Map.of(1, 1)), null);
+    assertThat(checkWithRead(26, NO_ROW)).isEmpty();
+    assertThat(checkWithRead(26, createRow(3))).containsExactly(Promise.P3);
+    assertThat(checkWithRead(26, createRow(19))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void expectsAnErasureToRemoveFutureRowsAndToKeepLaterWrites() {
+    push(10, createRow(200), 0);
+    add(20, 21, new Erase(List.of(KEY), 20 * SECOND_MICROS), null);
+    push(30, createRow(30), 0);
+    assertThat(checkWithRead(32, createRow(30))).isEmpty();
+    assertThat(checkWithRead(32, NO_ROW)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsRowThatExpiredEarlyOrReturned() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    push(10, createRow(10), 0);
+    assertThat(checkWithRead(27, NO_ROW)).containsExactly(Promise.P3);
+    assertThat(checkWithRead(40, createRow(10))).isEmpty();
+    read(31, NO_ROW);
+    add(33, 34, new SetRetention(SOURCE, null), null);
+    push(50, createRow(10), 1);
+    assertThat(checkWithRead(52, NO_ROW)).isEmpty();
+    assertThat(checkWithRead(52, createRow(10))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsSavedRowThatWasPastTheRetention() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    push(40, createRow(10), 1);
+    assertThat(checkWithRead(42, createRow(10))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsImpossibleSupersededCounts() {
+    push(10, createRow(5), 0);
+    push(12, createRow(5), 0);
+    push(14, createRow(4), 1);
+    read(30, createRow(6));
+    push(16, createRow(6), 1);
+    push(18, createRow(3), 0);
+    assertThat(check()).containsExactly(Promise.SUPERSEDED_COUNT, Promise.SUPERSEDED_COUNT);
+  }
+
+  @Test
+  void acceptsAWriteWithUnknownOutcomeAtAnyLaterTime() {
+    add(10, 11, new Push(SOURCE, List.of(createRow(5)), 0), ErrorCode.OUTCOME_UNKNOWN);
+    read(20, NO_ROW);
+    read(30, createRow(5));
+    assertThat(checkWithRead(40, createRow(5))).isEmpty();
+    assertThat(checkWithRead(40, NO_ROW)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsScanThatMissedATombstone() {
+    RowWrite tombstone = new RowWrite(KEY, 5 * SECOND_MICROS, 0, true);
+    push(10, tombstone, 0);
+    add(12, 13, new Scan(List.of(describeRow(tombstone))), null);
+    assertThat(check()).isEmpty();
+    add(14, 15, new Scan(List.of(describeRow(NO_ROW))), null);
+    assertThat(check()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void reportsRefusalOfAReadyGeneration() {
+    add(10, 11, new Lookup(List.of()), ErrorCode.UNAVAILABLE);
+    add(12, 13, new Lookup(List.of()), ErrorCode.GENERATION_NOT_READY);
+    assertThat(check()).containsExactly(Promise.P7);
+  }
+
+  @Test
+  void historyFileKeepsEveryKindOfDataCall(@TempDir Path directory) throws IOException {
+    add(0, 1, new SetRetention(SOURCE, null), null);
+    push(2, createRow(1), 0);
+    load(4, 5, 1, 3, createRow(2));
+    add(6, 7, new Revert(SOURCE, 0, 2, Map.of(1, 0)), null);
+    add(8, 9, new Correction(SOURCE, 1, createRow(3)), null);
+    add(10, 11, new Erase(List.of(KEY), 1), null);
+    add(12, 13, new Scan(List.of(describeRow(NO_ROW))), null);
+    read(14, NO_ROW);
+    Path path = directory.resolve("history.jsonl");
+    try (HistoryFile file = new HistoryFile(path, 0)) {
+      operations.forEach(file);
+    }
+    assertThat(HistoryFile.read(path).operations()).isEqualTo(operations);
+  }
+
+  private List<Promise> check() {
+    List<Promise> promises = new ArrayList<>();
+    new DataChecker(
+            new History(clockUncertaintyNanos, operations),
+            ORACLE,
+            violation -> promises.add(violation.promise()))
+        .check();
+    return promises;
+  }
+
+  /** Checks the history with one more read, and then removes that. */
+  private List<Promise> checkWithRead(long second, RowWrite row) {
+    read(second, row);
+    List<Promise> promises = check();
+    operations.removeLast();
+    return promises;
+  }
+
+  private static RowWrite createRow(long eventSeconds) {
+    return new RowWrite(KEY, eventSeconds * SECOND_MICROS, 0, false);
+  }
+
+  private static RowRead describeRow(RowWrite row) {
+    return new RowRead(
+        "balance",
+        1,
+        KEY,
+        row.deleted() ? FeatureStatus.NOT_FOUND : FeatureStatus.PRESENT,
+        row.eventTimeMicros(),
+        row.deleted() ? 0 : ORACLE.computeDigest("balance", 1, row));
+  }
+
+  private static Replace createLoad(
+      GenerationName source, int version, long beginSecond, long asOfSecond, RowWrite... rows) {
+    long beginNanos = beginSecond * SECOND_NANOS;
+    return new Replace(
+        source,
+        version,
+        version,
+        beginNanos,
+        beginNanos,
+        asOfSecond * SECOND_MICROS,
+        List.of(rows));
+  }
+
+  private void load(long invoke, long complete, int version, long asOfSecond, RowWrite... rows) {
+    add(invoke, complete, createLoad(SOURCE, version, invoke - 1, asOfSecond, rows), null);
+  }
+
+  private void push(long second, RowWrite row, long supersededRowCount) {
+    add(second, second + 1, new Push(SOURCE, List.of(row), supersededRowCount), null);
+  }
+
+  private void read(long second, RowWrite row) {
+    add(second, second + 1, new Lookup(List.of(describeRow(row))), null);
+  }
+
+  private void add(long invoke, long complete, DataCall call, ErrorCode error) {
+    operations.add(
+        new Operation("caller", invoke * SECOND_NANOS, complete * SECOND_NANOS, call, error));
+  }
+}
