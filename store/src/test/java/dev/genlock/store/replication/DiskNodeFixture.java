@@ -4,13 +4,10 @@ import static dev.genlock.store.replication.ReplicaFixture.createProxy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
-import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.protocol.control.NodeCapabilities;
-import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ArchiveDirectory;
@@ -46,20 +43,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
     archiveFiles = new ArchiveDirectory(directory, this, error -> fail(error));
     ArchiveStore archives = new ArchiveStore(this, memory, archiveFiles, LIMITS.chunkBytes());
     Network network = createProxy(Network.class, (_, _) -> null);
-    Address address = new Address(NODE_ID, 1);
-    NodeMessage.Register registration =
-        new NodeMessage.Register(
-            NODE_ID,
-            1,
-            null,
-            "disk",
-            "zone",
-            address,
-            address,
-            1,
-            NodeCapabilities.OF_THIS_PROCESS);
-    RegistrySession session =
-        new RegistrySession(this, network, List.of(address), registration, null);
+    RegistrySession session = ReplicaFixture.createUnstartedSession(this, NODE_ID);
     PeerLinks links = new PeerLinks(this, network, session, (_, _) -> {}, (_, _) -> {});
     replicas =
         new ReplicaSet(

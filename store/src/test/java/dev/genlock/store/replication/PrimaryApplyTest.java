@@ -2,12 +2,9 @@ package dev.genlock.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.protocol.control.NodeCapabilities;
-import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
@@ -76,19 +73,7 @@ class PrimaryApplyTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {EventLoop.class},
                 (_, method, _) -> method.getName().equals("getRandom") ? random : 0L);
-    Address address = new Address("127.0.0.1", 1);
-    NodeMessage.Register registration =
-        new NodeMessage.Register(
-            NODE_ID,
-            1,
-            null,
-            "disk",
-            "zone",
-            address,
-            address,
-            1,
-            NodeCapabilities.OF_THIS_PROCESS);
-    RegistrySession session = new RegistrySession(loop, null, List.of(address), registration, null);
+    RegistrySession session = ReplicaFixture.createUnstartedSession(loop, NODE_ID);
     ReplicaContext context =
         new ReplicaContext(
             loop,

@@ -56,22 +56,12 @@ final class ReplicaFixture implements AutoCloseable {
     EventLoop loop = createLoop();
     Network network =
         createProxy(Network.class, (_, args) -> connect((Address) args[0], (FrameHandler) args[2]));
-    Address address = new Address(nodeId, 1);
     RegistrySession session =
         new RegistrySession(
             loop,
             network,
             List.of(REGISTRY_ADDRESS),
-            new NodeMessage.Register(
-                nodeId,
-                1,
-                null,
-                "disk",
-                "zone",
-                address,
-                address,
-                1,
-                NodeCapabilities.OF_THIS_PROCESS),
+            createRegistration(nodeId),
             createProxy(
                 RegistrySession.Listener.class,
                 (name, args) ->
@@ -96,6 +86,26 @@ final class ReplicaFixture implements AutoCloseable {
             BatchLimits.DEFAULT,
             new ReplicationMetrics(meters));
     replica = new ShardReplica(SHARD_ID, context, false);
+  }
+
+  /** Returns a session that only names the process. */
+  static RegistrySession createUnstartedSession(EventLoop loop, String nodeId) {
+    return new RegistrySession(
+        loop, null, List.of(REGISTRY_ADDRESS), createRegistration(nodeId), null);
+  }
+
+  private static NodeMessage.Register createRegistration(String nodeId) {
+    Address address = new Address(nodeId, 1);
+    return new NodeMessage.Register(
+        nodeId,
+        INCARNATION,
+        null,
+        "disk",
+        "zone",
+        address,
+        address,
+        1,
+        NodeCapabilities.OF_THIS_PROCESS);
   }
 
   /** Applies a roster in which the voters are the readers. */
