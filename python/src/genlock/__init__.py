@@ -3,6 +3,7 @@
 from genlock._async_client import AsyncClient, AsyncFeatureReader, connect_async
 from genlock._batch import FeatureBatch, FeatureStatus
 from genlock._client import Client, FeatureReader, connect
+from genlock._erasure import Erasure
 from genlock._errors import GenlockError
 from genlock._manifest import Manifest
 from genlock._training import build_training_set
@@ -12,6 +13,7 @@ __all__ = [
     "AsyncClient",
     "AsyncFeatureReader",
     "Client",
+    "Erasure",
     "FeatureBatch",
     "FeatureReader",
     "FeatureStatus",

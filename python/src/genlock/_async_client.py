@@ -10,6 +10,7 @@ import pandas as pd
 from genlock._batch import BatchLayout, FeatureBatch
 from genlock._columns import pack_column
 from genlock._connection import Connection
+from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity, erase_keys
 from genlock._errors import GenlockError, create_argument_error
 from genlock._inputs import Columns, convert_columns
 from genlock._manifest import Manifest
@@ -100,6 +101,17 @@ class AsyncClient:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> WriteResult:
         return await write_rows(self._connection, source, rows, revision, overwrite, timeout)
+
+    async def erase_keys(
+        self,
+        keys: KeysByEntity,
+        *,
+        wait: bool = False,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_ERASE_TIMEOUT,
+    ) -> Erasure:
+        return await erase_keys(self._connection, keys, wait, dry_run, idempotency_key, timeout)
 
     async def close(self) -> None:
         await self._connection.close()

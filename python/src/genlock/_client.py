@@ -12,6 +12,7 @@ from genlock._async_client import (
 )
 from genlock._batch import FeatureBatch
 from genlock._connection import Connection
+from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity
 from genlock._inputs import Columns
 from genlock._manifest import Manifest
 from genlock._writes import WriteResult
@@ -107,6 +108,30 @@ class Client:
         return _run_coroutine(
             self._client.write_rows(
                 source, rows, revision=revision, overwrite=overwrite, timeout=timeout
+            )
+        )
+
+    def erase_keys(
+        self,
+        keys: KeysByEntity,
+        *,
+        wait: bool = False,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_ERASE_TIMEOUT,
+    ) -> Erasure:
+        """Removes every row of the keys, and returns once no read sees them. It needs ``admin``.
+
+        Args:
+            keys: By entity name, as in ``{"customer": [17, 42]}``.
+            wait: Waits also until no store node's directory holds the rows.
+            dry_run: Runs every check and erases nothing.
+            idempotency_key: A repeated call with the same key erases once. Default: random.
+            timeout: In seconds. An erasure that has begun finishes without its caller.
+        """
+        return _run_coroutine(
+            self._client.erase_keys(
+                keys, wait=wait, dry_run=dry_run, idempotency_key=idempotency_key, timeout=timeout
             )
         )
 

@@ -140,3 +140,46 @@ class WriteRowsResponse(_message.Message):
     superseded_row_count: int
     row_identities: _containers.RepeatedScalarFieldContainer[bytes]
     def __init__(self, row_count: _Optional[int] = ..., superseded_row_count: _Optional[int] = ..., row_identities: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class EraseKeysRequest(_message.Message):
+    __slots__ = ("keys", "wait", "dry_run", "idempotency_key")
+    class KeyList(_message.Message):
+        __slots__ = ("keys",)
+        KEYS_FIELD_NUMBER: _ClassVar[int]
+        keys: _containers.RepeatedScalarFieldContainer[str]
+        def __init__(self, keys: _Optional[_Iterable[str]] = ...) -> None: ...
+    class KeysEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: EraseKeysRequest.KeyList
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[EraseKeysRequest.KeyList, _Mapping]] = ...) -> None: ...
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.MessageMap[str, EraseKeysRequest.KeyList]
+    wait: bool
+    dry_run: bool
+    idempotency_key: str
+    def __init__(self, keys: _Optional[_Mapping[str, EraseKeysRequest.KeyList]] = ..., wait: bool = ..., dry_run: bool = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+
+class EraseKeysResponse(_message.Message):
+    __slots__ = ("epoch", "time_micros", "key_counts", "pending_work")
+    class KeyCountsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    TIME_MICROS_FIELD_NUMBER: _ClassVar[int]
+    KEY_COUNTS_FIELD_NUMBER: _ClassVar[int]
+    PENDING_WORK_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    time_micros: int
+    key_counts: _containers.ScalarMap[str, int]
+    pending_work: str
+    def __init__(self, epoch: _Optional[int] = ..., time_micros: _Optional[int] = ..., key_counts: _Optional[_Mapping[str, int]] = ..., pending_work: _Optional[str] = ...) -> None: ...

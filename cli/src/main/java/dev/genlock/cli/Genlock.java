@@ -17,6 +17,8 @@ import dev.genlock.cli.definition.GarbageCollectionCommand;
 import dev.genlock.cli.definition.GenerationCommand;
 import dev.genlock.cli.definition.InitCommand;
 import dev.genlock.cli.definition.PlanCommand;
+import dev.genlock.cli.erasure.EraseCommand;
+import dev.genlock.cli.erasure.ErasuresCommand;
 import dev.genlock.cli.rollout.AdmitCommand;
 import dev.genlock.cli.rollout.DeploymentCommand;
 import dev.genlock.cli.rollout.ManifestCommand;
@@ -74,6 +76,8 @@ import tools.jackson.databind.node.ObjectNode;
       LoadCommand.class,
       PushCommand.class,
       SourceCommand.class,
+      EraseCommand.class,
+      ErasuresCommand.class,
       ManifestCommand.class,
       TrainingSetCommand.class,
       AdmitCommand.class,

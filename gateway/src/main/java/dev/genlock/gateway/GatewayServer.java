@@ -11,6 +11,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.api.AdminRoutes;
 import dev.genlock.gateway.api.DataVersionRoutes;
+import dev.genlock.gateway.api.ErasureRoutes;
 import dev.genlock.gateway.api.SourceRoutes;
 import dev.genlock.gateway.api.VectorRoutes;
 import dev.genlock.gateway.console.ConsoleFiles;
@@ -138,6 +139,7 @@ public final class GatewayServer implements AutoCloseable {
     new AdminRoutes(client).register(router);
     new SourceRoutes(client).register(router);
     new DataVersionRoutes(client).register(router);
+    new ErasureRoutes(client).register(router);
     new VectorRoutes(client, readers).register(router);
     FeastReaders feastReaders = new FeastReaders(readers);
     new FeastReadRoutes(feastReaders).register(router);

@@ -3,13 +3,20 @@ package dev.genlock.cli.command;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.EpochReply;
 import java.net.ConnectException;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /** A command that changes the registry's state, and the options that every such command takes. */
 public abstract class ChangeCommand extends GatewayCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** A change goes on without its command, which gives up after so long without a reply. */
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(5);
+
   @Option(names = "--dry-run", description = "Run every check, but change nothing.")
   protected boolean dryRun;
 
@@ -41,6 +48,29 @@ public abstract class ChangeCommand extends GatewayCommand {
           error.getMessage()
               + "\nThe change may have been applied. To retry safely, add --idempotency-key "
               + idempotencyKey);
+    }
+  }
+
+  /** Fetches {@code path} until {@code isFinal}. {@code outageContext} starts a timeout's error. */
+  protected final JsonNode pollUntil(String path, Predicate<JsonNode> isFinal, String outageContext)
+      throws InterruptedException {
+    long lastReplyNanos = System.nanoTime();
+    while (true) {
+      try {
+        JsonNode reply = getGateway().get(path);
+        lastReplyNanos = System.nanoTime();
+        if (isFinal.test(reply)) {
+          return reply;
+        }
+      } catch (GenlockException error) {
+        if (!error.getCode().isRetryable()) {
+          throw error;
+        }
+        if (System.nanoTime() - lastReplyNanos > OUTAGE_TIMEOUT.toNanos()) {
+          throw error.withContext(outageContext);
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 

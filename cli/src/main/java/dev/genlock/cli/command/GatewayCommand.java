@@ -1,5 +1,6 @@
 package dev.genlock.cli.command;
 
+import dev.genlock.client.GenlockClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -25,6 +26,10 @@ public abstract class GatewayCommand implements Callable<Integer> {
 
   protected final GatewayClient getGateway() {
     return gatewayOptions.getClient();
+  }
+
+  protected final GenlockClient connectToStores() {
+    return gatewayOptions.connectToStores();
   }
 
   /** Prints {@code reply} unchanged with {@code --json}, and otherwise as {@code format} does. */

@@ -6,10 +6,8 @@ import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DataVersionsReply;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.stream.Collectors;
@@ -66,11 +64,6 @@ public final class SourceCommand {
       description =
           "Restore the previous data version, with every write that was acknowledged since.")
   static final class Rollback extends ChangeCommand {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-    /** The rollback goes on without this command, which gives up after so long without a reply. */
-    private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(5);
-
     private record Body(@Nullable Integer to, boolean detach) {}
 
     @Parameters(paramLabel = "SOURCE@N", description = "The source generation.")
@@ -87,32 +80,15 @@ public final class SourceCommand {
       String path = GatewayClient.createGenerationPath("sources", GenerationName.parse(source));
       JsonNode reply = sendChange(path + "/rollback", new Body(to, true));
       if (!dryRun) {
-        reply = waitUntilServed(path + "/data-changes/" + parseChange(reply).changeId());
+        reply =
+            pollUntil(
+                path + "/data-changes/" + parseChange(reply).changeId(),
+                next ->
+                    parseChange(next).requireNotFailed().state() == DataChangeReply.State.SERVED,
+                "the rollback has begun, and 'genlock source versions' shows its outcome");
       }
       parseChange(reply).warnings().forEach(warning -> output.printMessage("warning: " + warning));
       printReply(reply, DataChangeReply.class, this::formatChange);
-    }
-
-    private JsonNode waitUntilServed(String changePath) throws InterruptedException {
-      long lastReplyNanos = System.nanoTime();
-      while (true) {
-        try {
-          JsonNode reply = getGateway().get(changePath);
-          lastReplyNanos = System.nanoTime();
-          if (parseChange(reply).requireNotFailed().state() == DataChangeReply.State.SERVED) {
-            return reply;
-          }
-        } catch (GenlockException error) {
-          if (!error.getCode().isRetryable()) {
-            throw error;
-          }
-          if (System.nanoTime() - lastReplyNanos > OUTAGE_TIMEOUT.toNanos()) {
-            throw error.withContext(
-                "the rollback has begun, and 'genlock source versions' shows its outcome");
-          }
-        }
-        Thread.sleep(POLL_INTERVAL);
-      }
     }
 
     private static DataChangeReply parseChange(JsonNode reply) {

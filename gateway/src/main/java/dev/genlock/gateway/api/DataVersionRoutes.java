@@ -1,30 +1,20 @@
 package dev.genlock.gateway.api;
 
 import dev.genlock.client.GenlockClient;
-import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DataVersionsReply;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that list, replace and roll back the data versions of a source generation. */
 public final class DataVersionRoutes {
   static final String CHANGE_PATH = AdminRoutes.SOURCE_PATH + "/data-changes/{id}";
-
-  /** With the request timeout of the first step, this stays below that of the server. */
-  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(25);
 
   private record EmptyBody() {}
 
@@ -128,24 +118,9 @@ public final class DataVersionRoutes {
     if (detach || options.dryRun()) {
       return change;
     }
-    try {
-      return client
-          .getDataVersionClient()
-          .whenServed(change)
-          .orTimeout(WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof TimeoutException) {
-        throw new GenlockException(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "the change is still running after %s; GET /v1/sources/%s/generations/%d/data-changes/%d shows its state"
-                .formatted(
-                    Durations.format(WAIT_TIMEOUT),
-                    step.source(),
-                    step.generation(),
-                    change.changeId()));
-      }
-      throw e;
-    }
+    return ChangeWaiter.requireResult(
+        client.getDataVersionClient().whenServed(change),
+        "/v1/sources/%s/generations/%d/data-changes/%d"
+            .formatted(step.source(), step.generation(), change.changeId()));
   }
 }

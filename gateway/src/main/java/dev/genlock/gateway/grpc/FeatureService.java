@@ -23,6 +23,8 @@ import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.gateway.v1.DescribeReaderRequest;
 import dev.genlock.gateway.v1.DescribeReaderResponse;
+import dev.genlock.gateway.v1.EraseKeysRequest;
+import dev.genlock.gateway.v1.EraseKeysResponse;
 import dev.genlock.gateway.v1.FeatureServiceGrpc;
 import dev.genlock.gateway.v1.GetVectorsRequest;
 import dev.genlock.gateway.v1.GetVectorsResponse;
@@ -75,6 +77,11 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   @Override
   public void writeRows(WriteRowsRequest request, StreamObserver<WriteRowsResponse> observer) {
     calls.run(observer, call -> saveRows(call, request));
+  }
+
+  @Override
+  public void eraseKeys(EraseKeysRequest request, StreamObserver<EraseKeysResponse> observer) {
+    calls.run(observer, call -> ErasureCall.eraseKeys(client, call, request));
   }
 
   /** Unless {@code mayBlock}, it returns null if the reader is not cached. */

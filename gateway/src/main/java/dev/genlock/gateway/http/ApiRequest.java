@@ -67,6 +67,10 @@ public final class ApiRequest {
     return (int) parseInteger(name, getPathParameter(name), Integer.MAX_VALUE);
   }
 
+  public long getPathLong(String name) {
+    return parseInteger(name, getPathParameter(name), Long.MAX_VALUE);
+  }
+
   /** Returns the generation in the path parameters {@code name} and {@code generation}. */
   public GenerationName getGeneration() {
     return new GenerationName(getPathParameter("name"), getPathInteger("generation"));
