@@ -30,7 +30,9 @@ public enum BenchFault {
   /** Every registry and store node is stopped and started, one at a time. */
   ROLLING_RESTART,
   /** All packets to and from the nodes of one zone are dropped for 20 s. */
-  CUT_OFF_ZONE;
+  CUT_OFF_ZONE,
+  /** See {@link DataReplacement}. */
+  REPLACE;
 
   /** The share of the capacity at which faults are measured. */
   static final double CAPACITY_FRACTION = 0.6;
@@ -39,9 +41,10 @@ public enum BenchFault {
     return this == CUT_OFF || this == ISOLATE || this == CUT_OFF_ZONE;
   }
 
-  /** Returns whether the run lasts until the placement has settled; see {@link ClusterChanges}. */
-  boolean isClusterChange() {
-    return this == DOUBLE_STORES
+  /** Returns whether the run lasts until the change has ended. */
+  boolean extendsRun() {
+    return this == REPLACE
+        || this == DOUBLE_STORES
         || this == DRAIN
         || this == ROLLING_RESTART
         || this == CUT_OFF_ZONE;

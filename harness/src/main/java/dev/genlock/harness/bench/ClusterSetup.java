@@ -54,7 +54,7 @@ public final class ClusterSetup {
       long eventTimeMicros = client.getClusterTimeMicros();
       long[] rowCounts =
           InitialRows.writeAll(
-              workload,
+              workload.getViews(),
               eventTimeMicros,
               Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_LOAD_THREAD_COUNT),
               () -> new LoadSink(GenlockClient.connect(addresses, options), sources),

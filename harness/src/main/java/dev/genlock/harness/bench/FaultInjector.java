@@ -68,7 +68,7 @@ final class FaultInjector implements AutoCloseable {
 
       @Override
       public Duration getMaxExtension() {
-        return fault.isClusterChange() ? MAX_CHANGE_DURATION : Duration.ZERO;
+        return fault.extendsRun() ? MAX_CHANGE_DURATION : Duration.ZERO;
       }
 
       @Override
@@ -108,6 +108,7 @@ final class FaultInjector implements AutoCloseable {
     switch (fault) {
       case NONE, OVERLOAD -> {}
       case DOUBLE_STORES -> events.runStep("the doubling", changes::doubleStores);
+      case REPLACE -> target.createDataReplacement().run();
       case DRAIN -> events.runStep("the drain", changes::drainLastStore);
       case ROLLING_RESTART -> events.runStep("the rolling restart", changes::restartAllNodes);
       case CUT_OFF_ZONE ->

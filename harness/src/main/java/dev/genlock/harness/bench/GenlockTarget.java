@@ -75,6 +75,10 @@ final class GenlockTarget implements Target {
     return new AdminCalls(adminClient);
   }
 
+  DataReplacement createDataReplacement() {
+    return new DataReplacement(workload, adminClient, events);
+  }
+
   RolloutDriver createRolloutDriver() {
     return new RolloutDriver(workload, new AdminCalls(adminClient), manifests, events);
   }

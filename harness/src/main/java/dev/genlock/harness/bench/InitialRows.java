@@ -3,10 +3,10 @@ package dev.genlock.harness.bench;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.harness.workload.Oracle;
 import dev.genlock.harness.workload.RowEncoder;
-import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadView;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -40,21 +40,25 @@ public final class InitialRows {
 
   private record Task(WorkloadView view, int fromKey, int toKey) {}
 
-  /** Writes every covered key at {@code eventTimeMicros}, and returns each view's row count. */
+  /**
+   * Writes every covered key at {@code eventTimeMicros}, and returns each view's row count.
+   *
+   * @param views the first views of a workload
+   */
   public static long[] writeAll(
-      Workload workload,
+      List<WorkloadView> views,
       long eventTimeMicros,
       int threadCount,
       Supplier<Sink> openSink,
       Consumer<String> progress) {
     ConcurrentLinkedQueue<Task> tasks = new ConcurrentLinkedQueue<>();
-    for (WorkloadView view : workload.getViews()) {
+    for (WorkloadView view : views) {
       int keyCount = view.getEntity().spec().keyCount();
       for (int from = 0; from < keyCount; from += KEYS_PER_TASK) {
         tasks.add(new Task(view, from, Math.min(keyCount, from + KEYS_PER_TASK)));
       }
     }
-    LongAdder[] rowCounts = new LongAdder[workload.getViews().size()];
+    LongAdder[] rowCounts = new LongAdder[views.size()];
     Arrays.setAll(rowCounts, index -> new LongAdder());
     Runnable runTasks =
         () -> {

@@ -108,7 +108,7 @@ public record ValkeyPeer(Path server, int shardCount, List<String> settings) imp
 
     void load(Consumer<String> progress) {
       InitialRows.writeAll(
-          workload,
+          workload.getViews(),
           Timestamps.toMicros(Instant.now()),
           LOAD_THREAD_COUNT,
           this::openSink,
