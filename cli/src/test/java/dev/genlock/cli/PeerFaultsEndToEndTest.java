@@ -194,8 +194,8 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
     }
 
     @Override
-    public void checkCapacity(long keyCount, long byteCount) {
-      target.checkCapacity(keyCount, byteCount);
+    public void checkCapacity(long keyCount, long byteCount, byte[] sampleRows) {
+      target.checkCapacity(keyCount, byteCount, sampleRows);
     }
 
     @Override

@@ -73,8 +73,8 @@ final class BackfillWaiter {
         String name = view.name() + "@" + view.generation();
         throw new GenlockException(
             ErrorCode.GENERATION_NOT_MAINTAINED,
-            "%s is %s. Restart it with: genlock generation backfill %s"
-                .formatted(name, view.state(), name));
+            "%s is %s: %s\nRestart it with: genlock generation backfill %s"
+                .formatted(name, view.state(), view.refusals().getFirst().message(), name));
       }
       if (view.neededLoad() != null) {
         neededLoads.add("  genlock load " + view.neededLoad() + " FILE...");

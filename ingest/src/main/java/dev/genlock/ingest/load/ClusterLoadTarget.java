@@ -40,10 +40,10 @@ public final class ClusterLoadTarget implements LoadTarget {
   }
 
   @Override
-  public void checkCapacity(long keyCount, long byteCount) {
+  public void checkCapacity(long keyCount, long byteCount, byte[] sampleRows) {
     client.callAdmin(
         new AdminRequest.BeginLoad(
-            source.definition().name(), source.number(), keyCount, byteCount));
+            source.definition().name(), source.number(), keyCount, byteCount, sampleRows));
   }
 
   @Override

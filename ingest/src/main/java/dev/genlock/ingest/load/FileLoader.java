@@ -66,7 +66,8 @@ public final class FileLoader {
   }
 
   private LoadResult mergeRows(RowStatistics validated) {
-    target.checkCapacity(validated.estimateKeyCount(), validated.estimateByteCount());
+    target.checkCapacity(
+        validated.estimateKeyCount(), validated.estimateByteCount(), validated.getSampleRows());
     WriteResult written =
         writeRows(
             validated, target::writeBlock, "the load is incomplete and not sealed; run it again");
@@ -95,7 +96,8 @@ public final class FileLoader {
             validated.estimateByteCount(),
             request.maxDeleteFraction(),
             input.listFileNames());
-    try (LoadTarget.StagedVersion version = target.beginReplace(begin)) {
+    try (LoadTarget.StagedVersion version =
+        target.beginReplace(begin.withSampleRows(validated.getSampleRows()))) {
       WriteResult written =
           writeRows(
               validated, version::writeBlock, "the load is not sealed, and none of it is served");

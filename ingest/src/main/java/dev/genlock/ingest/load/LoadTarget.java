@@ -14,7 +14,7 @@ public interface LoadTarget {
   long getClusterTimeMicros();
 
   /** Throws unless {@code keyCount} rows of {@code byteCount} bytes in all fit in memory. */
-  void checkCapacity(long keyCount, long byteCount);
+  void checkCapacity(long keyCount, long byteCount, byte[] sampleRows);
 
   /** Completes when every row of the block is saved. */
   CompletableFuture<WriteResult> writeBlock(byte[] rowBlock);

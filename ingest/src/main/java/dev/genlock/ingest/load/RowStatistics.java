@@ -20,6 +20,8 @@ final class RowStatistics {
   private final AtomicLong newestEventTimeMicros = new AtomicLong(Long.MIN_VALUE);
   private final Set<Long> sampledKeyHashes = ConcurrentHashMap.newKeySet();
 
+  private final RowSampler sampler = new RowSampler();
+
   void addBlock(RowBlockWriter block) {
     byte[] bytes = block.getBuffer();
     long newestMicros = Long.MIN_VALUE;
@@ -29,6 +31,7 @@ final class RowStatistics {
           Math.max(newestMicros, RowHeader.getEventTimeMicros(bytes, row.getRowOffset()));
       byteCount += row.getKeyLength() + row.getRowLength();
       long hash = KeyHash.compute(bytes, row.getKeyOffset(), row.getKeyLength());
+      sampler.addRow(hash, row);
       if (hash % KEY_SAMPLING_INTERVAL == 0) {
         sampledKeyHashes.add(hash);
       }
@@ -57,6 +60,11 @@ final class RowStatistics {
   /** Estimates the size of the distinct keys and their rows. */
   long estimateByteCount() {
     return rowBytes.get() / Math.max(1, getRowCount()) * estimateKeyCount();
+  }
+
+  /** Returns a row block with a uniform sample of the distinct keys. */
+  byte[] getSampleRows() {
+    return sampler.toBlock();
   }
 
   boolean hasSameRows(RowStatistics other) {

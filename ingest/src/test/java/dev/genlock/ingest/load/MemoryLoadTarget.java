@@ -101,7 +101,7 @@ final class MemoryLoadTarget implements LoadTarget {
   }
 
   @Override
-  public void checkCapacity(long keyCount, long byteCount) {
+  public void checkCapacity(long keyCount, long byteCount, byte[] sampleRows) {
     estimatedKeyCount = keyCount;
     onCapacityCheck.run();
   }

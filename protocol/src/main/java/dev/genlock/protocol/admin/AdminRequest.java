@@ -268,13 +268,21 @@ public sealed interface AdminRequest<R> {
   }
 
   /**
-   * Checks that a load fits in memory, together with the view rows that it will produce.
+   * Reserves memory for a load, together with the view rows that it will produce.
    *
    * @param rowCount the estimated number of distinct keys
-   * @param byteCount the estimated encoded size of their rows, or 0 to derive it from the columns
+   * @param byteCount the estimated encoded size of their keys and rows, or 0 to measure stored rows
+   * @param sampleRows a row block with a uniform sample of the keys, or null. It shows how many
+   *     keys are new and how large their view rows are, and is never logged.
    */
-  record BeginLoad(String source, int generation, long rowCount, long byteCount)
+  @SuppressWarnings("ArrayRecordComponent")
+  record BeginLoad(
+      String source, int generation, long rowCount, long byteCount, byte @Nullable [] sampleRows)
       implements Query<BeginLoadReply>, SourceWrite {
+    public BeginLoad(String source, int generation, long rowCount, long byteCount) {
+      this(source, generation, rowCount, byteCount, null);
+    }
+
     @Override
     public Class<BeginLoadReply> getReplyType() {
       return BeginLoadReply.class;
@@ -314,6 +322,7 @@ public sealed interface AdminRequest<R> {
    * @param maxDeleteFraction the highest share of the fresh rows that it may delete; null for 0.5
    * @param files the names that the list of versions shows
    */
+  @SuppressWarnings("ArrayRecordComponent")
   record BeginReplace(
       String source,
       int generation,
@@ -322,8 +331,44 @@ public sealed interface AdminRequest<R> {
       long rowCount,
       long byteCount,
       @Nullable Double maxDeleteFraction,
-      List<String> files)
-      implements BeginDataChange {}
+      List<String> files,
+      byte @Nullable [] sampleRows)
+      implements BeginDataChange {
+    public BeginReplace(
+        String source,
+        int generation,
+        @Nullable Instant asOf,
+        @Nullable Instant newestEventTime,
+        long rowCount,
+        long byteCount,
+        @Nullable Double maxDeleteFraction,
+        List<String> files) {
+      this(
+          source,
+          generation,
+          asOf,
+          newestEventTime,
+          rowCount,
+          byteCount,
+          maxDeleteFraction,
+          files,
+          null);
+    }
+
+    /** See {@link BeginLoad#sampleRows}. */
+    public BeginReplace withSampleRows(byte @Nullable [] rows) {
+      return new BeginReplace(
+          source,
+          generation,
+          asOf,
+          newestEventTime,
+          rowCount,
+          byteCount,
+          maxDeleteFraction,
+          files,
+          rows);
+    }
+  }
 
   /** States that all {@code rowCount} rows are saved. The registry then finishes the load alone. */
   record SealReplace(String source, int generation, int changeId, long rowCount)

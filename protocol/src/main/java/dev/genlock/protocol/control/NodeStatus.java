@@ -19,7 +19,22 @@ public record NodeStatus(
     List<Source> sources,
     List<View> views,
     List<RouteUse> routes,
-    long purgedErasureEpoch) {
+    long purgedErasureEpoch,
+    @Nullable RowSample sample) {
+  public NodeStatus(
+      long epoch,
+      List<Shard> shards,
+      List<Source> sources,
+      List<View> views,
+      List<RouteUse> routes,
+      long purgedErasureEpoch) {
+    this(epoch, shards, sources, views, routes, purgedErasureEpoch, null);
+  }
+
+  public NodeStatus withSample(@Nullable RowSample newSample) {
+    return new NodeStatus(epoch, shards, sources, views, routes, purgedErasureEpoch, newSample);
+  }
+
   /**
    * One replica. The counters run from the replica's creation.
    *

@@ -69,11 +69,18 @@ public sealed interface RegistryMessage {
       boolean includeRoutes,
       @Nullable List<String> lastReadDeployments,
       @Nullable List<String> openDeployments,
-      List<SourceComparison> comparisons)
+      List<SourceComparison> comparisons,
+      RowSample.@Nullable Request sample)
       implements RegistryMessage {
     /** Asks only for the replicas. */
     public static final StatusRequest SHARDS_ONLY =
-        new StatusRequest(0, List.of(), List.of(), false, false, List.of(), List.of(), List.of());
+        new StatusRequest(
+            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null);
+
+    public static StatusRequest forSample(RowSample.Request sample) {
+      return new StatusRequest(
+          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), sample);
+    }
 
     public StatusRequest withRequestId(long newRequestId) {
       return new StatusRequest(
@@ -84,7 +91,8 @@ public sealed interface RegistryMessage {
           includeRoutes,
           lastReadDeployments,
           openDeployments,
-          comparisons);
+          comparisons,
+          sample);
     }
   }
 

@@ -5,8 +5,8 @@ package dev.genlock.protocol.control;
  * same keys. A row is missed if the older generation has none for its key, or one dated more than
  * {@link #TOLERANCE_MICROS} earlier.
  *
- * @param replacedMicros the event time up to which a replace load decided the older generation's
- *     rows; no earlier row is missed
+ * @param replacedMicros the event time up to which a replace load or the retention decided the
+ *     older generation's rows; no earlier row is missed
  * @param historyMicros the event time up to which the newer generation may hold additional keys
  */
 public record SourceComparison(int olderId, int newerId, long replacedMicros, long historyMicros) {
@@ -20,10 +20,12 @@ public record SourceComparison(int olderId, int newerId, long replacedMicros, lo
    *     may be in flight
    * @param newerId the generation that holds that row
    * @param unconfirmedSinceMicros the earliest cluster time at which a row was found that may still
-   *     be in flight, or {@code Long.MAX_VALUE}
+   *     be in flight, or {@code Long.MAX_VALUE}. It is 0 if an earlier primary may have found the
+   *     row.
    * @param matchedMicros the newest event time of a row that the older generation received for a
    *     key of the newer one
-   * @param undecided whether the older generation has deleted a key that the newer one holds
+   * @param undecided whether the older generation has deleted or corrected a key that the newer one
+   *     holds
    */
   public record Result(
       long missedMicros,

@@ -11,6 +11,7 @@ import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.host.UnreadableCommandException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,12 @@ public final class ReplicatedCatalog implements Catalog {
   }
 
   @Override
-  public void onDataVersionFailed(NodeMessage.WorkFailed failure) {
-    Objects.requireNonNull(coordinator).onDataVersionFailed(failure);
+  public void onWorkFailed(NodeMessage.WorkFailed failure) {
+    Objects.requireNonNull(coordinator).onWorkFailed(failure);
+  }
+
+  @Override
+  public Map<String, Long> getReservedBytes() {
+    return Objects.requireNonNull(coordinator).getReservedBytes();
   }
 }

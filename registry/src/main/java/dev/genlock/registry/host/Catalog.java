@@ -43,11 +43,8 @@ public interface Catalog {
 
   void onDataVersionReady(NodeMessage.DataVersionReady report);
 
-  /** Receives a failure of the kind DATA_VERSION. */
-  void onDataVersionFailed(NodeMessage.WorkFailed failure);
+  void onWorkFailed(NodeMessage.WorkFailed failure);
 
   /** Returns the memory that running backfills and loads still need on each store node. */
-  default Map<String, Long> getReservedBytes() {
-    return Map.of();
-  }
+  Map<String, Long> getReservedBytes();
 }

@@ -361,10 +361,7 @@ public final class RegistryNode implements LogListener {
           catalog.onBackfillsCompleted(request.nodeId(), request.completedBackfills());
         }
       }
-      case NodeMessage.WorkFailed failure
-          when failure.kind() == NodeMessage.WorkKind.DATA_VERSION ->
-          catalog.onDataVersionFailed(failure);
-      case NodeMessage.WorkFailed _ -> {}
+      case NodeMessage.WorkFailed failure -> catalog.onWorkFailed(failure);
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
       case NodeMessage.WitnessRequest _,

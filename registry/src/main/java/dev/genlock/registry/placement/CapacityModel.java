@@ -1,16 +1,8 @@
 package dev.genlock.registry.placement;
 
-import dev.genlock.core.image.ImageEditor;
-import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.core.image.NodeInfo;
-import dev.genlock.core.image.Roster;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * How much of a store node's table memory each kind of work may fill, and how much memory rows
@@ -49,34 +41,6 @@ public final class CapacityModel {
   /** Returns the memory of {@code rowCount} rows whose keys and values have {@code byteCount}. */
   public static long getTableBytes(long rowCount, double byteCount) {
     return (long) Math.ceil(byteCount + (double) OVERHEAD_BYTES_PER_ROW * rowCount);
-  }
-
-  /**
-   * Returns the memory that each node needs for new rows of a keyspace. During a reshard they are
-   * stored in both the old and the new shards.
-   *
-   * @param tableBytes the memory of one replica of all the rows
-   * @param onCaches whether caches hold them too, as they do a view's rows
-   */
-  public static Map<String, Long> distributeBytes(
-      ImageEditor image, int keyspaceId, long tableBytes, boolean onCaches) {
-    Keyspace keyspace = Objects.requireNonNull(image.keyspaces.find(keyspaceId));
-    List<List<Integer>> copies = new ArrayList<>(List.of(keyspace.shardIds()));
-    if (keyspace.reshard() != null) {
-      copies.add(keyspace.reshard().idleShardIds());
-    }
-    Map<String, Long> bytesByNode = new TreeMap<>();
-    for (List<Integer> shardIds : copies) {
-      long shardBytes = Math.ceilDiv(tableBytes, shardIds.size());
-      for (int shardId : shardIds) {
-        Roster.Target target = Objects.requireNonNull(image.rosters.find(shardId)).target();
-        target.voters().forEach(id -> bytesByNode.merge(id, shardBytes, Long::sum));
-        if (onCaches) {
-          target.caches().forEach(id -> bytesByNode.merge(id, shardBytes, Long::sum));
-        }
-      }
-    }
-    return bytesByNode;
   }
 
   /** Returns the table memory of all nodes that may hold replicas, whether or not they are live. */

@@ -343,7 +343,7 @@ class DataVersionTest extends DataVersionFixture {
 
   private void reportFailure() {
     DataVersion staged = findSource(1).findStagedVersion();
-    host.catalog.onDataVersionFailed(
+    host.catalog.onWorkFailed(
         new NodeMessage.WorkFailed(
             NodeMessage.WorkKind.DATA_VERSION,
             staged.tableId(),

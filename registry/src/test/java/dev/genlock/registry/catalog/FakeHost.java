@@ -10,6 +10,7 @@ import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.RowSample;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.host.CatalogHost;
@@ -41,6 +42,7 @@ final class FakeHost implements CatalogHost {
     final List<NodeStatus.Interval> activity = new ArrayList<>();
     long rowCount;
     long newestEventMicros = Long.MIN_VALUE;
+    RowSample sample = new RowSample(new byte[0], 0);
   }
 
   final ManualLoop loop = new ManualLoop();
@@ -178,7 +180,10 @@ final class FakeHost implements CatalogHost {
     if (silentNodeIds.contains(nodeId)) {
       loop.schedule(2_000_000_000L, () -> onReply.accept(null));
     } else {
-      loop.execute(() -> onReply.accept(createStatus(nodeId, request)));
+      loop.execute(
+          () ->
+              onReply.accept(
+                  createStatus(nodeId, request).withSample(findSample(nodeId, request))));
     }
   }
 
@@ -220,6 +225,12 @@ final class FakeHost implements CatalogHost {
   @Override
   public void forceRecovery(ImageEditor editor, int shardId) {
     editor.requireNewEpoch();
+  }
+
+  private RowSample findSample(String nodeId, RegistryMessage.StatusRequest request) {
+    return request.sample() == null || !nodeId.equals(NODE_IDS.getFirst())
+        ? null
+        : sourceRows.getOrDefault(request.sample().sourceId(), new SourceRows()).sample;
   }
 
   private NodeStatus createStatus(String nodeId, RegistryMessage.StatusRequest request) {

@@ -4,10 +4,12 @@ import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,27 @@ class ReshardCancellationTest extends CatalogFixture {
     assertThat(getStatus().warnings()).isEmpty();
     assertThat(call(new AdminRequest.GetKeyspaces()).keyspaces().getFirst().reshardFailure())
         .contains("operator");
+  }
+
+  @Test
+  void nodeThatRunsOutOfMemoryCancelsOnlyThePhaseThatItNames() {
+    startReshard(Reshard.Phase.COPYING);
+    long phaseEpoch = getKeyspace().reshard().phaseEpoch();
+
+    for (long epoch : List.of(phaseEpoch - 1, phaseEpoch)) {
+      assertThat(getKeyspace().reshard()).isNotNull();
+      host.catalog.onWorkFailed(
+          new NodeMessage.WorkFailed(
+              NodeMessage.WorkKind.RESHARD,
+              1,
+              epoch,
+              ErrorCode.INSUFFICIENT_MEMORY,
+              "store-1 is full"));
+      host.loop.runForMillis(0);
+    }
+
+    assertCancelled();
+    assertThat(getStatus().warnings()).singleElement().asString().contains("store-1 is full");
   }
 
   @Test

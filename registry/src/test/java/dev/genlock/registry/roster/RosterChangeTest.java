@@ -42,6 +42,16 @@ class RosterChangeTest {
   }
 
   @Test
+  void shardWithALivePrimaryButNoMajorityIsUnavailable() {
+    kill("n1");
+    assertThat(ClusterSummary.countShards(registry.getImage()).unavailableCount()).isZero();
+
+    kill("n2");
+    assertThat(getRoster().primary()).isEqualTo("n0");
+    assertThat(ClusterSummary.countShards(registry.getImage()).unavailableCount()).isEqualTo(6);
+  }
+
+  @Test
   void durableNeverShrinksBelowAMajority() {
     kill("n1");
     kill("n2");

@@ -163,7 +163,7 @@ public final class TestRegistry {
       public void onDataVersionReady(NodeMessage.DataVersionReady report) {}
 
       @Override
-      public void onDataVersionFailed(NodeMessage.WorkFailed failure) {}
+      public void onWorkFailed(NodeMessage.WorkFailed failure) {}
 
       @Override
       public byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros) {

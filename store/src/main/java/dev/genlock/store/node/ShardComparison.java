@@ -6,6 +6,7 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
@@ -31,16 +32,33 @@ final class ShardComparison {
   private static final int MAX_MISSED_ROW_COUNT = 64;
   private static final long NONE = Long.MIN_VALUE;
 
-  /** A row of the newer generation that the older one has lacked since {@code foundMicros}. */
-  private record MissedRow(StoredRow row, long foundMicros) {}
+  /**
+   * A row of the newer generation that the older one has lacked since {@code foundMicros}.
+   *
+   * @param inherited whether the first sample found it, so that an earlier primary may have too
+   */
+  private record MissedRow(StoredRow row, long foundMicros, boolean inherited) {}
 
   /** The header of a key's row. An absent row is deleted, and has no event time. */
-  private record StoredRow(long eventMicros, boolean deleted) {
-    static final StoredRow ABSENT = new StoredRow(NONE, true);
+  private record StoredRow(long eventMicros, boolean deleted, boolean corrected) {
+    static final StoredRow ABSENT = new StoredRow(NONE, true, false);
+
+    static StoredRow of(byte[] row, int length) {
+      return new StoredRow(
+          RowTrailer.getOrderMicros(row, 0, length),
+          RowHeader.isTombstone(row, 0),
+          RowTrailer.getBarrierMicros(row, 0, length) >= RowHeader.getEventTimeMicros(row, 0));
+    }
+
+    /** Deletes and corrections come from operators too, so they prove nothing of the producer. */
+    boolean isProduced() {
+      return !deleted && !corrected;
+    }
   }
 
   private final Map<ByteBuffer, MissedRow> missedRows = new LinkedHashMap<>();
   private long cursor;
+  private boolean hasSampled;
   private long matchedMicros = NONE;
 
   /** Checks one more sample, which it copies to {@code sampledRows}. */
@@ -49,6 +67,7 @@ final class ShardComparison {
     ShardTable.Source older = findSource(state, request.olderId());
     ShardTable.Source newer = findSource(state, request.newerId());
     if (newer == null) {
+      hasSampled = true;
       missedRows.clear();
       return SourceComparison.Result.EMPTY;
     }
@@ -65,18 +84,19 @@ final class ShardComparison {
       StoredRow newerRow = finder.findRow(newer, key.array());
       compareRows(key, olderRow, newerRow, request, nowMicros);
       undecided |=
-          olderRow.deleted
+          !olderRow.isProduced()
               && olderRow.eventMicros != NONE
-              && !newerRow.deleted
-              && newerRow.eventMicros > request.replacedMicros();
+              && isRequired(olderRow, newerRow, request);
     }
+    hasSampled = true;
     long missedMicros = NONE;
     long unconfirmedSinceMicros = Long.MAX_VALUE;
     for (MissedRow missed : missedRows.values()) {
       if (isAhead(nowMicros, missed.foundMicros)) {
         missedMicros = Math.max(missedMicros, missed.row.eventMicros);
       } else {
-        unconfirmedSinceMicros = Math.min(unconfirmedSinceMicros, missed.foundMicros);
+        unconfirmedSinceMicros =
+            Math.min(unconfirmedSinceMicros, missed.inherited ? 0 : missed.foundMicros);
       }
     }
     return new SourceComparison.Result(
@@ -103,28 +123,29 @@ final class ShardComparison {
     if (missed != null) {
       boolean received =
           !isAhead(missed.row.eventMicros, older.eventMicros)
-              && (!older.deleted || missed.row.deleted);
+              && (older.isProduced() || (older.deleted && missed.row.deleted));
       if (received) {
         matchedMicros = Math.max(matchedMicros, older.eventMicros);
       } else if (isRequired(older, newer, request)) {
         if (isAhead(nowMicros, missed.foundMicros)) {
-          missedRows.put(key, new MissedRow(newer, missed.foundMicros));
+          missedRows.put(key, new MissedRow(newer, missed.foundMicros, missed.inherited));
         }
         return;
       }
       missedRows.remove(key);
     }
-    if (!older.deleted && newer.eventMicros != NONE) {
+    if (older.isProduced() && newer.eventMicros != NONE) {
       matchedMicros = Math.max(matchedMicros, older.eventMicros);
     }
     if (isRequired(older, newer, request) && isAhead(newer.eventMicros, older.eventMicros)) {
-      addMissedRow(key, new MissedRow(newer, nowMicros));
+      addMissedRow(key, new MissedRow(newer, nowMicros, !hasSampled));
     }
   }
 
   /** Returns whether the older generation must receive the newer one's row. */
   private static boolean isRequired(StoredRow older, StoredRow newer, SourceComparison request) {
     return !(older.deleted && newer.deleted)
+        && !(older.corrected && newer.corrected)
         && newer.eventMicros > request.replacedMicros()
         && (older.eventMicros != NONE || newer.eventMicros > request.historyMicros());
   }
@@ -167,9 +188,7 @@ final class ShardComparison {
         row = new byte[2 * length];
         return findRow(table, key);
       }
-      return length < 0
-          ? StoredRow.ABSENT
-          : new StoredRow(RowHeader.getEventTimeMicros(row, 0), RowHeader.isTombstone(row, 0));
+      return length < 0 ? StoredRow.ABSENT : StoredRow.of(row, length);
     }
   }
 }

@@ -77,7 +77,9 @@ final class StatusCollector {
   }
 
   private static long countRows(Collection<? extends ShardTable> tables) {
-    return tables.stream().mapToLong(table -> table.getRows().getRowCount()).sum();
+    return tables.stream()
+        .mapToLong(table -> table.getRows().getRowCount() + table.getStagedRowCount())
+        .sum();
   }
 
   /** The idle shards of a reshard repeat the rows of the others. */

@@ -282,7 +282,9 @@ public final class StoreNode {
                 request.includeRoutes() ? clients.listRouteUse(request) : List.of();
             callback.accept(
                 new StatusCollector(session.getImage(), request, sampler)
-                    .collect(replicas, comparisons, routes));
+                    .collect(replicas, comparisons, routes)
+                    .withSample(
+                        SourceSampler.takeSample(session.getImage(), replicas, request.sample())));
           });
     }
   }

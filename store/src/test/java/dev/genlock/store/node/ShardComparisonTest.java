@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.TableMemory;
@@ -37,6 +38,9 @@ class ShardComparisonTest {
     byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
     LittleEndian.putLong(row, RowHeader.EVENT_TIME_OFFSET, eventSeconds * SECOND);
     row[RowHeader.FLAGS_OFFSET] = (byte) (RowHeader.SOURCE_FLAG | flags);
+    if ((flags & RowHeader.TRAILER_FLAG) != 0) {
+      row = RowTrailer.addTrailer(row, 0, row.length, 1, eventSeconds * SECOND, nowMicros);
+    }
     RowBlockWriter block = new RowBlockWriter();
     block.append(tableId, keyBytes, 0, keyBytes.length, row, 0, row.length);
     state.loadChunk(block.toByteArray());
@@ -74,6 +78,7 @@ class ShardComparisonTest {
 
   @Test
   void producerThatWritesTheOlderGenerationSecondsLaterMissesNothing() {
+    compareAfter(0);
     for (long eventSeconds = 0; eventSeconds < 1000; eventSeconds += 100) {
       putRow(NEWER_ID, 1, eventSeconds + 100);
       putRow(OLDER_ID, 1, eventSeconds);
@@ -92,6 +97,24 @@ class ShardComparisonTest {
 
     putRow(OLDER_ID, 1, 100);
     assertThat(findMissedMicros()).isEqualTo(200 * SECOND);
+  }
+
+  @Test
+  void correctionDoesNotReplaceAMissedRow() {
+    putRow(NEWER_ID, 1, 200);
+    assertThat(findMissedMicros()).isEqualTo(200 * SECOND);
+
+    putRow(OLDER_ID, 1, 300, RowHeader.TRAILER_FLAG);
+
+    assertThat(compareAfter(1).missedMicros()).isEqualTo(200 * SECOND);
+    assertThat(compareAfter(1).matchedMicros()).isEqualTo(NONE);
+  }
+
+  @Test
+  void newPrimaryReportsARowAsFoundBeforeAnyRequest() {
+    putRow(NEWER_ID, 1, 200);
+
+    assertThat(compareAfter(100).unconfirmedSinceMicros()).isZero();
   }
 
   @Test

@@ -147,8 +147,8 @@ public final class ProgressEditor {
    * up. If the keys cannot be compared, rows that a stream delivers late leave a gap.
    */
   public void checkSuccessor(Successor.Relation relation, SourceComparison.Result comparison) {
-    if (successor == null || successor.newestEventMicros() <= replacedMicros) {
-      successor = null;
+    endReplacedLag();
+    if (successor == null) {
       return;
     }
     boolean sameKeys = relation == Successor.Relation.SAME_KEYS;
@@ -299,6 +299,7 @@ public final class ProgressEditor {
     List<Interval> written = writtenCovered;
     addLoad(load);
     writtenCovered = written;
+    endReplacedLag();
   }
 
   /** Takes back what replace loads have proved beyond {@code proofs}. Other writes still count. */
@@ -356,6 +357,12 @@ public final class ProgressEditor {
   private void proveEventTime(long eventMicros, long clusterMicros) {
     if (eventMicros > (provenEventTime == null ? NONE : provenEventTime.dataMicros())) {
       provenEventTime = new Arrival(eventMicros, clusterMicros);
+    }
+  }
+
+  private void endReplacedLag() {
+    if (successor != null && successor.newestEventMicros() <= replacedMicros) {
+      successor = null;
     }
   }
 

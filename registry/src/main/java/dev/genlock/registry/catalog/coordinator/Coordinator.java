@@ -20,7 +20,7 @@ import dev.genlock.registry.catalog.generation.DataChangeManager;
 import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.ErasedKeys;
 import dev.genlock.registry.catalog.generation.ManifestManager;
-import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
@@ -33,8 +33,11 @@ import dev.genlock.registry.host.CatalogHost;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,16 +57,22 @@ public final class Coordinator {
       new ShardSurvey.Scope(null, null, false, true, null, null);
 
   private final Leader leader;
+  private final MemoryLedger ledger;
+  private final MemoryAdmission admission;
   private final ShardMonitor monitor;
   private final BackfillTracker backfills;
   private final DataChangeTracker dataChanges;
   private final ErasureTracker erasures;
+  private final Set<List<?>> endingWork = new HashSet<>();
   private int pendingRequestCount;
 
   public Coordinator(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
     leader = new Leader(host, stateMachine, rollbackWindow);
-    monitor = new ShardMonitor(leader);
+
     erasures = new ErasureTracker(leader);
+    ledger = new MemoryLedger(leader);
+    admission = new MemoryAdmission(leader, ledger);
+    monitor = new ShardMonitor(leader, ledger);
     backfills = new BackfillTracker(leader);
     dataChanges = new DataChangeTracker(leader, monitor);
   }
@@ -81,8 +90,21 @@ public final class Coordinator {
     dataChanges.addReport(report);
   }
 
-  public void onDataVersionFailed(NodeMessage.WorkFailed failure) {
-    dataChanges.addFailure(failure);
+  public void onWorkFailed(NodeMessage.WorkFailed failure) {
+    if (failure.kind() == NodeMessage.WorkKind.DATA_VERSION) {
+      dataChanges.addFailure(failure);
+    } else if (endingWork.add(List.of(failure.kind(), failure.id()))) {
+      // The node repeats its report until the image changes, so a lost command needs no retry.
+      var _ =
+          leader
+              .execute(
+                  new Command.FailWork(failure), leader.createEmptyEvidence(), Leader.INTERNAL, "")
+              .whenComplete((_, _) -> endingWork.remove(List.of(failure.kind(), failure.id())));
+    }
+  }
+
+  public Map<String, Long> getReservedBytes() {
+    return ledger.getReservedBytes();
   }
 
   /** Passes the encoded reply or failure to {@code sendReply}, exactly once. */
@@ -124,20 +146,19 @@ public final class Coordinator {
       case AdminRequest.Rollout rollout -> executeRollout(call, rollout);
       case AdminRequest.CollectGarbage collect -> collectGarbage(call, collect);
       case AdminRequest.BackfillView backfill ->
-          execute(
-              call,
-              new Command.Backfill(backfill, monitor.createMemoryReport()),
-              leader.createEmptyEvidence());
-      case AdminRequest.SealLoad seal ->
-          surveySource(seal.source()).thenCompose(evidence -> execute(call, evidence));
-      case AdminRequest.BeginDataChange begin ->
-          surveySource(begin.source())
+          admission
+              .measureBackfill(backfill)
               .thenCompose(
-                  evidence ->
+                  report ->
                       execute(
                           call,
-                          new Command.StageDataChange(begin, monitor.createMemoryReport()),
-                          evidence));
+                          new Command.Backfill(backfill, report),
+                          leader.createEmptyEvidence()));
+      case AdminRequest.SealLoad seal -> {
+        ledger.releaseLoad(seal.source());
+        yield surveySource(seal.source()).thenCompose(evidence -> execute(call, evidence));
+      }
+      case AdminRequest.BeginDataChange begin -> beginDataChange(call, begin);
       case AdminRequest.Erase erase -> eraseKeys(call, erase);
       case AdminRequest.ImportErasures _, AdminRequest.DropErasures _ ->
           execute(call, leader.createEmptyEvidence());
@@ -200,10 +221,44 @@ public final class Coordinator {
     return prepare(editor -> CheckedDefinitions.check(editor, files))
         .thenCompose(
             definitions ->
-                execute(
-                    call,
-                    new Command.Define(definitions, monitor.createMemoryReport(), checkMemory),
-                    leader.createEmptyEvidence()));
+                admission
+                    .measureDefinitions(definitions)
+                    .thenCompose(
+                        report ->
+                            execute(
+                                call,
+                                new Command.Define(definitions, report, checkMemory),
+                                leader.createEmptyEvidence())));
+  }
+
+  private CompletableFuture<byte[]> beginDataChange(
+      AdminEnvelope call, AdminRequest.BeginDataChange request) {
+    return leader
+        .awaitBarrier()
+        .thenCompose(_ -> admission.measureDataChange(request))
+        .thenCompose(
+            report ->
+                surveySource(request.source())
+                    .thenCompose(evidence -> stageDataChange(call, request, report, evidence)));
+  }
+
+  private CompletableFuture<byte[]> stageDataChange(
+      AdminEnvelope call,
+      AdminRequest.BeginDataChange request,
+      MemoryReport report,
+      Evidence evidence) {
+    if (!(request instanceof AdminRequest.BeginReplace load)) {
+      return execute(call, new Command.StageDataChange(request, report), evidence);
+    }
+    // The log must hold no rows, because an erasure could not remove them.
+    return execute(call, new Command.StageDataChange(load.withSampleRows(null), report), evidence)
+        .thenApply(
+            reply -> {
+              if (!call.options().dryRun()) {
+                admission.reserveReplace(load, report);
+              }
+              return reply;
+            });
   }
 
   private CompletableFuture<byte[]> registerManifest(
@@ -371,11 +426,8 @@ public final class Coordinator {
     return surveySource(request.source())
         .thenCompose(monitor::recordEvidence)
         .thenCompose(_ -> leader.awaitBarrier())
-        .thenCompose(
-            _ ->
-                encodeReply(
-                    SourceManager.beginLoad(
-                        leader.createEditor(), request, monitor.createMemoryReport())));
+        .thenCompose(_ -> admission.beginLoad(request))
+        .thenApply(AdminCodec::encodeReply);
   }
 
   private CompletableFuture<Evidence> surveySource(String name) {

@@ -21,9 +21,7 @@ final class ErasureSurvey {
   private final Map<String, Long> purgedEpochsByNodeId = new HashMap<>();
 
   static CompletableFuture<ErasureSurvey> run(Leader leader) {
-    RegistryMessage.StatusRequest request =
-        new RegistryMessage.StatusRequest(
-            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of());
+    RegistryMessage.StatusRequest request = RegistryMessage.StatusRequest.SHARDS_ONLY;
     ErasureSurvey survey = new ErasureSurvey();
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();
     for (String nodeId : leader.host.getImage().nodes().keySet()) {

@@ -5,23 +5,18 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
-import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
-import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -43,8 +38,7 @@ final class ShardMonitor {
   private static final long RETRY_TIMEOUT_NANOS = 2_000_000_000L;
 
   private final Leader leader;
-  private final SortedMap<Integer, Long> rowCounts = new TreeMap<>();
-  private final SortedMap<Integer, Long> backfilledRowCounts = new TreeMap<>();
+  private final MemoryLedger ledger;
 
   /** The keyspaces whose sources are being surveyed, with the survey that is due afterwards. */
   private final Map<Set<Integer>, SourceSurvey> nextSurveys = new HashMap<>();
@@ -55,7 +49,8 @@ final class ShardMonitor {
     boolean requested;
   }
 
-  ShardMonitor(Leader leader) {
+  ShardMonitor(Leader leader, MemoryLedger ledger) {
+    this.ledger = ledger;
     this.leader = leader;
     leader.host.getLoop().execute(this::poll);
   }
@@ -65,7 +60,7 @@ final class ShardMonitor {
     return ShardSurvey.run(leader, scope)
         .thenApply(
             evidence -> {
-              evidence.sources().forEach(s -> rowCounts.put(s.sourceId(), s.rowCount()));
+              ledger.recordSizes(evidence);
               return evidence;
             });
   }
@@ -143,20 +138,6 @@ final class ShardMonitor {
                 });
   }
 
-  MemoryReport createMemoryReport() {
-    SortedMap<String, Long> freeBytes = new TreeMap<>();
-    for (NodesReply.StoreNode node : leader.host.describeNodes().storeNodes()) {
-      if (node.live()) {
-        freeBytes.put(node.id(), node.memoryLimitBytes() - node.memoryUsedBytes());
-      }
-    }
-    rowCounts.keySet().retainAll(leader.host.getImage().sources().keySet());
-    SortedMap<Integer, Long> nonZeroCounts = new TreeMap<>(rowCounts);
-    nonZeroCounts.values().removeIf(rowCount -> rowCount == 0);
-    return new MemoryReport(freeBytes, nonZeroCounts)
-        .withBackfilledRows(leader.createEditor(), backfilledRowCounts);
-  }
-
   /** Commits the part of {@code evidence} that changes the replicated progress, if any does. */
   CompletableFuture<Boolean> recordEvidence(Evidence evidence) {
     CatalogEditor editor = leader.createEditor();
@@ -198,16 +179,10 @@ final class ShardMonitor {
             .filter(view -> view.state() == GenerationState.BACKFILLING)
             .map(ViewGeneration::id)
             .toList();
-    backfilledRowCounts.keySet().retainAll(new HashSet<>(backfillingIds));
+
     var _ =
         survey(new ShardSurvey.Scope(null, backfillingIds, false, false, List.of(), List.of()))
-            .thenCompose(
-                evidence -> {
-                  evidence
-                      .views()
-                      .forEach(view -> backfilledRowCounts.put(view.viewId(), view.rowCount()));
-                  return recordEvidence(evidence);
-                })
+            .thenCompose(this::recordEvidence)
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null && !(Leader.getCause(failure) instanceof GenlockException)) {

@@ -111,7 +111,8 @@ final class ShardSurvey {
             scope.includeRoutes(),
             scope.lastReadDeployments(),
             scope.openDeployments(),
-            SuccessorMonitor.listComparisons(leader.createEditor(), sources));
+            SuccessorMonitor.listComparisons(leader.createEditor(), sources),
+            null);
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));
     }

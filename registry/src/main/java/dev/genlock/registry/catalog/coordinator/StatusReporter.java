@@ -123,6 +123,10 @@ final class StatusReporter {
           "no primary answered for shards %s, so the counts of their keyspaces are missing"
               .formatted(Messages.formatList(evidence.uncoveredShardIds())));
     }
+    editor
+        .backfillFailures
+        .keySet()
+        .forEach(id -> warnings.add(gates.checkView(id).getFirst().message()));
     warnings.addAll(ReshardManager.describeCancellations(editor));
     return warnings;
   }

@@ -104,13 +104,9 @@ public final class DataChangeManager {
           stageVersion(
               editor, fedId, number, Timestamps.toMicros(asOf), DataVersion.State.LOADING));
     }
-    double rowBytes = (double) request.byteCount() / Math.max(1, request.rowCount());
-    SourceManager.checkNewRows(
-        editor,
-        report,
-        rowCounts,
-        rowBytes,
-        "the replace load of " + editor.getSourceName(source.id()));
+    new MemoryEstimator(editor, report)
+        .addKeys(rowCounts)
+        .checkFits("the replace load of " + editor.getSourceName(source.id()));
     return createChange(
         editor,
         caller,
@@ -153,8 +149,9 @@ public final class DataChangeManager {
                       archived.asOfMicros(),
                       DataVersion.State.MERGING));
             });
-    SourceManager.checkNewRows(
-        editor, report, rowCounts, 0, "the rollback of " + editor.getSourceName(source.id()));
+    new MemoryEstimator(editor, report)
+        .addKeys(rowCounts)
+        .checkFits("the rollback of " + editor.getSourceName(source.id()));
     return createChange(editor, caller, parts, null);
   }
 

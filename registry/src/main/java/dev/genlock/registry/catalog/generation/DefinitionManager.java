@@ -222,7 +222,7 @@ public final class DefinitionManager {
         return keyspace.id();
       }
     }
-    int id = keyspaces.isEmpty() ? 1 : keyspaces.lastKey() + 1;
+    int id = Math.max(editor.lastKeyspaceId, keyspaces.isEmpty() ? 0 : keyspaces.lastKey()) + 1;
     editor.image.keyspaces.put(new Keyspace(id, entities, createShards.apply(id)));
     return id;
   }

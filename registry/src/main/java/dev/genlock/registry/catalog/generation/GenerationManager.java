@@ -72,6 +72,19 @@ public final class GenerationManager {
     }
   }
 
+  /** Stops the backfill that {@code failure} names, unless it has ended or started again. */
+  public static void failBackfill(CatalogEditor editor, NodeMessage.WorkFailed failure) {
+    ViewGeneration view = editor.image.views.find(failure.id());
+    if (view != null
+        && view.state() == GenerationState.BACKFILLING
+        && view.backfillEpoch() == failure.epoch()) {
+      String name = editor.getViewName(view.id());
+      setState(editor, view, GenerationState.LAPSED);
+      editor.backfillFailures = editor.backfillFailures.plus(view.id(), failure.reason());
+      editor.recordChange("backfill failed", name + ": " + failure.reason(), List.of(name));
+    }
+  }
+
   public static void backfillView(
       CatalogEditor editor, AdminRequest.BackfillView request, MemoryReport report) {
     ViewGeneration view = editor.getView(request.view(), request.generation());
@@ -86,6 +99,7 @@ public final class GenerationManager {
     }
     editor.image.views.put(
         view.withState(GenerationState.BACKFILLING, editor.image.getNextEpoch()));
+    editor.backfillFailures = editor.backfillFailures.minus(view.id());
     recordChange(editor, "backfill", name, request.force());
   }
 
@@ -138,6 +152,7 @@ public final class GenerationManager {
   static void removeView(CatalogEditor editor, int viewId) {
     editor.image.views.remove(viewId);
     editor.views = editor.views.withRetired(viewId);
+    editor.backfillFailures = editor.backfillFailures.minus(viewId);
     editor.backfilledEpochs = editor.backfilledEpochs.minus(viewId);
   }
 

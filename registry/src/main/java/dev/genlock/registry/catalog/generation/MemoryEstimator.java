@@ -1,14 +1,14 @@
 package dev.genlock.registry.catalog.generation;
 
-import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
-import dev.genlock.core.row.RowLayout;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.placement.CapacityModel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,18 +17,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Adds up the memory that new rows need on each store node, and refuses what does not fit. */
-final class MemoryEstimator {
-  private static final int TABLE_BYTES_PER_ROW = 32;
-  private static final int BYTES_PER_KEY_PART = 8;
-  private static final int BYTES_PER_VARIABLE_VALUE = 16;
-
+public final class MemoryEstimator {
   private final CatalogEditor editor;
   private final MemoryReport report;
   private final Map<String, Long> requiredByNode = new TreeMap<>();
   private final Map<String, Long> reservedByNode = new TreeMap<>();
 
   /** Reserves the memory of the backfills that are running already. */
-  MemoryEstimator(CatalogEditor editor, MemoryReport report) {
+  public MemoryEstimator(CatalogEditor editor, MemoryReport report) {
     this.editor = editor;
     this.report = report;
     for (ViewGeneration view : editor.image.views.getAll().values()) {
@@ -59,39 +55,49 @@ final class MemoryEstimator {
     return addViewRows(view, report.getRowCount(view.sourceId()));
   }
 
-  long addViewRows(ViewGeneration view, long rowCount) {
+  private long addViewRows(ViewGeneration view, long rowCount) {
     if (rowCount == 0) {
       return 0;
     }
-    double rowBytes = estimateRowBytes(RowLayout.of(view.definition()), view.definition().source());
-    return distribute(view.keyspaceId(), rowCount * rowBytes, true);
+    double rowBytes = report.getRowBytes(view, editor.getSource(view.sourceId()));
+    return addRows(view.keyspaceId(), rowCount, rowBytes, true);
   }
 
-  /** Adds source rows of {@code encodedRowBytes} each, or of an estimated size if that is 0. */
-  void addSourceRows(SourceGeneration source, long rowCount, double encodedRowBytes) {
-    double rowBytes =
-        encodedRowBytes > 0
-            ? encodedRowBytes + TABLE_BYTES_PER_ROW
-            : estimateRowBytes(RowLayout.of(source.definition()), source.definition());
-    distribute(source.keyspaceId(), rowCount * rowBytes, false);
+  /** Adds new keys, by the id of each source generation, with the rows of its maintained views. */
+  public MemoryEstimator addKeys(Map<Integer, Long> keyCounts) {
+    keyCounts.forEach(
+        (sourceId, keyCount) -> {
+          SourceGeneration source = editor.getSource(sourceId);
+          addRows(source.keyspaceId(), keyCount, report.getRowBytes(source), false);
+        });
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      if (view.state().isMaintained()) {
+        addViewRows(view, keyCounts.getOrDefault(view.sourceId(), 0L));
+      }
+    }
+    return this;
   }
 
-  long getRequiredBytes() {
+  public Map<String, Long> getRequiredBytesByNode() {
+    return requiredByNode;
+  }
+
+  public long getRequiredBytes() {
     return requiredByNode.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  long getAvailableBytes() {
+  public long getAvailableBytes() {
     return report.freeBytes().keySet().stream().mapToLong(this::getAvailableBytes).sum();
   }
 
   /** Refuses {@code operation} if any live node lacks the memory for its share. */
-  void checkFits(String operation) {
+  public void checkFits(String operation) {
     requiredByNode.forEach(
         (nodeId, requiredBytes) -> {
           if (report.freeBytes().containsKey(nodeId) && requiredBytes > getAvailableBytes(nodeId)) {
             throw new GenlockException(
                 ErrorCode.INSUFFICIENT_MEMORY,
-                "%s needs about %d MiB on store node %s, which has %d MiB free; add nodes or run gc"
+                "%s needs about %d MiB on store node %s, which has %d MiB left for backfills and loads; add nodes or run gc"
                     .formatted(
                         operation,
                         Math.ceilDiv(requiredBytes, 1 << 20),
@@ -106,34 +112,32 @@ final class MemoryEstimator {
         && !editor.backfilledEpochs.containsKey(view.id());
   }
 
-  private long getAvailableBytes(String nodeId) {
+  public long getAvailableBytes(String nodeId) {
     return Math.max(
         0, report.freeBytes().getOrDefault(nodeId, 0L) - reservedByNode.getOrDefault(nodeId, 0L));
   }
 
-  private long distribute(int keyspaceId, double byteCount, boolean includeCaches) {
-    List<Integer> slots =
-        Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId)).shardIds();
-    long slotBytes = (long) Math.ceil(byteCount / slots.size());
+  /** During a reshard, new rows are stored in both the old and the new shards. */
+  private long addRows(int keyspaceId, long rowCount, double rowBytes, boolean onCaches) {
+    Keyspace keyspace = Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId));
+    List<List<Integer>> copies = new ArrayList<>(List.of(keyspace.shardIds()));
+    if (keyspace.reshard() != null && editor.rulesVersion > 0) {
+      copies.add(keyspace.reshard().idleShardIds());
+    }
+    long tableBytes = CapacityModel.getTableBytes(rowCount, rowCount * rowBytes);
     long totalBytes = 0;
-    for (int shardId : slots) {
-      Roster.Target target = Objects.requireNonNull(editor.image.rosters.find(shardId)).target();
-      List<String> nodeIds = new ArrayList<>(target.voters());
-      if (includeCaches) {
-        nodeIds.addAll(target.caches());
+    for (List<Integer> shardIds : copies) {
+      long shardBytes = Math.ceilDiv(tableBytes, shardIds.size());
+      for (int shardId : shardIds) {
+        Roster.Target target = Objects.requireNonNull(editor.image.rosters.find(shardId)).target();
+        List<String> nodeIds = new ArrayList<>(target.voters());
+        if (onCaches) {
+          nodeIds.addAll(target.caches());
+        }
+        nodeIds.forEach(nodeId -> requiredByNode.merge(nodeId, shardBytes, Long::sum));
+        totalBytes += shardBytes * nodeIds.size();
       }
-      nodeIds.forEach(nodeId -> requiredByNode.merge(nodeId, slotBytes, Long::sum));
-      totalBytes += slotBytes * nodeIds.size();
     }
     return totalBytes;
-  }
-
-  private static double estimateRowBytes(RowLayout layout, SourceDefinition source) {
-    int byteCount =
-        TABLE_BYTES_PER_ROW + BYTES_PER_KEY_PART * source.entities().size() + layout.getFixedSize();
-    for (int i = 0; i < layout.getColumnCount(); i++) {
-      byteCount += layout.getType(i).isFixedWidth() ? 0 : BYTES_PER_VARIABLE_VALUE;
-    }
-    return byteCount;
   }
 }

@@ -6,10 +6,8 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
-import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.protocol.admin.BeginLoadReply;
 import dev.genlock.protocol.admin.SealLoadReply;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
@@ -18,9 +16,7 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -46,55 +42,6 @@ public final class SourceManager {
           report.sourceId(), progress -> progress.observeEventTime(report.newestEventTimeMicros()));
     }
     known.forEach(report -> SuccessorMonitor.compareWithSuccessors(editor, report));
-  }
-
-  /** Checks that the keys that a load may add fit in memory, with their view rows. */
-  public static BeginLoadReply beginLoad(
-      CatalogEditor editor, AdminRequest.BeginLoad request, MemoryReport report) {
-    SourceGeneration source = editor.getSource(request.source(), request.generation());
-    checkSize("row_count", request.rowCount());
-    checkSize("byte_count", request.byteCount());
-    double rowBytes = (double) request.byteCount() / Math.max(1, request.rowCount());
-    Map<Integer, Long> newRowCounts = new HashMap<>();
-    for (int fedId : getFedIds(source)) {
-      newRowCounts.put(fedId, Math.max(0, request.rowCount() - report.getRowCount(fedId)));
-    }
-    MemoryEstimator memory =
-        checkNewRows(
-            editor,
-            report,
-            newRowCounts,
-            rowBytes,
-            "the load of " + editor.getSourceName(source.id()));
-    return new BeginLoadReply(
-        editor.getEpoch(),
-        Timestamps.toInstant(editor.nowMicros),
-        memory.getRequiredBytes(),
-        memory.getAvailableBytes());
-  }
-
-  /**
-   * Refuses {@code operation} unless new rows fit in memory, with their view rows.
-   *
-   * @param rowCounts by the id of each source generation
-   * @param rowBytes the encoded size of a source row, or 0 if it is unknown
-   */
-  static MemoryEstimator checkNewRows(
-      CatalogEditor editor,
-      MemoryReport report,
-      Map<Integer, Long> rowCounts,
-      double rowBytes,
-      String operation) {
-    MemoryEstimator memory = new MemoryEstimator(editor, report);
-    rowCounts.forEach(
-        (id, rowCount) -> memory.addSourceRows(editor.getSource(id), rowCount, rowBytes));
-    for (ViewGeneration view : editor.image.views.getAll().values()) {
-      if (view.state().isMaintained()) {
-        memory.addViewRows(view, rowCounts.getOrDefault(view.sourceId(), 0L));
-      }
-    }
-    memory.checkFits(operation);
-    return memory;
   }
 
   public static SealLoadReply sealLoad(
@@ -181,14 +128,14 @@ public final class SourceManager {
     }
   }
 
-  static void checkSize(String field, long value) {
+  public static void checkSize(String field, long value) {
     if (value < 0 || value > MAX_LOAD_SIZE) {
       throw invalidArgument(field + " is " + value + "; expected 0 to " + MAX_LOAD_SIZE);
     }
   }
 
   /** Returns the generations that a write to {@code source} changes, itself first. */
-  static List<Integer> getFedIds(SourceGeneration source) {
+  public static List<Integer> getFedIds(SourceGeneration source) {
     List<Integer> ids = new ArrayList<>(List.of(source.id()));
     ids.addAll(source.projectionIds());
     return ids;

@@ -27,7 +27,9 @@ public final class SuccessorMonitor {
               new SourceComparison(
                   older.id(),
                   newer.id(),
-                  editor.getProgress(older.id()).replacedMicros(),
+                  Math.max(
+                      editor.getProgress(older.id()).replacedMicros(),
+                      older.getRetentionFloorMicros(editor.nowMicros)),
                   editor.getProgress(newer.id()).historyMicros()));
         }
       }

@@ -22,12 +22,14 @@ import org.pcollections.TreePMap;
 /** The disk format of the catalog's state. Indexes are rebuilt from it. */
 record CatalogSnapshot(
     int lastTableId,
+    int lastKeyspaceId,
     List<EntityDefinition> entities,
     Generations sources,
     Generations views,
     SortedMap<Integer, SourceProgress> progress,
     @Nullable SortedMap<String, DataHistory> dataHistories,
     SortedMap<Integer, Long> backfilledEpochs,
+    @Nullable SortedMap<Integer, String> backfillFailures,
     List<StoredManifest> manifests,
     List<RouteHistory> routeHistories,
     List<ReplyCache.Entry> replies,
@@ -76,12 +78,14 @@ record CatalogSnapshot(
       List<RecentCommand> recentCommands) {
     return new CatalogSnapshot(
         state.lastTableId(),
+        state.lastKeyspaceId(),
         List.copyOf(state.entities().values()),
         Generations.of(state.sources()),
         Generations.of(state.views()),
         state.progress(),
         state.dataHistories(),
         state.backfilledEpochs(),
+        state.backfillFailures(),
         List.copyOf(state.manifests().values()),
         List.copyOf(state.routeHistories().values()),
         replies,
@@ -94,12 +98,14 @@ record CatalogSnapshot(
   CatalogState toState() {
     return new CatalogState(
         lastTableId,
+        lastKeyspaceId,
         indexValues(entities, EntityDefinition::name),
         sources.addTo(CatalogState.EMPTY.sources()),
         views.addTo(CatalogState.EMPTY.views()),
         TreePMap.from(progress),
         dataHistories == null ? TreePMap.empty() : TreePMap.from(dataHistories),
         TreePMap.from(backfilledEpochs),
+        backfillFailures == null ? TreePMap.empty() : TreePMap.from(backfillFailures),
         indexValues(manifests, StoredManifest::id),
         indexValues(routeHistories, RouteHistory::deployment),
         purgedErasureEpoch,

@@ -11,6 +11,7 @@ import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.UpgradeReply;
+import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.DataChangeManager;
 import dev.genlock.registry.catalog.generation.DataSwitcher;
@@ -194,6 +195,11 @@ public final class CatalogStateMachine {
         return ErasureManager.addErasure(editor, add.keys());
       }
       case Command.ConfirmPurge confirm -> ErasureManager.confirmPurge(editor, confirm.epoch());
+      case Command.FailWork(NodeMessage.WorkFailed failure)
+          when failure.kind() == NodeMessage.WorkKind.RESHARD ->
+          ReshardManager.failReshard(editor, failure);
+      case Command.FailWork(NodeMessage.WorkFailed failure) ->
+          GenerationManager.failBackfill(editor, failure);
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
@@ -210,7 +216,11 @@ public final class CatalogStateMachine {
 
   private static boolean isAllowedDuringRestore(Command.Operation operation) {
     return switch (operation) {
-      case Command.CompleteBackfills _, Command.ConfirmPurge _, Command.RecordEvidence _ -> true;
+      case Command.CompleteBackfills _,
+          Command.ConfirmPurge _,
+          Command.FailWork _,
+          Command.RecordEvidence _ ->
+          true;
       case Command.Execute(AdminRequest<?> request) ->
           request instanceof AdminRequest.BeginRestore
               || request instanceof AdminRequest.FinishRestore

@@ -77,6 +77,9 @@ public record Command(
   /** The erasures up to {@code epoch}, which every store node has purged. */
   public record ConfirmPurge(long epoch) implements Operation {}
 
+  /** A backfill or reshard that a store node cannot continue. */
+  public record FailWork(NodeMessage.WorkFailed failure) implements Operation {}
+
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}
 

@@ -84,6 +84,13 @@ public final class Gates {
       return List.of(
           new Refusal(ErrorCode.GENERATION_NOT_READY, name + " is not ready: " + reason));
     }
+    String failure = editor.backfillFailures.get(viewId);
+    if (failure != null) {
+      return List.of(
+          new Refusal(
+              ErrorCode.GENERATION_NOT_MAINTAINED,
+              "the backfill of " + name + " failed: " + failure));
+    }
     String reason =
         state == GenerationState.LAPSED
             ? " was stopped, so its rows were not maintained; it needs a new backfill"

@@ -44,6 +44,8 @@ public final class CatalogEditor {
   public PSortedMap<Integer, SourceProgress> progress;
   public PSortedMap<String, DataHistory> dataHistories;
   public PSortedMap<Integer, Long> backfilledEpochs;
+  public PSortedMap<Integer, String> backfillFailures;
+  public int lastKeyspaceId;
   public PSortedMap<String, StoredManifest> manifests;
   public PSortedMap<String, RouteHistory> routeHistories;
   public long purgedErasureEpoch;
@@ -91,6 +93,8 @@ public final class CatalogEditor {
     progress = state.progress();
     dataHistories = state.dataHistories();
     backfilledEpochs = state.backfilledEpochs();
+    backfillFailures = state.backfillFailures();
+    lastKeyspaceId = state.lastKeyspaceId();
     manifests = state.manifests();
     routeHistories = state.routeHistories();
   }
@@ -98,12 +102,14 @@ public final class CatalogEditor {
   public CatalogState toState() {
     return new CatalogState(
         lastTableId,
+        lastKeyspaceId,
         entities,
         sources,
         views,
         progress,
         dataHistories,
         backfilledEpochs,
+        backfillFailures,
         manifests,
         routeHistories,
         purgedErasureEpoch,

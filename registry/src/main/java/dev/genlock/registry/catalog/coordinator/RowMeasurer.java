@@ -1,0 +1,200 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.definition.Fingerprints;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowProjector;
+import dev.genlock.core.row.RowTrailer;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.RowSample;
+import dev.genlock.transform.TransformEvaluator;
+import dev.genlock.transform.ViewTransform;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+
+/**
+ * Measures the rows of source and view generations on a sample of real source rows. Expressions run
+ * on the background executor, so they hold neither a store's loop nor the registry's.
+ */
+final class RowMeasurer {
+  private static final int SAMPLED_NODE_COUNT = 4;
+  private static final int ROWS_PER_NODE = 128;
+  private static final int MAX_SAMPLE_ROW_COUNT = SAMPLED_NODE_COUNT * ROWS_PER_NODE;
+  private static final int MAX_SAMPLE_BYTES = 4 * RowSample.MAX_BYTES;
+
+  /** The rows given to a view whose expressions may each take up to their step limit. */
+  private static final int MAX_COSTLY_ROW_COUNT = 64;
+
+  /** One sampled row. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Row(byte[] key, byte[] value) {}
+
+  private final Leader leader;
+
+  /** By source id. Concurrent requests share one sample. */
+  private final Map<Integer, CompletableFuture<List<Row>>> pendingSamples = new HashMap<>();
+
+  RowMeasurer(Leader leader) {
+    this.leader = leader;
+  }
+
+  /** Returns the rows of a loader's sample, which is untrusted. */
+  static List<Row> parseSample(SourceGeneration source, byte[] block) {
+    List<Row> rows = block.length > MAX_SAMPLE_BYTES ? null : splitBlock(block);
+    if (rows == null || rows.size() > MAX_SAMPLE_ROW_COUNT) {
+      throw GenlockException.limitExceeded(
+          "the sample of a load has %d bytes; the limits are %d bytes and %d rows"
+              .formatted(block.length, MAX_SAMPLE_BYTES, MAX_SAMPLE_ROW_COUNT));
+    }
+    KeyCodec keyCodec = KeyCodec.of(source.definition().entities());
+    RowLayout layout = RowLayout.of(source.definition());
+    for (Row row : rows) {
+      keyCodec.validate(row.key, 0, row.key.length);
+      layout.validate(row.value, 0, row.value.length);
+    }
+    return rows;
+  }
+
+  /** Returns stored rows from a few primaries. One that does not answer adds none. */
+  CompletableFuture<List<Row>> fetchSample(SourceGeneration source) {
+    CompletableFuture<List<Row>> sample =
+        pendingSamples.computeIfAbsent(source.id(), _ -> requestSample(source));
+    return sample.whenComplete((_, _) -> pendingSamples.remove(source.id(), sample));
+  }
+
+  private CompletableFuture<List<Row>> requestSample(SourceGeneration source) {
+    Map<String, RowSample.Request> requests = new TreeMap<>();
+    for (int shardId : getKeyspace(source).shardIds()) {
+      String primary = getPrimary(shardId);
+      if (requests.size() < SAMPLED_NODE_COUNT && leader.host.getImage().isLive(primary)) {
+        requests.put(primary, new RowSample.Request(source.id(), ROWS_PER_NODE, List.of()));
+      }
+    }
+    return sendRequests(requests)
+        .thenApply(
+            samples ->
+                samples.stream().flatMap(sample -> splitBlock(sample.rows()).stream()).toList());
+  }
+
+  /** Returns the share of {@code rows} whose keys are not known to be stored. */
+  CompletableFuture<Double> findNewKeyFraction(SourceGeneration source, List<Row> rows) {
+    Map<String, RowSample.Request> requests = new TreeMap<>();
+    for (Row row : rows) {
+      int shardId = getKeyspace(source).getShardId(KeyHash.compute(row.key, 0, row.key.length));
+      requests
+          .computeIfAbsent(
+              getPrimary(shardId), _ -> new RowSample.Request(source.id(), 0, new ArrayList<>()))
+          .keys()
+          .add(row.key);
+    }
+    return sendRequests(requests)
+        .thenApply(samples -> samples.stream().mapToInt(RowSample::storedKeyCount).sum())
+        .thenApply(storedCount -> 1 - (double) storedCount / Math.max(1, rows.size()));
+  }
+
+  /**
+   * Returns the mean size of a key and its row, by fingerprint, or nothing if there are no rows.
+   *
+   * @param views by fingerprint; each reads {@code source} or a projection of it
+   */
+  CompletableFuture<Map<String, Double>> measureRows(
+      SourceGeneration source, List<Row> rows, Map<String, ViewDefinition> views) {
+    if (rows.isEmpty()) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    return leader.runInBackground(
+        () -> {
+          Map<String, Double> rowBytes = new TreeMap<>();
+          rowBytes.put(source.fingerprint(), computeMean(rows, row -> row.value.length));
+          views.forEach(
+              (fingerprint, view) -> rowBytes.put(fingerprint, measureView(source, rows, view)));
+          return rowBytes;
+        });
+  }
+
+  private static double measureView(SourceGeneration source, List<Row> rows, ViewDefinition view) {
+    ViewTransform transform = ViewTransform.compile(view);
+    TransformEvaluator evaluator = transform.createEvaluator();
+    RowProjector projector =
+        Fingerprints.compute(view.source()).equals(source.fingerprint())
+            ? null
+            : new RowProjector(source.definition(), view.source());
+    return computeMean(
+        transform.hasBoundedCost() ? rows : rows.stream().limit(MAX_COSTLY_ROW_COUNT).toList(),
+        row -> {
+          if (projector == null) {
+            return evaluator.apply(row.value, 0, row.value.length);
+          }
+          int length = projector.apply(row.value, 0, row.value.length);
+          return evaluator.apply(projector.getOutput(), 0, length);
+        });
+  }
+
+  private static double computeMean(List<Row> rows, ToIntFunction<Row> getValueBytes) {
+    return rows.stream()
+        .mapToInt(row -> row.key.length + getValueBytes.applyAsInt(row))
+        .average()
+        .orElse(0);
+  }
+
+  private static List<Row> splitBlock(byte[] block) {
+    List<Row> rows = new ArrayList<>();
+    for (RowBlockReader reader = new RowBlockReader(block); reader.next(); ) {
+      int keyOffset = reader.getKeyOffset();
+      rows.add(
+          new Row(
+              Arrays.copyOfRange(block, keyOffset, keyOffset + reader.getKeyLength()),
+              RowTrailer.removeTrailer(block, reader.getRowOffset(), reader.getRowLength())));
+    }
+    return rows;
+  }
+
+  private CompletableFuture<List<RowSample>> sendRequests(Map<String, RowSample.Request> requests) {
+    List<RowSample> samples = new ArrayList<>();
+    List<CompletableFuture<Boolean>> replies = new ArrayList<>();
+    requests.forEach(
+        (nodeId, request) -> {
+          CompletableFuture<Boolean> reply = new CompletableFuture<>();
+          replies.add(reply);
+          leader.host.requestStatus(
+              nodeId,
+              RegistryMessage.StatusRequest.forSample(request),
+              status -> {
+                if (status != null && status.sample() != null) {
+                  samples.add(status.sample());
+                }
+                leader.resume(reply, true);
+              });
+        });
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> samples);
+  }
+
+  private Keyspace getKeyspace(SourceGeneration source) {
+    Keyspace keyspace = leader.host.getImage().keyspaces().get(source.keyspaceId());
+    if (keyspace == null) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "source " + source.definition().name() + " was retired during the request");
+    }
+    return keyspace;
+  }
+
+  private String getPrimary(int shardId) {
+    return Objects.requireNonNull(leader.host.getImage().rosters().get(shardId)).primary();
+  }
+}

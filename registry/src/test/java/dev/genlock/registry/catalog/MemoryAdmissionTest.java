@@ -1,0 +1,178 @@
+package dev.genlock.registry.catalog;
+
+import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
+import static dev.genlock.core.error.ErrorCode.INSUFFICIENT_MEMORY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowWriter;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.AdminRequest.BeginLoad;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RowSample;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
+class MemoryAdmissionTest extends CatalogFixture {
+  private static final int TEXT_BYTES = 3000;
+  private static final String SOURCE =
+      formatSource("initial_load: none, max_lag: never")
+          .replace("{name: seconds, type: float64}", "{name: text, type: string}");
+
+  @BeforeEach
+  void applySources() {
+    apply(SOURCE.replace("stats", "orders"));
+    apply(SOURCE);
+  }
+
+  private static String formatTextView(String name, String type, String expression) {
+    return "views: [{name: %s, source: stats, max_staleness: never, features: [{name: f, type: %s, expression: \"%s\"}]}]\n"
+        .formatted(name, type, expression);
+  }
+
+  private byte[] createSample(int rowCount) {
+    RowWriter writer = new RowWriter(RowLayout.of(findSource(1).definition()));
+    RowBlockWriter block = new RowBlockWriter();
+    for (int index = 0; index < rowCount; index++) {
+      writer.begin(0, 0);
+      writer.setString(0, "x".repeat(TEXT_BYTES));
+      int length = writer.finish();
+      byte[] key = KeyCodec.encodeInt64(index);
+      block.append(findSource(1).id(), key, 0, key.length, writer.getBuffer(), 0, length);
+    }
+    return block.toByteArray();
+  }
+
+  private void storeRows(long rowCount, int storedSampleKeyCount) {
+    FakeHost.SourceRows rows = saveRow(1, getNow()).getFirst();
+    rows.rowCount = rowCount;
+    rows.sample = new RowSample(createSample(10), storedSampleKeyCount);
+    advanceTime(MINUTE);
+  }
+
+  private BeginLoad createLoad(long rowCount) {
+    return new BeginLoad("stats", 1, rowCount, rowCount * TEXT_BYTES, createSample(100));
+  }
+
+  @Test
+  void newViewIsSizedByItsOutputOnStoredRows() {
+    storeRows(200_000, 0);
+
+    assertRefused(
+        INSUFFICIENT_MEMORY, createApply(formatTextView("twice", "string", "text + text")));
+    assertThat(apply(formatTextView("length", "int64", "size(text)")).requiredBytes())
+        .isBetween(3 * 200_000 * 50L, 3 * 200_000 * 80L);
+    assertThat(apply(formatTextView("copy", "string", "text")).requiredBytes())
+        .isBetween(3 * 200_000L * TEXT_BYTES, 3 * 200_000L * (TEXT_BYTES + 100));
+    assertRefused(
+        INSUFFICIENT_MEMORY, createApply(formatTextView("second_copy", "string", "text")));
+  }
+
+  @Test
+  void backfillAndReshardReserveMemoryAgainstEachOther() {
+    storeRows(200_000, 0);
+    host.reshardReservedBytes.put("store-1", 500L << 20);
+    assertRefused(INSUFFICIENT_MEMORY, createApply(formatTextView("copy", "string", "text")))
+        .contains("store-1");
+
+    host.reshardReservedBytes.clear();
+    apply(formatTextView("copy", "string", "text"));
+    assertThat(host.catalog.getReservedBytes().get("store-1")).isGreaterThan(200_000L * TEXT_BYTES);
+  }
+
+  @Test
+  void loadNeedsMemoryOnlyForTheKeysThatAreNotStored() {
+    storeRows(400_000, 100);
+    assertThat(call(createLoad(400_000)).requiredBytes()).isZero();
+
+    storeRows(400_000, 0);
+    assertRefused(INSUFFICIENT_MEMORY, createLoad(400_000));
+  }
+
+  @Test
+  void firstLoadSizesItsViewsOnItsOwnSample() {
+    call(createLoad(200_000));
+
+    applyAndBackfill(formatTextView("copy", "string", "text"));
+    assertRefused(INSUFFICIENT_MEMORY, createLoad(200_000));
+  }
+
+  @Test
+  void loadKeepsItsReservationUntilItIsSealedOrIdle() {
+    BeginLoad otherLoad = new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES);
+    call(createLoad(200_000));
+    assertRefused(INSUFFICIENT_MEMORY, otherLoad);
+
+    call(new AdminRequest.SealLoad("stats", 1, 0, 0, null, null, false));
+    call(otherLoad);
+    assertRefused(INSUFFICIENT_MEMORY, createLoad(200_000));
+
+    advanceTime(MINUTE);
+    call(createLoad(200_000));
+  }
+
+  @Test
+  void replaceLoadReservesMemoryAndLogsNoRow() {
+    call(
+        new AdminRequest.BeginReplace(
+            "stats",
+            1,
+            getNow(),
+            null,
+            200_000,
+            200_000L * TEXT_BYTES,
+            null,
+            List.of(),
+            createSample(10)));
+
+    assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
+    assertThat(host.log).allMatch(command -> command.length < TEXT_BYTES);
+  }
+
+  @Test
+  void damagedSampleIsRefused() {
+    byte[] sample = createSample(1);
+    sample[RowBlockWriter.ENTRY_HEADER_SIZE + KeyCodec.encodeInt64(0).length] ^= 1;
+
+    assertThatThrownBy(() -> call(new BeginLoad("stats", 1, 1, 0, sample)))
+        .isInstanceOfSatisfying(
+            GenlockException.class, e -> assertThat(e.getCode()).isNotEqualTo(ErrorCode.INTERNAL));
+  }
+
+  @Test
+  void backfillThatANodeCannotContinueStopsAndShowsTheCause() {
+    apply(formatTextView("copy", "string", "text"));
+    ViewGeneration view = findView("copy", 1);
+    NodeMessage.WorkFailed failure =
+        new NodeMessage.WorkFailed(
+            NodeMessage.WorkKind.BACKFILL,
+            view.id(),
+            view.backfillEpoch(),
+            INSUFFICIENT_MEMORY,
+            "store-1 is full");
+
+    host.catalog.onWorkFailed(failure);
+    host.loop.runForMillis(0);
+
+    assertThat(getState("copy", 1)).isEqualTo(GenerationState.LAPSED);
+    assertThat(getStatus().warnings())
+        .containsExactly("the backfill of copy@1 failed: store-1 is full");
+    assertRefused(GENERATION_NOT_MAINTAINED, createPromotion("eta", createManifest("copy@1:f")))
+        .contains("is full");
+
+    call(new AdminRequest.BackfillView("copy", 1, false));
+    host.catalog.onWorkFailed(failure);
+    host.loop.runForMillis(0);
+    assertThat(getState("copy", 1)).isEqualTo(GenerationState.BACKFILLING);
+    assertThat(getStatus().warnings()).isEmpty();
+  }
+}
