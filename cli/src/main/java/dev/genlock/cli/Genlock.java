@@ -2,6 +2,7 @@ package dev.genlock.cli;
 
 import dev.genlock.cli.backup.BackupCommand;
 import dev.genlock.cli.backup.RestoreCommand;
+import dev.genlock.cli.backup.SalvageCommand;
 import dev.genlock.cli.bench.BenchCommand;
 import dev.genlock.cli.bench.DemoCommand;
 import dev.genlock.cli.cluster.ClusterCommand;
@@ -95,6 +96,7 @@ import tools.jackson.databind.node.ObjectNode;
       ShardCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      SalvageCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
       DemoCommand.class,

@@ -11,7 +11,6 @@ import dev.genlock.protocol.admin.StatusReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,15 +58,6 @@ public final class BackupCommand implements Callable<Integer> {
         "Copying", status.sources().stream().mapToLong(StatusReply.Source::rowCount).sum());
     List<BackupIndex.Source> sources =
         new RowCopier(client, directory, bar).copySources(catalog.sources());
-    BackupIndex index =
-        new BackupIndex(
-            BackupIndex.FORMAT_VERSION,
-            UUID.randomUUID().toString(),
-            catalog.clusterId(),
-            catalog.epoch(),
-            catalog.time(),
-            sources);
-    directory.writeCatalog(catalog.catalog(), index);
-    return index;
+    return directory.writeCatalog(catalog, sources);
   }
 }

@@ -25,8 +25,10 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -108,8 +110,17 @@ final class BackupDirectory {
   }
 
   /** Completes the backup, which is on disk when this returns. */
-  void writeCatalog(byte[] catalog, BackupIndex index) throws IOException {
-    writeFile(CATALOG_FILE, catalog);
+  BackupIndex writeCatalog(CatalogReply catalog, List<BackupIndex.Source> sources)
+      throws IOException {
+    BackupIndex index =
+        new BackupIndex(
+            BackupIndex.FORMAT_VERSION,
+            UUID.randomUUID().toString(),
+            catalog.clusterId(),
+            catalog.epoch(),
+            catalog.time(),
+            sources);
+    writeFile(CATALOG_FILE, catalog.catalog());
     writeFile(INDEX_FILE, Output.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(index));
     Path temporaryFile = directory.resolve(CHECKSUM_FILE + ".tmp");
     Files.write(
@@ -122,6 +133,7 @@ final class BackupDirectory {
     Files.move(temporaryFile, directory.resolve(CHECKSUM_FILE), StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory);
     syncPath(directory.resolve(".."));
+    return index;
   }
 
   BackupIndex readIndex() throws IOException {

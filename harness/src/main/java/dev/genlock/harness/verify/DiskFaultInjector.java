@@ -119,6 +119,8 @@ final class DiskFaultInjector {
     Path data = directory.resolve("data");
     if (Files.isDirectory(data)) {
       files.add(data.resolve("identity.tmp"));
+      files.add(data.resolve("layout.tmp"));
+      files.add(directory.resolve("archives/1.rows"));
       files.add(data.resolve("00000000ffffffff.checkpoint"));
       files.add(data.resolve("7fffffffffffffff.spare"));
     } else if (node.role() == NodeRole.REGISTRY) {

@@ -44,6 +44,10 @@ public final class ReplicatedCatalog implements Catalog {
     stateMachine = new CatalogStateMachine(host);
   }
 
+  public CatalogStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
   @Override
   public byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros) {
     Command decoded;

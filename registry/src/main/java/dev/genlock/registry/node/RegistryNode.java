@@ -142,6 +142,10 @@ public final class RegistryNode implements LogListener {
     return state.getImage();
   }
 
+  public RegistryState getState() {
+    return state;
+  }
+
   /** Returns true if this node serves the store nodes. */
   public boolean isLeading() {
     return leader != null;

@@ -23,8 +23,9 @@ import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durability that Ratis omits: it syncs directories and received snapshots, and keeps the
- * number of acknowledged entries in {@link LogBounds}. Any failure is fatal. Thread-safe.
+ * The durability that Ratis omits: it syncs directories and received snapshots, and keeps in {@link
+ * LogBounds} the range of entries that are acknowledged but not known to be committed. Any failure
+ * is fatal. Thread-safe.
  */
 final class GroupStorage implements AutoCloseable {
   private static final long BOUNDS_FORMAT_VERSION = 1;
@@ -57,19 +58,23 @@ final class GroupStorage implements AutoCloseable {
         throw new IOException("another process uses " + files.directory());
       }
       OptionalLong acknowledgedCount = OptionalLong.empty();
+      long committedCount = 0;
       if (Files.exists(files.getBoundsFile())) {
         try (LogBounds saved = openBounds(files)) {
           acknowledgedCount = OptionalLong.of(saved.getSyncedPosition());
+          committedCount = saved.getStartPosition();
         }
       }
       long entryCount = StorageRecovery.recoverStorage(files, acknowledgedCount);
       DirectorySync.writeFile(
-          files.getBoundsFile(), LogBounds.encodeFile(BOUNDS_FORMAT_VERSION, 0, entryCount));
+          files.getBoundsFile(),
+          LogBounds.encodeFile(
+              BOUNDS_FORMAT_VERSION, Math.min(committedCount, entryCount), entryCount));
       return new GroupStorage(files, openBounds(files), onFatalError);
     }
   }
 
-  private static LogBounds openBounds(GroupFiles files) throws IOException {
+  static LogBounds openBounds(GroupFiles files) throws IOException {
     Path file = files.getBoundsFile();
     return LogBounds.open(
             file, BOUNDS_FORMAT_VERSION, e -> new UncheckedIOException("cannot write " + file, e))
@@ -167,6 +172,13 @@ final class GroupStorage implements AutoCloseable {
   synchronized void recordAcknowledged(long index) {
     if (index >= bounds.getSyncedPosition()) {
       runOrFail(() -> bounds.setSyncedPosition(index + 1));
+    }
+  }
+
+  /** Records, for {@link CommittedLog}, that the entries up to {@code index} are committed. */
+  synchronized void recordCommitted(long index) {
+    if (index >= bounds.getStartPosition()) {
+      runOrFail(() -> bounds.setStartPosition(index + 1));
     }
   }
 

@@ -32,7 +32,7 @@ final class MemberDirectory {
 
   private static final String QUARANTINE_PREFIX = "quarantine-";
   private static final String IDENTITY_FILE = "identity";
-  private static final String STORAGE_DIRECTORY = "raft";
+  static final String STORAGE_DIRECTORY = "raft";
 
   /** {@code founders} is empty until the member has joined a group. */
   record Identity(Member member, List<Member> founders) {}

@@ -148,6 +148,7 @@ final class RatisStateMachine extends BaseStateMachine {
     if (transaction.getServerRole() == RaftPeerRole.LEADER) {
       groupStorage.recordAcknowledged(entry.getIndex());
     }
+    groupStorage.recordCommitted(entry.getIndex());
     loop.execute(
         () -> {
           try {

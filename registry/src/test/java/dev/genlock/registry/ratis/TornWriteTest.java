@@ -82,7 +82,11 @@ class TornWriteTest {
       List<AtomicBoolean> failures =
           IntStream.range(0, 50).mapToObj(_ -> group.getNode(leader).append("lost")).toList();
       waitUntil(() -> failures.stream().allMatch(AtomicBoolean::get));
+      TestGroup.Node stopped = group.getNode(leader);
       group.stop(leader);
+      stopped.values.clear();
+      CommittedLog.replayDirectory(group.getDirectory(leader), stopped);
+      assertThat(stopped.values).as("what a salvage reads").containsOnly("first");
       for (int follower : followers) {
         group.start(follower, true);
       }

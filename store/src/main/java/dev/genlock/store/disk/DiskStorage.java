@@ -1,5 +1,6 @@
 package dev.genlock.store.disk;
 
+import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.protocol.process.LogBounds;
 import dev.genlock.protocol.transport.EventLoop;
 import java.nio.ByteBuffer;
@@ -150,6 +151,11 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   @Override
   public void saveClusterId(String clusterId) {
     directory.saveClusterId(clusterId);
+  }
+
+  /** Replaces the saved layout durably. Call it on one thread, which it blocks. */
+  public void saveLayout(ClusterLayout layout) {
+    LayoutFile.writeLayout(directory, layout);
   }
 
   /** Returns the size of the log and the current checkpoints. */

@@ -42,7 +42,7 @@ public final class RegistrySession {
   private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
   private final WitnessGrants witnessGrants = new WitnessGrants();
-  private ClusterImage image = ClusterImage.EMPTY;
+  private volatile ClusterImage image = ClusterImage.EMPTY;
   private Lease lease;
   private Roster.Reader self;
   private String clusterId = "";

@@ -200,6 +200,11 @@ public final class StoreNode {
     return clients.getView().getLease();
   }
 
+  /** Thread-safe. */
+  public ClusterImage getImage() {
+    return session.getImage();
+  }
+
   /** Tells the registry why the node is about to stop, so that it fails over without a timeout. */
   public void announceStop(String reason) {
     session.send(

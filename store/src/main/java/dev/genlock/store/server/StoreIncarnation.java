@@ -37,6 +37,7 @@ final class StoreIncarnation implements AutoCloseable {
   private volatile @Nullable DiskStorage disk;
   private volatile @Nullable ArchiveDirectory archives;
   private volatile @Nullable StoreNode node;
+  private @Nullable LayoutSaver layoutSaver;
 
   StoreIncarnation(@Nullable NodeCredentials credentials) {
     network = new NettyNetwork(credentials);
@@ -81,6 +82,7 @@ final class StoreIncarnation implements AutoCloseable {
         readLoops,
         created::acceptClient);
     node = created;
+    layoutSaver = new LayoutSaver(created::getImage, storage, failure::complete);
     CompletableFuture<Void> warmedUp =
         warmup == null
             ? CompletableFuture.completedFuture(null)
@@ -162,6 +164,9 @@ final class StoreIncarnation implements AutoCloseable {
     node = null;
     network.close();
     workers.close();
+    if (layoutSaver != null) {
+      layoutSaver.close();
+    }
     // The archive files go first, while the storage still holds the directory's lock.
     try (memory;
         var _ = disk) {

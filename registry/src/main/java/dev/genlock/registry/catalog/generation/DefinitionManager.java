@@ -106,10 +106,7 @@ public final class DefinitionManager {
               getOrCreateKeyspace(definition.entities()),
               List.copyOf(projectionIds),
               new TreeMap<>());
-      editor.progress =
-          editor.progress.plus(
-              source.id(),
-              SourceProgress.create(SuccessorMonitor.findHistoryMicros(editor, definition)));
+      createProgress(editor, source);
     }
     if (!source.equals(editor.image.sources.find(source.id()))) {
       putSource(source, existingId != null);
@@ -120,6 +117,22 @@ public final class DefinitionManager {
   }
 
   private void putSource(SourceGeneration source, boolean mayHaveViews) {
+    saveSource(editor, source);
+    if (mayHaveViews) {
+      GenerationManager.markWaitingViewsReady(editor);
+    }
+    changedNames.add(editor.getSourceName(source.id()));
+  }
+
+  static void createProgress(CatalogEditor editor, SourceGeneration source) {
+    editor.progress =
+        editor.progress.plus(
+            source.id(),
+            SourceProgress.create(SuccessorMonitor.findHistoryMicros(editor, source.definition())));
+  }
+
+  /** Adds or replaces a source generation that has its progress. */
+  static void saveSource(CatalogEditor editor, SourceGeneration source) {
     SourceDefinition definition = source.definition();
     GenerationName name = new GenerationName(definition.name(), source.number());
     editor.image.sources.put(source);
@@ -135,10 +148,6 @@ public final class DefinitionManager {
             progress.markComplete();
           }
         });
-    if (mayHaveViews) {
-      GenerationManager.markWaitingViewsReady(editor);
-    }
-    changedNames.add(name.toString());
   }
 
   private DefinitionsReply.View applyView(CheckedDefinitions.View checked) {
@@ -161,7 +170,7 @@ public final class DefinitionManager {
     ViewGeneration view =
         new ViewGeneration(
             existing != null ? existing.id() : editor.allocateTableId(),
-            existing != null ? existing.number() : editor.views.getLastNumber(name) + 1,
+            existing != null ? existing.number() : RestoreManager.getNextViewNumber(editor, name),
             fingerprint,
             definition,
             sourceId,

@@ -120,11 +120,7 @@ public final class GenerationManager {
     if (editor.image.sources.find(sourceId) == null) {
       return;
     }
-    List<Integer> viewIds =
-        editor.image.views.getAll().values().stream()
-            .filter(view -> view.sourceId() == sourceId)
-            .map(ViewGeneration::id)
-            .toList();
+    List<Integer> viewIds = listViewIds(editor, sourceId);
     List<String> users = new ArrayList<>();
     viewIds.forEach(id -> users.add("view " + editor.getViewName(id) + " reads it"));
     users.addAll(describeOpenWriters(editor, sourceId));
@@ -133,13 +129,24 @@ public final class GenerationManager {
     }
     // Older generations must learn of the rows that they lack before those rows are dropped.
     SourceManager.requireObserved(editor, evidence, name.name());
-    viewIds.forEach(id -> removeView(editor, id));
-    removeSource(editor, sourceId);
+    removeSourceWithViews(editor, sourceId);
     recordChange(editor, "retire source", name.toString(), request.force());
     if (!viewIds.isEmpty()) {
       List<String> viewNames = viewIds.stream().map(editor::getViewName).toList();
       editor.recordChange("retire", Messages.formatList(viewNames), viewNames);
     }
+  }
+
+  static void removeSourceWithViews(CatalogEditor editor, int sourceId) {
+    listViewIds(editor, sourceId).forEach(id -> removeView(editor, id));
+    removeSource(editor, sourceId);
+  }
+
+  private static List<Integer> listViewIds(CatalogEditor editor, int sourceId) {
+    return editor.image.views.getAll().values().stream()
+        .filter(view -> view.sourceId() == sourceId)
+        .map(ViewGeneration::id)
+        .toList();
   }
 
   static List<String> describeOpenWriters(CatalogEditor editor, int sourceId) {

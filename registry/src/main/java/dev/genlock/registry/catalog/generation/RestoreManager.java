@@ -78,6 +78,7 @@ public final class RestoreManager {
             backup.timeMicros(),
             false,
             computeSourceNumberFloor(editor, skippedCount),
+            getViewNumberFloor(editor),
             List.of());
     for (Keyspace keyspace : backup.image().keyspaces().values()) {
       editor.image.keyspaces.put(keyspace.withShards(createShards.apply(keyspace.id()), null));
@@ -160,7 +161,18 @@ public final class RestoreManager {
     return Math.max(editor.sources.getLastNumber(name), getSourceNumberFloor(editor)) + 1;
   }
 
-  private static int getSourceNumberFloor(CatalogEditor editor) {
+  /** Returns the number of a new generation of the view {@code name}. */
+  static int getNextViewNumber(CatalogEditor editor, String name) {
+    return Math.max(editor.views.getLastNumber(name), getViewNumberFloor(editor)) + 1;
+  }
+
+  static int getViewNumberFloor(CatalogEditor editor) {
+    return editor.restore == null
+        ? 0
+        : Objects.requireNonNullElse(editor.restore.viewNumberFloor(), 0);
+  }
+
+  static int getSourceNumberFloor(CatalogEditor editor) {
     return editor.restore == null ? 0 : editor.restore.sourceNumberFloor();
   }
 

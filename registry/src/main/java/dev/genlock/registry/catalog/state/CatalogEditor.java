@@ -130,6 +130,11 @@ public final class CatalogEditor {
     return ++lastTableId;
   }
 
+  /** Leaves {@code count} ids unused after those given out, here and up to {@code lastId}. */
+  public void skipTableIds(int lastId, int count) {
+    lastTableId = Math.max(lastTableId, lastId) + count;
+  }
+
   public void recordChange(String action, String summary, Collection<String> subjects) {
     changes.add(new Change(action, summary, List.copyOf(subjects)));
   }

@@ -1,0 +1,188 @@
+package dev.genlock.store.salvage;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
+import dev.genlock.store.disk.DiskException;
+import dev.genlock.store.disk.OfflineDisk;
+import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.LogEntry;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.table.TableMemory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The locked directories of a cluster's stopped store nodes, and the highest log of each shard.
+ *
+ * <p>As in a cold recovery, a shard is the highest log, by term and then index, with all its
+ * entries applied. That log holds every acknowledged write if the directories include a member of
+ * every majority of the shard's voters. Replicas are never merged, because an outdated one can hold
+ * rows that were erased or replaced since.
+ */
+public final class StoreDirectories implements AutoCloseable {
+  private static final Comparator<LogEnd> LOG_ORDER =
+      Comparator.comparingLong(LogEnd::term).thenComparingLong(LogEnd::index);
+
+  private record LogEnd(OfflineDisk disk, long term, long index) {}
+
+  private final List<OfflineDisk> disks = new ArrayList<>();
+  private final List<ClusterLayout> layouts = new ArrayList<>();
+  private final Map<Integer, List<LogEnd>> logsByShardId = new HashMap<>();
+
+  private StoreDirectories() {}
+
+  /** Locks and verifies {@code paths}, which must all belong to {@code clusterId}. */
+  public static StoreDirectories open(List<Path> paths, String clusterId) {
+    StoreDirectories directories = new StoreDirectories();
+    try {
+      paths.forEach(path -> directories.addDirectory(path, clusterId));
+      return directories;
+    } catch (RuntimeException e) {
+      directories.close();
+      throw e instanceof DiskException
+          ? GenlockException.invalidArgument(
+              e.getMessage() + "; stop its node, or leave the directory out")
+          : e;
+    }
+  }
+
+  private void addDirectory(Path path, String clusterId) {
+    OfflineDisk disk = OfflineDisk.open(path);
+    disks.add(disk);
+    if (!clusterId.equals(disk.getClusterId())) {
+      throw GenlockException.invalidArgument(
+          "%s belongs to cluster %s, but the catalog to cluster %s"
+              .formatted(path, Objects.requireNonNullElse(disk.getClusterId(), "none"), clusterId));
+    }
+    Optional.ofNullable(disk.readLayout()).ifPresent(layouts::add);
+    Map<Integer, LogEnd> ends = new HashMap<>();
+    disk.replayShards(
+        new ShardDisk.RecoveryVisitor() {
+          @Override
+          public void onCheckpoint(int shardId, long index, byte[] header) {
+            ends.put(shardId, new LogEnd(disk, CheckpointHeader.decode(header).term(), index));
+          }
+
+          @Override
+          public void onChunk(int shardId, byte[] chunk) {}
+
+          @Override
+          public void onEntry(int shardId, long index, byte[] entry) {
+            ends.put(shardId, new LogEnd(disk, new LogEntry(entry).getTerm(), index));
+          }
+        });
+    ends.forEach(
+        (shardId, end) -> logsByShardId.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(end));
+  }
+
+  public Optional<ClusterLayout> findNewestLayout() {
+    return layouts.stream().max(Comparator.comparingLong(ClusterLayout::getEpoch));
+  }
+
+  /** Returns the serving shards of {@code image} that may lack acknowledged writes. */
+  public List<Integer> listIncompleteShards(ClusterImage image) {
+    return listServingShards(image).stream()
+        .filter(
+            shardId -> {
+              Roster roster = image.rosters().get(shardId);
+              return roster == null
+                  || roster.voters().size() - listVoterLogs(image, shardId).size()
+                      >= roster.getMajority();
+            })
+        .toList();
+  }
+
+  /** Another disk may hold a shard that had the same id before a reshard was cancelled. */
+  private List<LogEnd> listVoterLogs(ClusterImage image, int shardId) {
+    Roster roster = image.rosters().get(shardId);
+    List<LogEnd> logs = logsByShardId.getOrDefault(shardId, List.of());
+    return roster == null
+        ? List.of()
+        : roster.voters().stream()
+            .flatMap(
+                voter ->
+                    logs.stream()
+                        .filter(log -> log.disk.getDiskId().equals(voter.diskId()))
+                        .max(LOG_ORDER)
+                        .stream())
+            .toList();
+  }
+
+  /**
+   * Passes on the state of each serving shard of {@code image} of which a voter's directory was
+   * given.
+   */
+  public void readShards(ClusterImage image, Consumer<ShardState> consumer) {
+    Map<OfflineDisk, Set<Integer>> shardIdsByDisk = new HashMap<>();
+    for (int shardId : listServingShards(image)) {
+      listVoterLogs(image, shardId).stream()
+          .max(LOG_ORDER)
+          .ifPresent(
+              log -> shardIdsByDisk.computeIfAbsent(log.disk, _ -> new HashSet<>()).add(shardId));
+    }
+    shardIdsByDisk.forEach((disk, shardIds) -> replayShards(disk, shardIds, consumer));
+  }
+
+  private static void replayShards(
+      OfflineDisk disk, Set<Integer> shardIds, Consumer<ShardState> consumer) {
+    try (TableMemory memory = new TableMemory()) {
+      Map<Integer, ShardState> states = new TreeMap<>();
+      shardIds.forEach(
+          id ->
+              states.put(
+                  id,
+                  new ShardState(
+                      id, memory, DiscardingArchive::new, new SplittableRandom(), true)));
+      disk.replayShards(
+          new ShardDisk.RecoveryVisitor() {
+            @Override
+            public void onCheckpoint(int shardId, long index, byte[] header) {
+              changeState(shardId, state -> state.restore(CheckpointHeader.decode(header)));
+            }
+
+            @Override
+            public void onChunk(int shardId, byte[] chunk) {
+              changeState(shardId, state -> state.loadChunk(chunk));
+            }
+
+            @Override
+            public void onEntry(int shardId, long index, byte[] entry) {
+              changeState(shardId, state -> state.apply(new LogEntry(entry)));
+            }
+
+            private void changeState(int shardId, Consumer<ShardState> change) {
+              Optional.ofNullable(states.get(shardId)).ifPresent(change);
+              memory.reclaim();
+            }
+          });
+      states.values().forEach(consumer);
+    }
+  }
+
+  private static Set<Integer> listServingShards(ClusterImage image) {
+    Set<Integer> shardIds = new TreeSet<>();
+    image.keyspaces().values().stream().map(Keyspace::shardIds).forEach(shardIds::addAll);
+    return shardIds;
+  }
+
+  @Override
+  public void close() {
+    disks.forEach(OfflineDisk::close);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.genlock.store.server;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.store.disk.DiskStorage;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Keeps the {@link ClusterLayout} on the node's disk current, on a thread of its own. */
+final class LayoutSaver implements AutoCloseable {
+  /** Well below the fence time, after which a replaced shard or table is deleted. */
+  private static final long INTERVAL_MILLIS = 1000;
+
+  private final Supplier<ClusterImage> getImage;
+  private final DiskStorage disk;
+  private final Consumer<Throwable> onFailure;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("genlock-layout").daemon().factory());
+  private ClusterImage savedImage = ClusterImage.EMPTY;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
+  LayoutSaver(Supplier<ClusterImage> getImage, DiskStorage disk, Consumer<Throwable> onFailure) {
+    this.getImage = getImage;
+    this.disk = disk;
+    this.onFailure = onFailure;
+    thread.scheduleWithFixedDelay(this::saveIfChanged, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Saves the last change. */
+  @Override
+  public void close() {
+    thread.execute(this::saveIfChanged);
+    thread.close();
+  }
+
+  private void saveIfChanged() {
+    ClusterImage image = getImage.get();
+    try {
+      if (image.epoch() > savedImage.epoch() && ClusterLayout.hasChanged(savedImage, image)) {
+        disk.saveLayout(ClusterLayout.fromImage(image));
+      }
+      savedImage = image;
+    } catch (RuntimeException e) {
+      onFailure.accept(e);
+    }
+  }
+}
