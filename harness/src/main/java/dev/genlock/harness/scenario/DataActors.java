@@ -2,6 +2,7 @@ package dev.genlock.harness.scenario;
 
 import java.time.Duration;
 import java.util.List;
+import dev.genlock.protocol.admin.ErasureReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -63,11 +64,16 @@ final class DataActors implements Actor {
 
   /**
    * Reads what the faults have left. Then it makes a load that shows every written row, also those
-   * that an as-of time has hidden, rolls it back, and waits until the expiring rows are freed.
+   * that an as-of time has hidden, rolls it back, waits until the expiring rows are freed, and
+   * erases keys.
    */
   @Override
   public CompletableFuture<Void> runFinalCalls() {
-    return Scenario.awaitAll(views.stream().map(this::checkView));
+    return Scenario.awaitAll(views.stream().map(this::checkView))
+        .thenComposeAsync(
+            _ -> first.writer.eraseRandomKeys(views.getFirst()), first.caller.loop()::execute)
+        .thenCompose(erasure -> first.writer.awaitErasure(erasure, ErasureReply.State.PURGED))
+        .thenCompose(_ -> readAllRows(views.getFirst()));
   }
 
   private CompletableFuture<Void> checkView(DataView view) {
@@ -118,6 +124,10 @@ final class DataActors implements Actor {
                 settings.correctionInterval(),
                 stopped,
                 () -> first.writer.correctRandomRow(operator.pickElement(views))),
+            operator.repeatRandomly(
+                settings.erasureInterval(),
+                stopped,
+                () -> first.writer.eraseRandomKeys(views.getFirst())),
             new CallStream(consumer, MAX_IN_FLIGHT_READ_COUNT)
                 .run(
                     settings.readInterval(),

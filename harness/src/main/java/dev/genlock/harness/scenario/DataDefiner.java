@@ -46,7 +46,13 @@ final class DataDefiner {
 
   /** A change that does not fit in memory is left out. */
   CompletableFuture<Void> makeRandomChange() {
-    CompletableFuture<Void> change = addGeneration();
+    int factor = caller.getRandom().nextInt(8);
+    CompletableFuture<Void> change =
+        view.hasExpiringRows() && factor < 4
+            ? applyDefinition(
+                view.generationCount,
+factor == 0 ? null : getShortestRetention().multipliedBy(factor))
+            : addGeneration();
     return change.exceptionallyCompose(
         failure ->
             Caller.getCode(failure) == ErrorCode.INSUFFICIENT_MEMORY

@@ -9,6 +9,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.ErasureReply;
+import dev.genlock.harness.history.DataCall.Erase;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -85,6 +89,31 @@ final class DataWriter {
                                       caller.recordCall(invokeNanos, call, failure);
                                       return null;
                                     })));
+  }
+
+  /** Erases keys of the entity of {@code view}, and yields the erasure once it is executed. */
+  CompletableFuture<ErasureReply> eraseRandomKeys(DataView view) {
+    long invokeNanos = caller.clock().getAsLong();
+    List<Long> keys =
+        Stream.generate(() -> caller.pickKey(keyCount))
+            .limit(1 + caller.getRandom().nextInt(3))
+            .distinct()
+            .toList();
+    List<String> keyTexts = keys.stream().map(String::valueOf).toList();
+    return caller
+        .callUnrecorded(new AdminRequest.Erase(Map.of(view.definition.entity(), keyTexts)))
+        .thenCompose(recorded -> awaitErasure(recorded, ErasureReply.State.EXECUTED))
+        .thenApply(
+            erasure -> {
+              Erase call = new Erase(keys, Timestamps.toMicros(erasure.time()));
+              caller.recordCall(invokeNanos, call, null);
+              return erasure;
+            });
+  }
+
+  CompletableFuture<ErasureReply> awaitErasure(ErasureReply erasure, ErasureReply.State state) {
+    return caller.pollUntil(
+        new AdminRequest.GetErasure(erasure.epoch()), reply -> reply.hasReached(state));
   }
 
   private RowWrite createRandomRow() {

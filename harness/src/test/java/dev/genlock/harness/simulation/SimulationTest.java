@@ -70,6 +70,7 @@ class SimulationTest {
             "call.Replace.INSUFFICIENT_MEMORY",
             "call.Revert.OK",
             "call.Correction.OK",
+            "call.Erase.OK",
             "reshard.cancelled",
             "row.STALE");
   }
