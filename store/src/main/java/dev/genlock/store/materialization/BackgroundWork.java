@@ -29,12 +29,8 @@ final class BackgroundWork {
     sweeper = new Sweeper(shard);
   }
 
-  /**
-   * Starts and ends tasks, once the tables match the image. Running ones keep their progress.
-   *
-   * @param isInUse false for an idle shard of a reshard, which lacks rows that a merge needs
-   */
-  void updateTasks(TableReconciler tables, boolean isInUse, long nowNanos) {
+  /** Starts and ends tasks, once the tables match the image. Running ones keep their progress. */
+  void updateTasks(TableReconciler tables, ShardRole role, long nowNanos) {
     incompleteViews.clear();
     incompleteViews.addAll(tables.incompleteViews);
     Map<Long, Backfill> running = new HashMap<>();
@@ -56,6 +52,8 @@ final class BackgroundWork {
     List<VersionMerge> runningMerges = List.copyOf(merges);
     merges.clear();
     switchedSources.clear();
+    // An idle shard of a reshard lacks rows that a merge needs.
+    boolean isInUse = role != ShardRole.IDLE;
     for (IndexedSource source : tables.sources) {
       if (isInUse && source.served().state() == DataVersion.State.SWITCHING) {
         switchedSources.add(source);
@@ -69,7 +67,7 @@ final class BackgroundWork {
                 .orElseGet(() -> new VersionMerge(shard, source, staged)));
       }
     }
-    sweeper.updateSources(tables.sources, nowNanos);
+    sweeper.updateSources(role == ShardRole.STABLE ? tables.sources : List.of(), nowNanos);
   }
 
   boolean hasIncompleteViews() {

@@ -40,6 +40,11 @@ final class EntryProducer {
     return waiting.isEmpty() && appended.isEmpty();
   }
 
+  /** Returns whether every entry that was produced under an earlier image has committed. */
+  boolean matchesImage() {
+    return tablesMatchImage;
+  }
+
   /** Returns whether the shard has committed every switch and erasure of the image. */
   boolean hasExecutedImage() {
     return tablesMatchImage && background.sweeper.hasExecutedAllErasures();
@@ -63,13 +68,11 @@ final class EntryProducer {
 
   /**
    * Fills the node's {@link EntryBuilder}, and returns the bytes of source rows that it processed.
-   *
-   * @param isInUse false for an idle shard of a reshard
    */
-  int produceEntry(BatchLimits limits, boolean isInUse, long clusterTimeMicros) {
+  int produceEntry(BatchLimits limits, ShardRole role, long clusterTimeMicros) {
     node.entry.begin();
     if (!tablesMatchImage) {
-      reconcileTables(isInUse);
+      reconcileTables(role);
     }
     return tablesMatchImage && canCompute
         ? addRows(limits, Math.max(clusterTimeMicros, state.getTimeMicros()))
@@ -95,14 +98,14 @@ final class EntryProducer {
     waiting.failAll(failure);
   }
 
-  private void reconcileTables(boolean isInUse) {
+  private void reconcileTables(ShardRole role) {
     TableReconciler tables = new TableReconciler(node.generations, state, keyspaceId);
     tables.commands.forEach(node.entry::addCommand);
     tablesMatchImage = tables.commands.isEmpty();
     awaitsCompilation = tables.awaitsCompilation;
     canCompute = tables.canCompute;
     if (tablesMatchImage) {
-      background.updateTasks(tables, isInUse, node.loop.getNanoTime());
+      background.updateTasks(tables, role, node.loop.getNanoTime());
     }
   }
 

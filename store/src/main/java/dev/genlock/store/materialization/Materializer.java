@@ -227,7 +227,8 @@ public final class Materializer {
           }
         };
     if (node.memory.allowsBackgroundWork()) {
-      Write copy = Write.createCopy(rows, generations, loop.getNanoTime(), callback);
+      Write copy =
+          Write.createCopy(rows, Write.Kind.IMPORT, generations, loop.getNanoTime(), callback);
       tryEnqueue(writer, copy, copy.findCostlySourceId());
     }
   }
@@ -252,9 +253,12 @@ public final class Materializer {
   }
 
   /** Returns false for an idle shard of a reshard. */
-  boolean isInUse(ShardWriter writer) {
+  ShardRole getRole(ShardWriter writer) {
     Keyspace keyspace = session.getImage().keyspaces().get(writer.getKeyspaceId());
-    return keyspace != null && keyspace.shardIds().contains(writer.getShardId());
+    if (keyspace == null || !keyspace.shardIds().contains(writer.getShardId())) {
+      return ShardRole.IDLE;
+    }
+    return keyspace.reshard() == null ? ShardRole.STABLE : ShardRole.RESHARDING;
   }
 
   void reportBackfillsSoon() {

@@ -91,6 +91,10 @@ public final class ReshardParticipant {
 
   private boolean export(ShardWriter writer, Reshard reshard, boolean sealed) {
     if (writer.exporter == null || !writer.exporter.exportsTo(reshard.idleShardIds())) {
+      // An uncommitted entry may still remove expired rows, and removals are not forwarded.
+      if (!writer.producer.matchesImage()) {
+        return false;
+      }
       writer.exporter =
           new ShardExporter(
               writer.getState(),

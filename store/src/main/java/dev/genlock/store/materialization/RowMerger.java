@@ -98,7 +98,7 @@ final class RowMerger {
   }
 
   private @Nullable IndexedSource findSource(Write write, int id) {
-    return write.kind == Write.Kind.COPY
+    return write.kind == Write.Kind.COPY || write.kind == Write.Kind.IMPORT
         ? generations.findSourceOfVersion(id)
         : generations.findSource(id);
   }
@@ -106,7 +106,7 @@ final class RowMerger {
   /** Returns the table that a row of {@code write} with this id is meant for. */
   private static int getOwnTableId(Write write, IndexedSource source, int id) {
     return switch (write.kind) {
-      case COPY -> source.getTableId(id);
+      case COPY, IMPORT -> source.getTableId(id);
       case SNAPSHOT -> TableIds.toStaged(id);
       default -> id;
     };
@@ -137,6 +137,7 @@ final class RowMerger {
     long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
     int tableId = getOwnTableId(write, source, RowExpander.getTableId(key.getTableId()));
     return switch (write.kind) {
+      case IMPORT -> isRetained(Long.MIN_VALUE) && addToTable(state, tableId, key);
       case COPY, RESTORE -> isRetained(floorMicros) && addToTable(state, tableId, key);
       case SNAPSHOT -> {
         markAsWrittenAfterErasure();

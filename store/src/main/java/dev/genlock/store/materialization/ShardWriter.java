@@ -123,7 +123,7 @@ final class ShardWriter implements Primary.Listener {
 
   /** Appends at most one entry, and returns the bytes of source rows that it processed. */
   int appendEntry(BatchLimits limits, long clusterTimeMicros) {
-    int inputBytes = producer.produceEntry(limits, materializer.isInUse(this), clusterTimeMicros);
+    int inputBytes = producer.produceEntry(limits, materializer.getRole(this), clusterTimeMicros);
     LogEntry.Content content = entry.finish(clusterTimeMicros);
     if (content.isEmpty()) {
       producer.handleCommit();

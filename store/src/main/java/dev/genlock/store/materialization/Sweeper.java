@@ -44,7 +44,7 @@ final class Sweeper {
     node = shard.node();
   }
 
-  /** Follows the keyspace's sources. */
+  /** Makes the rows of {@code sources} expire, and no others. */
   void updateSources(List<IndexedSource> sources, long nowNanos) {
     Map<Integer, Long> previous = Map.copyOf(scanStartNanosBySourceId);
     scanStartNanosBySourceId.clear();
@@ -54,6 +54,9 @@ final class Sweeper {
             source.getId(),
             previous.getOrDefault(source.getId(), nowNanos - MAX_SCAN_INTERVAL_NANOS));
       }
+    }
+    if (scanStartNanosBySourceId.isEmpty()) {
+      expiryScans.clear();
     }
   }
 

@@ -102,7 +102,8 @@ final class VersionMerge extends BackgroundTask {
     }
     return copiedRows.size() == 0
         ? null
-        : Write.createCopy(copiedRows.toByteArray(), node.generations, 0, callback);
+        : Write.createCopy(
+            copiedRows.toByteArray(), Write.Kind.COPY, node.generations, 0, callback);
   }
 
   @Override

@@ -45,6 +45,8 @@ final class Write {
     RESTORE,
     /** Unchanged, to the version whose table id each row has. */
     COPY,
+    /** Likewise, but also if they have expired, so that a new shard equals the old ones. */
+    IMPORT,
     /** Nowhere: only their view rows are used. */
     BACKFILL
   }
@@ -94,8 +96,8 @@ final class Write {
 
   /** Creates a write of rows whose table ids are those of data versions. */
   static Write createCopy(
-      byte[] rows, GenerationIndex generations, long nowNanos, Callback callback) {
-    return new Write(rows, Kind.COPY, 0, generations::findCopyPlan, nowNanos, callback);
+      byte[] rows, Kind kind, GenerationIndex generations, long nowNanos, Callback callback) {
+    return new Write(rows, kind, 0, generations::findCopyPlan, nowNanos, callback);
   }
 
   RowBlockReader readRemainingRows() {

@@ -72,6 +72,7 @@ final class ShardFixture implements AutoCloseable {
   final TableMemory memory = new TableMemory();
   final ShardState state = createState(true);
   final ShardState cache = createState(false);
+  ShardRole role = ShardRole.STABLE;
   final List<LogEntry> log = new ArrayList<>();
   final ArrayDeque<Runnable> workerJobs = new ArrayDeque<>();
   final EntryProducer producer;
@@ -314,7 +315,7 @@ final class ShardFixture implements AutoCloseable {
   /** Produces and commits at most one entry. */
   void runStep() {
     loop.advanceTime(Duration.ofMillis(1));
-    producer.produceEntry(limits, true, nowSeconds * 1_000_000);
+    producer.produceEntry(limits, role, nowSeconds * 1_000_000);
     LogEntry.Content content = node.entry.finish(nowSeconds * 1_000_000);
     if (!content.isEmpty()) {
       log.add(LogEntry.create(1, log.size() + 1L, 1, log.size(), content));

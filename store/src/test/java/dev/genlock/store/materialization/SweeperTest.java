@@ -70,6 +70,23 @@ class SweeperTest {
   }
 
   @Test
+  void rowsExpireOnlyOnceAReshardHasEnded() {
+    shard.role = ShardRole.RESHARDING;
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.push(new Row(1, 950, 1.0));
+    shard.nowSeconds = 1100;
+    shard.sweepExpiredRows();
+    assertThat(shard.read(1)).isEqualTo(1.0);
+
+    shard.role = ShardRole.STABLE;
+    shard.changeSource(source -> source);
+    shard.runUntilIdle();
+    shard.sweepExpiredRows();
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
   void erasureReachesTheServedStagedAndArchivedRows() {
     shard.push(new Row(1, 10, 1.0), new Row(2, 10, 2.0));
     shard.replace(20, new Row(1, 20, 1.0), new Row(2, 20, 2.0));
