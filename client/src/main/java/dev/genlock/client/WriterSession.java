@@ -39,6 +39,7 @@ public final class WriterSession implements AutoCloseable {
   private @Nullable Instant watermark;
   private final List<AdminRequest.SkippedPositions> unreportedSkips = new ArrayList<>();
   private long rejectedRecordCount;
+  private long checkpointCount;
   private @Nullable String lastRejection;
   private @Nullable Map<String, Long> createdTimeBases;
   private volatile boolean fenced;
@@ -163,7 +164,8 @@ public final class WriterSession implements AutoCloseable {
             skips,
             rejectedRecordCount,
             lastRejection,
-            createdTimeBases);
+            createdTimeBases,
+            ++checkpointCount);
     CompletableFuture<Void> checkpoint =
         CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
             .thenCompose(none -> client.callAdminAsync(request))

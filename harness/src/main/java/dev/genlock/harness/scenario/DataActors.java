@@ -1,8 +1,8 @@
 package dev.genlock.harness.scenario;
 
+import dev.genlock.protocol.admin.ErasureReply;
 import java.time.Duration;
 import java.util.List;
-import dev.genlock.protocol.admin.ErasureReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;

@@ -51,7 +51,7 @@ final class DataDefiner {
         view.hasExpiringRows() && factor < 4
             ? applyDefinition(
                 view.generationCount,
-factor == 0 ? null : getShortestRetention().multipliedBy(factor))
+                factor == 0 ? null : getShortestRetention().multipliedBy(factor))
             : addGeneration();
     return change.exceptionallyCompose(
         failure ->

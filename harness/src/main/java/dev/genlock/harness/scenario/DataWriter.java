@@ -1,20 +1,20 @@
 package dev.genlock.harness.scenario;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.harness.history.DataCall.Correction;
+import dev.genlock.harness.history.DataCall.Erase;
 import dev.genlock.harness.history.DataCall.Push;
 import dev.genlock.harness.history.Operation.RowWrite;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.ErasureReply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import dev.genlock.core.row.Timestamps;
-import dev.genlock.protocol.admin.ErasureReply;
-import dev.genlock.harness.history.DataCall.Erase;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Pushes, corrects and erases the rows of the data views. Its rows are on time, late or a few

@@ -494,6 +494,8 @@ public sealed interface AdminRequest<R> {
    * @param lastRejection the reason for the newest of them
    * @param createdTimeBases for a writer that derives created times from positions: the created
    *     time of position 0 in each partition, in microseconds. Null keeps the previous ones.
+   * @param sequence grows with each checkpoint of the session, so that a delayed copy of an earlier
+   *     one is ignored. With null, checkpoints apply in the order of their arrival.
    */
   record CheckpointWriter(
       String source,
@@ -505,7 +507,8 @@ public sealed interface AdminRequest<R> {
       List<SkippedPositions> skipped,
       long rejectedRecordCount,
       @Nullable String lastRejection,
-      @Nullable Map<String, Long> createdTimeBases)
+      @Nullable Map<String, Long> createdTimeBases,
+      @Nullable Long sequence)
       implements Change, SourceWrite {
     public CheckpointWriter(
         String source,
@@ -527,6 +530,7 @@ public sealed interface AdminRequest<R> {
           skipped,
           rejectedRecordCount,
           lastRejection,
+          null,
           null);
     }
   }

@@ -498,6 +498,22 @@ class ContinuityTest extends CatalogFixture {
   }
 
   @Test
+  void delayedCopyOfACheckpointDoesNotReplaceALaterOne() {
+    deploy("10m", "never");
+    for (long base : new long[] {10, 20}) {
+      long token = openWriter(1, "kafka");
+      for (long sequence : new long[] {1, 2, 1}) {
+        Map<String, Long> positions = Map.of("topic-0", base + sequence);
+        call(
+            new CheckpointWriter(
+                "stats", 1, "kafka", token, positions, null, List.of(), 0, null, null, sequence));
+      }
+      assertThat(call(new OpenWriter("stats", 1, "kafka")).positions())
+          .isEqualTo(Map.of("topic-0", base + 2));
+    }
+  }
+
+  @Test
   void writerThatResumesWithoutPositionsLeavesAGap() {
     deploy("10m", "never");
     checkpoint("flink", openWriter(1, "flink"), 10L);

@@ -34,7 +34,8 @@ public record WriterState(
       SortedMap<String, Long> positions,
       long rejectedRecordCount,
       @Nullable String lastRejection,
-      @Nullable SortedMap<String, Long> createdTimeBases) {}
+      @Nullable SortedMap<String, Long> createdTimeBases,
+      @Nullable Long sequence) {}
 
   public SortedMap<String, Long> getPositions() {
     return checkpoint == null ? new TreeMap<>() : checkpoint.positions();
@@ -42,6 +43,14 @@ public record WriterState(
 
   public long getRejectedRecordCount() {
     return earlierRejectedCount + (checkpoint == null ? 0 : checkpoint.rejectedRecordCount());
+  }
+
+  /** Returns whether the session has saved {@code request} or a later checkpoint already. */
+  public boolean hasPassed(CheckpointWriter request) {
+    Long savedSequence =
+        checkpoint != null && checkpoint.token() == token ? checkpoint.sequence() : null;
+    Long sequence = request.sequence();
+    return savedSequence != null && sequence != null && sequence <= savedSequence;
   }
 
   /** Returns the time from which this writer's lag is measured. */
@@ -85,7 +94,8 @@ public record WriterState(
             positions,
             sessionCount,
             lastRejection,
-            bases);
+            bases,
+            request.sequence());
     return new WriterState(name, token, open, openedMicros, next, earlierCount);
   }
 }

@@ -58,6 +58,9 @@ public final class WriterManager {
     WriterState writer = getWriter(editor, source.id(), request.writer());
     checkToken(editor, source.id(), writer, request.token());
     checkFields(editor, writer, request);
+    if (writer.hasPassed(request)) {
+      return;
+    }
     List<ProgressEditor.Proof> proofs = new ArrayList<>();
     editor.editProgress(
         source.id(), progress -> proofs.add(progress.addCheckpoint(writer, request)));
