@@ -13,6 +13,8 @@ Validation costs about a fifth of the time, and the second pass overlaps with th
 
 ## What DuckDB 1.5.6 may decide
 
+DuckDB now reads only Parquet; [input-accounting.md](input-accounting.md) says why. This section describes the first design.
+
 Only how bytes split into cells, objects and columns. The declared types and header names are known,
 so its sniffer is off, and values are converted by the rules that the HTTP API uses. The first
 version trusted it further, and tests showed these faults:

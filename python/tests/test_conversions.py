@@ -360,6 +360,19 @@ def test_duration_is_refused_only_if_the_source_declares_its_column(manifest, tm
             genlock.build_training_set(manifest, labels, {f"{SOURCE}@1": source})
 
 
+@pytest.mark.parametrize(
+    "label", [pa.array([timedelta(1)]), pa.array([Decimal(1)], pa.decimal256(76, 38))]
+)
+def test_parquet_label_that_a_copy_would_change_is_refused(cluster, manifest, tmp_path, label):
+    rows = pa.table(create_row("a")).append_column("label", label)
+    file = interfaces.save_parquet(rows, tmp_path / "a.parquet")
+    manifest.write(tmp_path / "manifest.json")
+    options = [f"--manifest={tmp_path / 'manifest.json'}", f"--output={tmp_path / 'b.parquet'}"]
+
+    with pytest.raises(AssertionError, match='column "label" is a d'):
+        cluster.run("training-set", f"--entities={file}", f"--source={SOURCE}@1={file}", *options)
+
+
 def test_file_name_is_utf8_in_the_c_locale(cluster, client, manifest, tmp_path, monkeypatch):
     monkeypatch.setenv("LC_ALL", "C")
     rows = pa.table(create_row("locale", c_int32=1))

@@ -88,6 +88,16 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
     return new FileRows(parts, matcher);
   }
 
+  /** Requires Parquet files, and refuses a named column that DuckDB cannot copy as it is. */
+  public void checkCopyable(List<String> columnNames) {
+    for (Path file : paths) {
+      ParquetFooter footer = new ParquetFooter(file);
+      footer.getColumns().stream()
+          .filter(column -> columnNames.contains(column.name()))
+          .forEach(footer::checkCopyable);
+    }
+  }
+
   /** Returns whether {@link #openRows} reads {@code file} as Parquet. */
   public static boolean isParquet(Path file) {
     String name = getUncompressedName(file);

@@ -6,7 +6,9 @@ import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.json.NumberText;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.ValueText;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link FileOptions} to a value of a file, and converts it to its field's type. */
@@ -16,9 +18,7 @@ record FieldConverter(FileOptions options) {
     if (value == null) {
       return null;
     } else if (field.kind() == Field.Kind.UNTYPED) {
-      return value instanceof String text
-          ? new UntypedValue(text, true)
-          : new UntypedValue(JsonCodec.writeData(value), false);
+      return createUntypedValue(value);
     } else if (hasType(value, field.type())) {
       return value;
     }
@@ -46,6 +46,15 @@ record FieldConverter(FileOptions options) {
       }
     }
     return convertValue(field, text);
+  }
+
+  private static UntypedValue createUntypedValue(Object value) {
+    return switch (value) {
+      case Number _, Boolean _, List<?> _, Map<?, ?> _ ->
+          new UntypedValue(JsonCodec.writeData(value), false);
+      case byte[] bytes -> new UntypedValue(Base64.getEncoder().encodeToString(bytes), true);
+      default -> new UntypedValue(value.toString(), true);
+    };
   }
 
   private Object convertEpochTimes(ValueType type, Object value) {

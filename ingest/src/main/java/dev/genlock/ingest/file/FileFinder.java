@@ -29,8 +29,7 @@ final class FileFinder {
 
   /** The hidden files that data tools and desktops write beside data. */
   private static final Pattern MARKER_NAME =
-      Pattern.compile(
-          "_SUCCESS|_(common_)?metadata|_(started|committed)_.*|\\..*\\.crc|\\.DS_Store|\\._.*");
+      Pattern.compile("_SUCCESS|_(common_)?metadata|\\..*\\.crc|\\.DS_Store|\\._.*");
 
   private final List<Path> files = new ArrayList<>();
   private final Set<Path> skippedPaths;
@@ -45,7 +44,9 @@ final class FileFinder {
     FileFinder finder = new FileFinder(skippedPaths);
     try {
       Path path = Path.of(pattern);
-      if (exists(path)) {
+      if (pattern.isEmpty()) {
+        throw invalidArgument("a file name is empty");
+      } else if (exists(path)) {
         finder.addPath(path);
       } else {
         finder.expandGlob(path.isAbsolute() ? path.getRoot() : Path.of(""), path, 0, Set.of());

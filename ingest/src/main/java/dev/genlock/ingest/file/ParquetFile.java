@@ -31,7 +31,7 @@ final class ParquetFile {
   private final Path path;
   private final List<Field> fields;
   private final FieldConverter converter;
-  private final ParquetFooter footer;
+  private final List<Long> groupSizes;
   private final String table;
   private final List<String> columnNames;
   private final StringJoiner selectList = new StringJoiner(", ");
@@ -42,13 +42,14 @@ final class ParquetFile {
     this.path = path;
     this.converter = converter;
     fields = matcher.getFields();
-    footer = new ParquetFooter(path);
+    ParquetFooter footer = new ParquetFooter(path);
+    groupSizes = footer.listRowGroupSizes();
     List<Column> columns = footer.getColumns();
     columnNames = columns.stream().map(Column::name).toList();
     int[] columnsByField = matcher.matchColumns(path, columnNames);
     List<Column> selected =
         Arrays.stream(columnsByField).filter(index -> index >= 0).mapToObj(columns::get).toList();
-    selected.forEach(this::checkNotDuration);
+    selected.forEach(footer::checkNotDuration);
     table =
         "read_parquet(%s, hive_partitioning = false)"
             .formatted(DuckDatabase.quotePath(footer.prepareExactFile(database, selected)));
@@ -68,22 +69,13 @@ final class ParquetFile {
     }
   }
 
-  private void checkNotDuration(Column column) {
-    if (footer.isDuration(column)) {
-      throw invalidArgument(
-          ("%s: column %s is a duration or period, whose stored integers depend on the writer's"
-                  + " unit; convert it to a number, as with pandas's total_seconds()")
-              .formatted(path, GenlockException.formatValue(column.name())));
-    }
-  }
-
   List<FilePart> listParts() {
     // A real column of this name hides DuckDB's virtual one.
     boolean divisible = columnNames.stream().noneMatch(ROW_NUMBER_COLUMN::equalsIgnoreCase);
     List<FilePart> parts = new ArrayList<>();
     long firstRow = 0;
     long endRow = 0;
-    for (long groupSize : footer.listRowGroupSizes()) {
+    for (long groupSize : groupSizes) {
       if (divisible && endRow - firstRow >= MIN_PART_ROW_COUNT) {
         parts.add(new RowRange(firstRow, endRow, true));
         firstRow = endRow;

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.file;
 
+import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -96,9 +97,24 @@ final class ParquetFooter {
     return metadata.getRow_groups().stream().map(RowGroup::getNum_rows).toList();
   }
 
-  /** Returns whether the writer's own schema says that the column's integers have a time unit. */
-  boolean isDuration(Column column) {
-    return durationNames.contains(column.name());
+  /** Refuses a column whose integers have a time unit in the writer's own schema. */
+  void checkNotDuration(Column column) {
+    if (durationNames.contains(column.name())) {
+      throw invalidArgument(
+          ("%s: column %s is a duration or period, whose stored integers depend on the writer's"
+                  + " unit; convert it to a number, as with pandas's total_seconds()")
+              .formatted(path, formatValue(column.name())));
+    }
+  }
+
+  /** Refuses a column that would change if DuckDB copied it from this file. */
+  void checkCopyable(Column column) {
+    checkNotDuration(column);
+    if (column.isWideDecimal()) {
+      throw invalidArgument(
+          "%s: column %s is a decimal of more than %d digits, which cannot be copied; convert or drop it"
+              .formatted(path, formatValue(column.name()), MAX_EXACT_DECIMAL_PRECISION));
+    }
   }
 
   /**

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the files of a table format. Such a directory also holds deleted, superseded and
- * uncommitted rows, which only the table's log identifies.
+ * uncommitted rows, which only the table's log identifies. An unfinished job's output lacks rows.
  */
 final class TableFormats {
   private static final Map<String, String> FORMATS_BY_MARKER =
@@ -24,6 +24,7 @@ final class TableFormats {
           "_spark_metadata", "a Spark Structured Streaming sink");
 
   private final Set<Path> checkedDirectories = new HashSet<>();
+  private final Set<Path> finishedDirectories = new HashSet<>();
 
   /** Checks every directory above {@code file}, since a glob or a shell can name it directly. */
   void checkFile(Path file) throws IOException {
@@ -31,6 +32,9 @@ final class TableFormats {
       throw createError(file, "a DuckLake table");
     }
     Path directory = file.toRealPath().getParent();
+    if (DataFiles.isTaskOutput(file)) {
+      checkJobFinished(directory);
+    }
     for (;
         directory != null && checkedDirectories.add(directory);
         directory = directory.getParent()) {
@@ -39,6 +43,20 @@ final class TableFormats {
         throw createError(file, format + " at " + directory);
       }
     }
+  }
+
+  /** Hadoop's committer moves each task's files out of {@code _temporary}, then marks success. */
+  private void checkJobFinished(@Nullable Path directory) {
+    if (directory == null || !finishedDirectories.add(directory)) {
+      return;
+    }
+    if (Files.exists(directory.resolve("_temporary"))
+        && !Files.exists(directory.resolve("_SUCCESS"))) {
+      throw invalidArgument(
+          directory
+              + " has _temporary but no _SUCCESS, so the job that writes it has not finished");
+    }
+    checkJobFinished(directory.getParent());
   }
 
   private static @Nullable String findFormat(Path directory) throws IOException {

@@ -80,6 +80,13 @@ class InputAccountingTest extends LoadFixture {
   }
 
   @Test
+  void outputOfAnUnfinishedJobIsRefused() {
+    writeRow("out/day=1/part-00000.csv", 1);
+    writeRow("out/_temporary/0/day=1/part-00001.csv", 2);
+    assertRefused(target, directory + "/out", "has not finished");
+  }
+
+  @Test
   void partitionByTheDeleteFlagIsRefused() {
     writeRow("out/_delete=true/a.csv", 1);
     assertRefused(target, directory + "/out", "write _delete into the files");

@@ -34,6 +34,7 @@ final class LabelColumns {
   }
 
   private static Selection selectParquet(EntityRows entities) {
+    entities.getFiles().checkCopyable(entities.getOtherColumns());
     String files =
         entities.getFiles().paths().stream().map(DuckDatabase::quotePath).collect(joining(", "));
     return new Selection(
@@ -72,9 +73,12 @@ final class LabelColumns {
     }
     List<Selection.Column> columns = new ArrayList<>();
     for (int index = 0; index < names.size(); index++) {
-      String type = request.isCsvOutput() ? "VARCHAR" : types.get(index).getSqlType();
-      columns.add(new Selection.Column(names.get(index), TABLE + ".c" + index + "::" + type));
-      types.get(index).findWarning(names.get(index)).ifPresent(warnings::add);
+      String column = TABLE + ".c" + index;
+      if (!request.isCsvOutput()) {
+        column += "::" + types.get(index).getSqlType();
+        types.get(index).findWarning(names.get(index)).ifPresent(warnings::add);
+      }
+      columns.add(new Selection.Column(names.get(index), column));
     }
     return new Selection(TABLE, columns);
   }

@@ -17,7 +17,10 @@ import java.util.Map;
  * @param bindingIndexes the views of the manifest that read it
  */
 record SourceUse(
-    SourceDefinition definition, TrainingSetRequest.History history, List<Integer> bindingIndexes) {
+    GenerationName name,
+    SourceDefinition definition,
+    TrainingSetRequest.History history,
+    List<Integer> bindingIndexes) {
   /**
    * Finds the history of each source. The files of another generation are refused: they may have
    * the same columns in other units.
@@ -41,7 +44,7 @@ record SourceUse(
             "%s needs the history of source %s, but the given sources are %s"
                 .formatted(viewName, name, histories.keySet()));
       }
-      uses.computeIfAbsent(name, _ -> new SourceUse(source, history, new ArrayList<>()))
+      uses.computeIfAbsent(name, _ -> new SourceUse(name, source, history, new ArrayList<>()))
           .bindingIndexes()
           .add(index);
     }

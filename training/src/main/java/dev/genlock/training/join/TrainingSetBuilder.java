@@ -70,6 +70,16 @@ public final class TrainingSetBuilder {
 
   private TrainingSetResult runJoin() throws SQLException, IOException {
     List<SourceUse> sources = SourceUse.resolveAll(manifest, request.histories());
+    request
+        .histories()
+        .forEach(
+            (name, history) -> {
+              if (sources.stream().noneMatch(source -> source.name().equals(name))) {
+                warnings.add(
+                    "the manifest does not use source %s, so %s was not read"
+                        .formatted(name, history.patterns()));
+              }
+            });
     checkOutputs(sources);
     int lookupsPerRow = sources.stream().mapToInt(s -> listKeyFields(s).size()).max().orElse(1);
     EntityRows entities = new EntityRows(database, request, lookupsPerRow);
