@@ -17,6 +17,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 
@@ -27,7 +28,9 @@ import tools.jackson.databind.ObjectReader;
 record JsonFile(TextFile file, FieldMatcher matcher, FieldConverter converter) implements FilePart {
   private static final int MAX_TRACKED_NAME_COUNT = 10_000;
   private static final ObjectReader READER =
-      JsonCodec.getDataReader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      JsonCodec.getDataReader()
+          .with(JsonReadFeature.ALLOW_TRAILING_COMMA)
+          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   @Override
   public Path getPath() {

@@ -63,6 +63,7 @@ class TextFormatsTest extends LoadFixture {
         "\uFEFF" + JSON,
         JSON.replace("\n", "\r\n \r\n"),
         JSON.replace("1200", "\"1200\"").replace("\"score\"", "\"Score\""),
+        "[" + JSON.replace("\n", ",\n") + "]",
         "[" + JSON.strip().replace("\n", ",\n") + "]");
   }
 

@@ -18,7 +18,8 @@ final class LabelType {
   private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
   private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[-+]?inf(inity)?");
   private static final Pattern REAL =
-      Pattern.compile("(?i)-?((0|[1-9]\\d{0,99})(\\.\\d{0,400})?|\\.\\d{1,400})(e[-+]?\\d{1,3})?");
+      Pattern.compile(
+          "(?i)(?!\\+\\d{7,}$)[-+]?((0|[1-9]\\d{0,99})(\\.\\d{0,400})?|\\.\\d{1,400})(e[-+]?\\d{1,3})?");
   private static final Pattern DIGITS_AND_SEPARATORS = Pattern.compile("[-+]?\\d[\\d.,\\p{Z}]*");
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+(\\.\\d*)?");
   private static final Pattern THOUSANDS_POINT = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
@@ -39,6 +40,7 @@ final class LabelType {
       allIntegers = false;
       allReals = false;
       allBooleans = false;
+      firstNonNumber = firstNonNumber == null ? text : firstNonNumber;
       return;
     }
     allIntegers = allIntegers && isInt64(text);

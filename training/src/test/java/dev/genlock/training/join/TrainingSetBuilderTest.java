@@ -142,12 +142,13 @@ class TrainingSetBuilderTest {
         build(
             "entities.csv",
             """
-            id;event_time;items;phone;order_id;score
-            1;2020-01-01 10:00;1.200;+15550100123;1234567890123456789;0.10000000000000001
-            1;2020-01-01 10:00;2;+15550100124;NaN;NaN
+            id;event_time;items;phone;order_id;score;sign
+            1;2020-01-01 10:00;1.200;+15550100123;1234567890123456789;0.10000000000000001;+1
+            1;2020-01-01 10:00;2;+15550100124;NaN;NaN;-1
             """);
-    assertThat(queryOutput("phone, order_id, score"))
-        .containsExactly("(+15550100123, 1234567890123456789, 0.1)", "(+15550100124, NaN, nan)");
+    assertThat(queryOutput("phone, order_id, score, sign"))
+        .containsExactly(
+            "(+15550100123, 1234567890123456789, 0.1, 1.0)", "(+15550100124, NaN, nan, -1.0)");
     assertThat(result.warnings()).singleElement().asString().contains("items", "thousands");
   }
 
