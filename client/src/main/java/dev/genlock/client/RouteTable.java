@@ -244,6 +244,9 @@ final class RouteTable {
   }
 
   void applyUpdate(ClientReply.Update update) {
+    if (update.routesOmitted()) {
+      resolveAll();
+    }
     for (RouteState state : update.routes()) {
       Entry entry = entries.get(state.key());
       if (entry != null) {

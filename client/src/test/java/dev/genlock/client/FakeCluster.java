@@ -158,7 +158,8 @@ final class FakeCluster implements Network {
             nodes.values().stream().map(FakeNode::describe).toList(), List.<String>of()),
         new TableDelta<>(List.copyOf(keyspaces.values()), List.<Integer>of()),
         new TableDelta<>(List.copyOf(shards.values()), List.<Integer>of()),
-        routeKeys.stream().map(this::describeRoute).toList());
+        routeKeys.stream().map(this::describeRoute).toList(),
+        false);
   }
 
   RouteState describeRoute(RouteKey key) {

@@ -9,13 +9,19 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowLayout;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 
 /** The compiled features of one view generation. Immutable and thread-safe. */
 public final class ViewTransform {
   /** A row that fails at every node of this many still takes only milliseconds. */
   private static final int MAX_BOUNDED_NODE_COUNT = 8192;
+
+  /** The views of a source share its layout, which can be far larger than their own. */
+  private static final Map<SourceDefinition, RowLayout> SOURCE_LAYOUTS =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private final RowLayout sourceLayout;
   private final RowLayout outputLayout;
@@ -42,7 +48,7 @@ public final class ViewTransform {
    * @throws GenlockException with INVALID_ARGUMENT, naming the first invalid feature
    */
   public static ViewTransform compile(ViewDefinition view) {
-    RowLayout sourceLayout = RowLayout.of(view.source());
+    RowLayout sourceLayout = SOURCE_LAYOUTS.computeIfAbsent(view.source(), RowLayout::of);
     List<FeatureProgram> programs = new ArrayList<>();
     for (FeatureDefinition feature : view.features()) {
       try {

@@ -92,6 +92,11 @@ public final class ImageEditor {
         erasures.toDelta());
   }
 
+  /** Returns the image that the changes so far lead to. */
+  public ClusterImage toImage() {
+    return hasChanges() ? base.apply(toDelta()) : base;
+  }
+
   /** Makes the delta hold the views that must refer to another instance of their source. */
   private void markViewsOfRedefinedSources() {
     if (clusterVersion == ClusterVersion.UNVERSIONED) {

@@ -8,6 +8,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.heap.RetainedSize;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
@@ -17,13 +18,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open readers of a gateway, bounded in number. Thread-safe; a miss blocks the caller.
+ * The open readers of a gateway, bounded in number and in bytes. Thread-safe; a miss blocks the
+ * caller.
  *
  * <p>Nothing cached here can be out of date: a manifest is immutable, and a reader checks its route
  * on every read. Idle readers are closed because each counts as a process that uses its manifest.
  */
 public final class ReaderCache {
   private static final int MAX_READER_COUNT = 4096;
+  private static final long MAX_MANIFEST_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MAX_READER_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final int READER_BYTES_PER_FEATURE = 256;
   private static final int MAX_SELECTION_COUNT = 16;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -36,13 +41,18 @@ public final class ReaderCache {
 
   private final GenlockClient client;
   private final Cache<String, Manifest> manifests =
-      Caffeine.newBuilder().maximumSize(MAX_READER_COUNT).build();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_MANIFEST_BYTES)
+          .<String, Manifest>weigher((id, manifest) -> (int) RetainedSize.measureBytes(manifest))
+          .evictionListener((id, manifest, cause) -> closeReaders(id))
+          .build();
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
-          .maximumSize(MAX_READER_COUNT)
+          .maximumWeight(MAX_READER_BYTES)
+          .<Key, Entry>weigher((key, entry) -> estimateReaderBytes(entry.reader()))
           .expireAfterAccess(IDLE_TIMEOUT)
           .scheduler(Scheduler.systemScheduler())
-          .<Key, Entry>evictionListener((key, entry, cause) -> scheduleClose(entry))
+          .evictionListener((key, entry, cause) -> scheduleClose(entry))
           .build();
 
   public ReaderCache(GenlockClient client) {
@@ -101,6 +111,22 @@ public final class ReaderCache {
     }
     manifests.put(key.manifestId(), manifest);
     return manifest;
+  }
+
+  /** A reader retains its manifest. */
+  private void closeReaders(@Nullable String manifestId) {
+    for (Key key : entries.asMap().keySet()) {
+      if (key.manifestId().equals(manifestId)) {
+        scheduleClose(entries.asMap().remove(key));
+      }
+    }
+  }
+
+  private static int estimateReaderBytes(FeatureReader reader) {
+    return (int)
+        Math.max(
+            MAX_READER_BYTES / MAX_READER_COUNT,
+            (long) READER_BYTES_PER_FEATURE * reader.getFeatures().size());
   }
 
   private static void scheduleClose(@Nullable Entry entry) {

@@ -123,6 +123,7 @@ final class SimulatedStoreServer implements Server {
     StoreNode.Host environment =
         new StoreNode.Host(
             loop,
+            loop::execute,
             sockets,
             disk.open(loop),
             memory,

@@ -6,9 +6,14 @@ import dev.genlock.protocol.transport.MessageCodec;
 
 /** Converts administrative requests and replies to and from the bytes that store nodes relay. */
 public final class AdminCodec {
+  /** The limit on an encoded request or reply: a file of 16 MiB, and room for what surrounds it. */
+  public static final int MAX_MESSAGE_BYTES = 17 << 20;
+
   private static final byte REQUEST_V1 = 1;
   private static final byte REPLY_V1 = 2;
   private static final byte FAILURE_V1 = 3;
+
+  private static final int MAX_FAILURE_LENGTH = 1 << 20;
 
   private record Failure(ErrorCode code, String message) {}
 
@@ -18,16 +23,45 @@ public final class AdminCodec {
     return MessageCodec.encodeVersioned(REQUEST_V1, new AdminEnvelope(request, options));
   }
 
+  /** Refuses an encoded request that is too long to relay. */
+  public static void checkRequestLength(byte[] bytes) {
+    if (bytes.length > MAX_MESSAGE_BYTES) {
+      throw GenlockException.limitExceeded(
+          "the request has %d bytes, but the limit is %d; split it"
+              .formatted(bytes.length, MAX_MESSAGE_BYTES));
+    }
+  }
+
   public static AdminEnvelope decodeRequest(byte[] bytes) {
     return MessageCodec.decodeRequest(REQUEST_V1, bytes, 0, bytes.length, AdminEnvelope.class);
   }
 
+  /** Refuses a reply of more than {@link #MAX_MESSAGE_BYTES}. */
   public static byte[] encodeReply(Object reply) {
-    return MessageCodec.encodeVersioned(REPLY_V1, reply);
+    byte[] bytes = MessageCodec.tryEncodeVersioned(REPLY_V1, reply, MAX_MESSAGE_BYTES);
+    if (bytes == null) {
+      throw GenlockException.limitExceeded(
+          "the reply would exceed %d bytes; name fewer sources, views, deployments or entries"
+              .formatted(MAX_MESSAGE_BYTES));
+    }
+    return bytes;
+  }
+
+  /** As {@link #encodeReply}, for a committed change, which the size of its reply cannot undo. */
+  public static byte[] encodeChangeReply(Object reply) {
+    byte[] bytes = MessageCodec.tryEncodeVersioned(REPLY_V1, reply, MAX_MESSAGE_BYTES);
+    return bytes != null
+        ? bytes
+        : encodeFailure(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the change was applied, but its reply exceeds %d bytes; see 'genlock history'"
+                .formatted(MAX_MESSAGE_BYTES));
   }
 
   public static byte[] encodeFailure(ErrorCode code, String message) {
-    return MessageCodec.encodeVersioned(FAILURE_V1, new Failure(code, message));
+    return MessageCodec.encodeVersioned(
+        FAILURE_V1,
+        new Failure(code, message.substring(0, Math.min(message.length(), MAX_FAILURE_LENGTH))));
   }
 
   /**

@@ -36,7 +36,7 @@ public sealed interface NodeMessage {
    * The heartbeat, answered by {@link RegistryMessage.LeaseGrant} after a barrier that began after
    * it arrived. Several may be outstanding.
    *
-   * @param knownEpoch the epoch of the node's image
+   * @param knownEpoch the epoch of the newest image that the node has received
    * @param suspects nodes whose missing acknowledgements have stalled this primary's commits
    * @param completedBackfills committed on shards that this node leads, for generations that its
    *     image shows as BACKFILLING; repeated about once a second until the image changes
@@ -68,7 +68,15 @@ public sealed interface NodeMessage {
   record CapabilitiesQuery() implements NodeMessage {}
 
   /** The shards that have committed the end of one backfill. */
-  record CompletedBackfill(int viewId, long backfillEpoch, List<Integer> shardIds) {}
+  record CompletedBackfill(int viewId, long backfillEpoch, List<Integer> shardIds) {
+    /** Returns the encoded size in units of one shard id. */
+    public int getWeight() {
+      return 16 + shardIds.size();
+    }
+  }
+
+  /** Asks for one {@link RegistryMessage.ImagePart}. A transfer that has ended gives no reply. */
+  record ImagePartRequest(long transferId, int offset) implements NodeMessage {}
 
   /**
    * A primary's compare-and-set, repeated until the image shows a newer version of the roster. It
@@ -133,8 +141,11 @@ public sealed interface NodeMessage {
     DATA_VERSION
   }
 
-  /** The answer to {@link RegistryMessage.StatusRequest}. */
-  record StatusReply(long requestId, NodeStatus status) implements NodeMessage {}
+  /**
+   * One part of the answer to {@link RegistryMessage.StatusRequest}; see {@link NodeStatus#split}.
+   */
+  record StatusReply(long requestId, int partIndex, int partCount, NodeStatus status)
+      implements NodeMessage {}
 
   /** A client's encoded administrative request. */
   @SuppressWarnings("ArrayRecordComponent")

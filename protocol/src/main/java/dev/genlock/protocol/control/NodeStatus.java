@@ -1,9 +1,12 @@
 package dev.genlock.protocol.control;
 
+import dev.genlock.protocol.transport.Batches;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,49 @@ public record NodeStatus(
 
   public NodeStatus withSample(@Nullable RowSample newSample) {
     return new NodeStatus(epoch, shards, sources, views, routes, purgedErasureEpoch, newSample);
+  }
+
+  /** The entries of each list in one part; an interval of activity counts as one too. */
+  private static final int MAX_PART_WEIGHT = 1024;
+
+  /** Divides the lists among statuses that each fit in a small message. */
+  public List<NodeStatus> split() {
+    Queue<Shard> shardQueue = new ArrayDeque<>(shards);
+    Queue<Source> sourceQueue = new ArrayDeque<>(sources);
+    Queue<View> viewQueue = new ArrayDeque<>(views);
+    Queue<RouteUse> routeQueue = new ArrayDeque<>(routes);
+    List<NodeStatus> parts = new ArrayList<>();
+    do {
+      parts.add(
+          withLists(
+                  Batches.takeBatch(shardQueue, shard -> 1, MAX_PART_WEIGHT),
+                  Batches.takeBatch(
+                      sourceQueue, source -> 1 + source.activity.size(), MAX_PART_WEIGHT),
+                  Batches.takeBatch(viewQueue, view -> 1, MAX_PART_WEIGHT),
+                  Batches.takeBatch(routeQueue, route -> 1, MAX_PART_WEIGHT))
+              .withSample(parts.isEmpty() ? sample : null));
+    } while (shardQueue.size() + sourceQueue.size() + viewQueue.size() + routeQueue.size() > 0);
+    return parts;
+  }
+
+  /** Undoes {@link #split}. */
+  public static NodeStatus join(List<NodeStatus> parts) {
+    return parts
+        .get(0)
+        .withLists(
+            parts.stream().flatMap(part -> part.shards.stream()).toList(),
+            parts.stream().flatMap(part -> part.sources.stream()).toList(),
+            parts.stream().flatMap(part -> part.views.stream()).toList(),
+            parts.stream().flatMap(part -> part.routes.stream()).toList());
+  }
+
+  public NodeStatus withLists(
+      List<Shard> newShards,
+      List<Source> newSources,
+      List<View> newViews,
+      List<RouteUse> newRoutes) {
+    return new NodeStatus(
+        epoch, newShards, newSources, newViews, newRoutes, purgedErasureEpoch, sample);
   }
 
   /**

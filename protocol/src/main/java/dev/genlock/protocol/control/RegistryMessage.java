@@ -31,6 +31,18 @@ public sealed interface RegistryMessage {
       implements RegistryMessage {}
 
   /**
+   * Answers a lease request in place of a grant whose deltas would be too large. It is no lease.
+   *
+   * @param epoch that of the {@link ImageTransfer}'s last delta, or 0 while it is being encoded
+   */
+  record ImageOffer(long transferId, long fromEpoch, long epoch, int byteCount)
+      implements RegistryMessage {}
+
+  /** Up to {@link ImageTransfer#PART_BYTES} of an encoded transfer. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record ImagePart(long transferId, int offset, byte[] bytes) implements RegistryMessage {}
+
+  /**
    * One of the {@code witnessCount} registry nodes knows of no failure that the node has not seen.
    */
   record WitnessGrant(long requestId, Address witness, int witnessCount)

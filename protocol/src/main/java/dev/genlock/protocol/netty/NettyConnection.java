@@ -125,14 +125,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void buffer(byte[] frame, int offset, int length) {
-    if (length <= 0 || length > MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "frame length must be from 1 to " + MAX_FRAME_BYTES + ", but is " + length);
-    }
     if (!loop.isCurrentThread()) {
       throw new IllegalStateException("send must be called on the connection's loop");
     }
     if (closeReason != null) {
+      return;
+    }
+    if (!checkFrameLength(length)) {
       return;
     }
     int byteCount = Integer.BYTES + length;
@@ -323,25 +322,30 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     int firstOffset = offset;
     while (end - offset >= Integer.BYTES && closeReason == null) {
       int length = LittleEndian.getInt(buffer, offset);
-      if (length <= 0 || length > MAX_FRAME_BYTES) {
-        closeWithWarning(
-            "frame length must be from 1 to " + MAX_FRAME_BYTES + ", but is " + length);
-      } else if (length > end - offset - Integer.BYTES) {
+      if (!checkFrameLength(length) || length > end - offset - Integer.BYTES) {
         break;
-      } else {
-        try {
-          receiver.onFrame(buffer, offset + Integer.BYTES, length);
-        } catch (RuntimeException error) {
-          closeAfterError(error);
-        }
-        offset += Integer.BYTES + length;
       }
+      try {
+        receiver.onFrame(buffer, offset + Integer.BYTES, length);
+      } catch (RuntimeException error) {
+        closeAfterError(error);
+      }
+      offset += Integer.BYTES + length;
     }
     // Also after a failure, because the handler may hold offsets into the shared buffer.
     if (offset > firstOffset) {
       receiver.onBatchEnd();
     }
     return offset;
+  }
+
+  /** Returns false after closing the connection for a {@code length} that is out of range. */
+  private boolean checkFrameLength(int length) {
+    if (length <= 0 || length > MAX_FRAME_BYTES) {
+      closeWithWarning("frame length must be from 1 to " + MAX_FRAME_BYTES + ", but is " + length);
+      return false;
+    }
+    return true;
   }
 
   private boolean tryReadPreamble(byte[] buffer, int end) {

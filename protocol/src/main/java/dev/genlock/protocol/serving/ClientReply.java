@@ -42,6 +42,9 @@ public record ClientReply(long requestId, Body body) {
    * The changes that matter to this connection between two epochs; whole if {@code fromEpoch} is 0.
    * Epochs without such changes are skipped, so {@code fromEpoch} is the {@code epoch} of the
    * connection's previous update. A client that missed an update subscribes again.
+   *
+   * @param routesOmitted the changed routes are too many for one message, so {@code routes} is
+   *     empty and the client must resolve its routes again
    */
   public record Update(
       String clusterId,
@@ -50,7 +53,8 @@ public record ClientReply(long requestId, Body body) {
       TableDelta<String, NodeInfo> nodes,
       TableDelta<Integer, Keyspace> keyspaces,
       TableDelta<Integer, ShardLocation> shards,
-      List<RouteState> routes)
+      List<RouteState> routes,
+      boolean routesOmitted)
       implements Body {}
 
   /**

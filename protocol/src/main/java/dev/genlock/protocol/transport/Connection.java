@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * frames that are lost, delayed, reordered or duplicated.
  */
 public interface Connection {
-  /** The limit on the length of one frame. */
+  /** The limit on the length of one frame. A longer one closes the connection. */
   int MAX_FRAME_BYTES = 64 << 20;
 
   /** The wire versions of this build. A version only adds kinds of frame and message. */

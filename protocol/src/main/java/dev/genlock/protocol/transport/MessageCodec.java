@@ -2,6 +2,9 @@ package dev.genlock.protocol.transport;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import java.io.ByteArrayOutputStream;
+import java.nio.BufferOverflowException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.DeserializationFeature;
@@ -99,6 +102,20 @@ public final class MessageCodec {
     return bytes;
   }
 
+  /** As {@link #encodeVersioned}, but stops and returns null beyond {@code maxLength} bytes. */
+  public static byte @Nullable [] tryEncodeVersioned(byte format, Object value, int maxLength) {
+    BoundedBuffer buffer = new BoundedBuffer(maxLength);
+    buffer.write(format);
+    try {
+      MAPPER.writeValue(buffer, value);
+    } catch (RuntimeException e) {
+      if (!buffer.overflowed) {
+        throw e;
+      }
+    }
+    return buffer.overflowed ? null : buffer.toByteArray();
+  }
+
   /** Decodes the output of {@link #encodeVersioned}, in a format from 1 to {@code newestFormat}. */
   public static <T> T decodeVersioned(byte newestFormat, byte[] bytes, Class<T> type) {
     if (bytes.length == 0 || bytes[0] < 1 || bytes[0] > newestFormat) {
@@ -131,5 +148,24 @@ public final class MessageCodec {
           ErrorCode.INVALID_ARGUMENT, "unexpected frame type " + buffer[offset]);
     }
     return decode(buffer, offset + 1, length - 1, type);
+  }
+
+  private static final class BoundedBuffer extends ByteArrayOutputStream {
+    private final int maxLength;
+    private boolean overflowed;
+
+    BoundedBuffer(int maxLength) {
+      super(512);
+      this.maxLength = maxLength;
+    }
+
+    @Override
+    public synchronized void write(byte[] bytes, int offset, int length) {
+      if (length > maxLength - count) {
+        overflowed = true;
+        throw new BufferOverflowException();
+      }
+      super.write(bytes, offset, length);
+    }
   }
 }

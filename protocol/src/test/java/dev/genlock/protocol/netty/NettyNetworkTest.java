@@ -209,6 +209,15 @@ class NettyNetworkTest {
   }
 
   @Test
+  void sendingAnOversizedFrameClosesOnlyTheConnection() throws Exception {
+    startEchoServer();
+    Connection connection =
+        connectAndSend(address, List.of(new byte[Connection.MAX_FRAME_BYTES + 1]));
+    client.closed.await();
+    assertThat(connection.getCloseReason()).contains("frame length", "67108865");
+  }
+
+  @Test
   void closingAListenerClosesItsConnections() throws Exception {
     Network.Listener listener = startEchoServer();
     Connection connection = connectAndSend(address, List.of(new byte[] {1}));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,13 +61,13 @@ public final class ReplicatedCatalog implements Catalog {
   }
 
   @Override
-  public byte[] takeSnapshot() {
-    return stateMachine.takeSnapshot();
+  public Supplier<byte[]> captureSnapshot() {
+    return stateMachine.captureSnapshot();
   }
 
   @Override
-  public void restoreSnapshot(byte[] snapshot) {
-    stateMachine.restoreSnapshot(snapshot);
+  public Runnable decodeSnapshot(byte[] snapshot) {
+    return stateMachine.decodeSnapshot(snapshot);
   }
 
   @Override

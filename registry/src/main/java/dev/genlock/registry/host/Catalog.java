@@ -5,6 +5,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The owner of definitions, manifests and rollouts. A registry node creates one with its {@link
@@ -23,11 +24,11 @@ public interface Catalog {
    */
   byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros);
 
-  /** Encodes the replicated state that is not part of the image. */
-  byte[] takeSnapshot();
+  /** Captures the replicated state that is not part of the image. Any thread may encode it. */
+  Supplier<byte[]> captureSnapshot();
 
-  /** Replaces the replicated state. {@link CatalogHost#getImage} is already restored. */
-  void restoreSnapshot(byte[] snapshot);
+  /** Decodes on any thread. The result replaces the replicated state, on the loop. */
+  Runnable decodeSnapshot(byte[] snapshot);
 
   /**
    * Reports true when this node leads, has applied all earlier entries and knows the cluster time,

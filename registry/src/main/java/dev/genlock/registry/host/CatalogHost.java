@@ -31,11 +31,11 @@ public interface CatalogHost {
   /** Describes the nodes and shards. Valid on the leader, outside apply. */
   NodesReply describeNodes();
 
-  /**
-   * Returns the capabilities of every registry and store node, by a name for messages; null for a
-   * registry node that does not answer, or a store node that has not reported them.
-   */
-  Map<String, @Nullable NodeCapabilities> listCapabilities();
+  /** Returns those of each registry node by a name for messages; null if it does not answer. */
+  Map<String, @Nullable NodeCapabilities> listRegistryCapabilities();
+
+  /** Returns those of each store node by a name for messages; null if it has reported none. */
+  Map<String, @Nullable NodeCapabilities> listStoreCapabilities();
 
   /**
    * Raises the cluster version, unless it is that high already. Deterministic.

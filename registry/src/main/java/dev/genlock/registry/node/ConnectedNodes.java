@@ -31,7 +31,10 @@ final class ConnectedNodes {
   private static final long STATUS_WINDOW_TIMEOUT_NANOS = 100_000_000L;
 
   private record StatusCall(
-      NodeConnection connection, EventLoop.Timer timeout, Consumer<@Nullable NodeStatus> onReply) {}
+      NodeConnection connection,
+      EventLoop.Timer timeout,
+      Map<Integer, NodeStatus> parts,
+      Consumer<@Nullable NodeStatus> onReply) {}
 
   private final EventLoop loop;
   private final Map<String, NodeConnection> connections = new TreeMap<>();
@@ -134,7 +137,7 @@ final class ConnectedNodes {
     long requestId = nextRequestId++;
     EventLoop.Timer timeout =
         loop.schedule(STATUS_TIMEOUT_NANOS, () -> completeStatusCall(requestId, null));
-    statusCalls.put(requestId, new StatusCall(connection, timeout, onReply));
+    statusCalls.put(requestId, new StatusCall(connection, timeout, new TreeMap<>(), onReply));
     statusWindow.put(
         requestId,
         loop.schedule(STATUS_WINDOW_TIMEOUT_NANOS, () -> releaseStatusWindow(requestId)));
@@ -144,7 +147,10 @@ final class ConnectedNodes {
   void onStatusReply(NodeConnection connection, NodeMessage.StatusReply reply) {
     StatusCall call = statusCalls.get(reply.requestId());
     if (call != null && call.connection == connection) {
-      completeStatusCall(reply.requestId(), reply.status());
+      call.parts.put(reply.partIndex(), reply.status());
+      if (call.parts.size() == reply.partCount()) {
+        completeStatusCall(reply.requestId(), NodeStatus.join(List.copyOf(call.parts.values())));
+      }
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.protocol.transport.MessageCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded lease grant that is sent to many nodes. It is encoded with two placeholders that CBOR
@@ -20,12 +23,19 @@ final class GrantFrame {
   private final int requestIdOffset;
   private final int timeOffset;
 
-  GrantFrame(long epoch, List<ImageDelta> deltas) {
-    RegistryMessage.LeaseGrant grant =
-        new RegistryMessage.LeaseGrant(REQUEST_ID_PLACEHOLDER, epoch, TIME_PLACEHOLDER, deltas);
-    frame = ByteBuffer.wrap(MessageCodec.encodeFrame(grant));
+  private GrantFrame(byte[] bytes) {
+    frame = ByteBuffer.wrap(bytes);
     requestIdOffset = findInteger(REQUEST_ID_PLACEHOLDER);
     timeOffset = findInteger(TIME_PLACEHOLDER);
+  }
+
+  /** Returns null if the deltas are so large that they need an {@link ImageTransfer}. */
+  static @Nullable GrantFrame tryEncode(long epoch, List<ImageDelta> deltas) {
+    RegistryMessage.LeaseGrant grant =
+        new RegistryMessage.LeaseGrant(REQUEST_ID_PLACEHOLDER, epoch, TIME_PLACEHOLDER, deltas);
+    byte[] bytes =
+        MessageCodec.tryEncodeVersioned(FrameType.MESSAGE, grant, ImageTransfer.WINDOW_BYTES);
+    return bytes == null ? null : new GrantFrame(bytes);
   }
 
   /** Returns the frame for one request, which is valid until the next call. */

@@ -1,5 +1,6 @@
 package dev.genlock.registry.node;
 
+import dev.genlock.core.heap.RetainedSize;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
@@ -14,22 +15,33 @@ import java.util.Map;
 final class ImageHistory {
   private static final int MAX_DELTA_COUNT = 256;
 
+  /** The deltas may retain values that the image has replaced, up to this part of the heap. */
+  private static final int HEAP_DIVISOR = 32;
+
+  private record SizedDelta(ImageDelta delta, long byteCount) {}
+
   private record Removal(long epoch, long seenNanos) {}
 
   private final EventLoop loop;
-  private final ArrayDeque<ImageDelta> deltas = new ArrayDeque<>();
+  private final ArrayDeque<SizedDelta> deltas = new ArrayDeque<>();
   private final ArrayDeque<Removal> unfencedRemovals = new ArrayDeque<>();
   private final Map<String, Long> failureNanosByNodeId = new HashMap<>();
+  private final long maxByteCount;
+  private long byteCount;
   private long fencedEpoch;
 
-  ImageHistory(EventLoop loop) {
+  ImageHistory(EventLoop loop, long heapBytes) {
+    maxByteCount = heapBytes / HEAP_DIVISOR;
     this.loop = loop;
   }
 
-  void record(ImageDelta delta) {
-    deltas.addLast(delta);
-    if (deltas.size() > MAX_DELTA_COUNT) {
-      deltas.removeFirst();
+  /** Keeps the deltas after {@code neededEpoch} beyond the limit on their count. */
+  void record(ImageDelta delta, long neededEpoch) {
+    deltas.addLast(new SizedDelta(delta, RetainedSize.measureBytes(delta)));
+    byteCount += deltas.getLast().byteCount;
+    while ((deltas.size() > 1 && byteCount > maxByteCount)
+        || (deltas.size() > MAX_DELTA_COUNT && deltas.getFirst().delta.epoch() <= neededEpoch)) {
+      byteCount -= deltas.removeFirst().byteCount;
     }
     delta.nodes().removed().forEach(failureNanosByNodeId::remove);
     for (NodeInfo node : delta.nodes().updated()) {
@@ -58,6 +70,7 @@ final class ImageHistory {
   /** Restarts at the image of a snapshot, whose departing readers wait a whole fence time. */
   void reset(ClusterImage image) {
     deltas.clear();
+    byteCount = 0;
     failureNanosByNodeId.clear();
     unfencedRemovals.addLast(new Removal(image.epoch(), loop.getNanoTime()));
   }
@@ -66,13 +79,20 @@ final class ImageHistory {
    * Returns the consecutive deltas from {@code knownEpoch} to {@code image}, or the whole image.
    */
   List<ImageDelta> getDeltas(long knownEpoch, ClusterImage image) {
-    if (knownEpoch == image.epoch()) {
-      return List.of();
-    }
-    if (knownEpoch == 0 || deltas.isEmpty() || deltas.getFirst().fromEpoch() > knownEpoch) {
+    if (!hasDeltasAfter(knownEpoch, image)) {
       return List.of(image.computeDeltaFrom(ClusterImage.EMPTY));
     }
-    return deltas.stream().filter(delta -> delta.epoch() > knownEpoch).toList();
+    return deltas.stream()
+        .map(SizedDelta::delta)
+        .filter(delta -> delta.epoch() > knownEpoch)
+        .toList();
+  }
+
+  boolean hasDeltasAfter(long knownEpoch, ClusterImage image) {
+    return knownEpoch == image.epoch()
+        || (knownEpoch != 0
+            && !deltas.isEmpty()
+            && deltas.getFirst().delta.fromEpoch() <= knownEpoch);
   }
 
   /**

@@ -46,6 +46,9 @@ final class Leader {
 
   private static final int MAX_NAME_LENGTH = 255;
 
+  /** A log entry holds this many rosters, even with the most members and the longest names. */
+  private static final int MAX_BATCH_SIZE = 1000;
+
   private record Registration(NodeConnection connection, NodeMessage.Register request) {}
 
   private final EventLoop loop;
@@ -115,7 +118,7 @@ final class Leader {
     if (!isPending(Command.SetTargets.class) && !isPending(Command.ChangeShards.class)) {
       List<TargetChange> changes = planner.planChanges(image, this::isLost);
       if (!changes.isEmpty()) {
-        submit(new Command.SetTargets(changes));
+        submit(new Command.SetTargets(changes.stream().limit(MAX_BATCH_SIZE).toList()));
       }
     }
     flushRequests();
@@ -253,6 +256,7 @@ final class Leader {
         registrations.values().stream()
             .map(Registration::request)
             .filter(request -> !health.isLive(request.nodeId()))
+            .limit(MAX_BATCH_SIZE)
             .toList();
     if (!requests.isEmpty() && !isPending(Command.RegisterNodes.class)) {
       LOG.info("Registering store nodes {}", requests.stream().map(r -> r.nodeId()).toList());
@@ -260,8 +264,10 @@ final class Leader {
     }
     proposals.values().removeIf(proposal -> !isCurrent(proposal));
     if (!proposals.isEmpty() && !isPending(Command.ChangeRosters.class)) {
-      submit(new Command.ChangeRosters(List.copyOf(proposals.values())));
-      proposals.clear();
+      List<NodeMessage.ProposeRoster> batch =
+          proposals.values().stream().limit(MAX_BATCH_SIZE).toList();
+      submit(new Command.ChangeRosters(batch));
+      batch.forEach(proposal -> proposals.remove(proposal.shardId()));
     }
   }
 

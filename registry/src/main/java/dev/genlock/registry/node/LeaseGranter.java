@@ -18,6 +18,7 @@ final class LeaseGranter {
   private final RegistryState state;
   private final Proposer proposer;
   private final ImageHistory history;
+  private final ImageTransfers transfers;
   private final ClusterClock clock;
   private final Witness witness;
   private final Map<Long, GrantFrame> framesByBaseEpoch = new HashMap<>();
@@ -27,12 +28,14 @@ final class LeaseGranter {
       RegistryState state,
       Proposer proposer,
       ImageHistory history,
+      ImageTransfers transfers,
       ClusterClock clock,
       Witness witness) {
     this.witness = witness;
     this.state = state;
     this.proposer = proposer;
     this.history = history;
+    this.transfers = transfers;
     this.clock = clock;
   }
 
@@ -59,8 +62,18 @@ final class LeaseGranter {
     long baseEpoch = connection.selectBaseEpoch(request.knownEpoch(), clock.getTimeMicros());
     GrantFrame frame = framesByBaseEpoch.get(baseEpoch);
     if (frame == null) {
+      RegistryMessage.ImageOffer offer =
+          transfers.findOffer(history.hasDeltasAfter(baseEpoch, image) ? baseEpoch : 0, baseEpoch);
+      if (offer != null) {
+        connection.send(offer);
+        return;
+      }
       List<ImageDelta> deltas = history.getDeltas(baseEpoch, image);
-      frame = new GrantFrame(image.epoch(), deltas);
+      frame = GrantFrame.tryEncode(image.epoch(), deltas);
+      if (frame == null) {
+        connection.send(transfers.startTransfer(deltas));
+        return;
+      }
       framesByBaseEpoch.put(baseEpoch, frame);
     }
     witness.recordGrant(new ProcessRef(request.nodeId(), request.incarnation()), image);

@@ -80,11 +80,17 @@ record NodeCatalogHost(
   }
 
   @Override
-  public Map<String, @Nullable NodeCapabilities> listCapabilities() {
+  public Map<String, @Nullable NodeCapabilities> listRegistryCapabilities() {
     Map<String, @Nullable NodeCapabilities> byName = new LinkedHashMap<>();
     for (Address address : voters.listVoters()) {
-      byName.put("registry node " + address, voters.findCurrentCapabilities(address));
+      byName.put("registry node " + address, voters.findCapabilities(address));
     }
+    return byName;
+  }
+
+  @Override
+  public Map<String, @Nullable NodeCapabilities> listStoreCapabilities() {
+    Map<String, @Nullable NodeCapabilities> byName = new LinkedHashMap<>();
     Map<String, NodeCapabilities> byNodeId = state.getNodeDirectory().getCapabilities();
     getImage().nodes().keySet().forEach(id -> byName.put("store node " + id, byNodeId.get(id)));
     return byName;

@@ -1,5 +1,7 @@
 package dev.genlock.registry.node;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.MessageCodec;
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnection {
   /** After this long, a node that still reports an older epoch receives the deltas again. */
   private static final long RESEND_DELAY_MICROS = 2_000_000;
+
+  private static final int MAX_QUEUED_REPLY_BYTES = 1 << 20;
 
   private final Connection connection;
   private final long serialNumber;
@@ -57,6 +61,16 @@ final class NodeConnection {
 
   void send(RegistryMessage message) {
     sendFrame(MessageCodec.encodeFrame(message));
+  }
+
+  /** Refuses a large reply while earlier ones are unsent, which bounds the send buffer. */
+  void sendAdminResult(long requestId, byte[] reply) {
+    byte[] result =
+        reply.length <= MAX_QUEUED_REPLY_BYTES || isWritable()
+            ? reply
+            : AdminCodec.encodeFailure(
+                ErrorCode.OVERLOADED, "the registry is still sending other large replies; retry");
+    send(new RegistryMessage.AdminResult(requestId, result));
   }
 
   /**

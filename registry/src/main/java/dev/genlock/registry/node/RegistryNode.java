@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ public final class RegistryNode implements LogListener {
   private final ClockExchange clockExchange;
   private final Proposer proposer;
   private final ImageHistory history;
+  private final ImageTransfers transfers;
   private final LeaseGranter leaseGranter;
   private final Witness witness;
   private final ReaderFencer readerFencer;
@@ -75,20 +77,24 @@ public final class RegistryNode implements LogListener {
   private boolean takeoverPending;
   private boolean fencePollScheduled;
 
-  /** Creates a node that also runs the catalog's slow work on {@code loop}. */
+  /** Creates a node that also runs its slow work on {@code loop}. */
   public RegistryNode(
       RegistryNodeSettings settings,
       EventLoop loop,
       Network network,
       ConsensusLog log,
       Function<CatalogHost, Catalog> createCatalog) {
-    this(settings, loop, loop::execute, network, log, createCatalog);
+    this(settings, loop, loop::execute, loop::execute, network, log, createCatalog);
   }
 
+  /**
+   * Leases wait for {@code imageEncoder}, so it must not share a thread with the catalog's work.
+   */
   public RegistryNode(
       RegistryNodeSettings settings,
       EventLoop loop,
       Executor backgroundExecutor,
+      Executor imageEncoder,
       Network network,
       ConsensusLog log,
       Function<CatalogHost, Catalog> createCatalog) {
@@ -100,7 +106,7 @@ public final class RegistryNode implements LogListener {
     clock = new ClusterClock(loop, settings.registryAddresses().size());
     clockExchange = new ClockExchange(loop, network, clock, peers);
     proposer = new Proposer(loop, log, clock);
-    history = new ImageHistory(loop);
+    history = new ImageHistory(loop, settings.capabilities().heapBytes());
     witness = new Witness(loop, settings);
     readerFencer =
         new ReaderFencer(
@@ -113,8 +119,11 @@ public final class RegistryNode implements LogListener {
                 leader.submitUnlessPending(command);
               }
             });
-    leaseGranter = new LeaseGranter(state, proposer, history, clock, witness);
     connectedNodes = new ConnectedNodes(loop);
+    transfers =
+        new ImageTransfers(
+            loop, imageEncoder, () -> connectedNodes.announceEpoch(getImage().epoch()));
+    leaseGranter = new LeaseGranter(state, proposer, history, transfers, clock, witness);
     voters = new VoterDirectory(loop, network, log, settings);
     catalog =
         createCatalog.apply(
@@ -195,7 +204,7 @@ public final class RegistryNode implements LogListener {
     clock.observeCommittedTime(state.getClusterTimeMicros());
     ImageDelta delta = outcome.delta();
     if (delta != null) {
-      history.record(delta);
+      history.record(delta, transfers.getOldestEpoch());
       witness.recordDelta(delta);
       if (leader != null) {
         connectedNodes.announceEpoch(delta.epoch());
@@ -205,17 +214,20 @@ public final class RegistryNode implements LogListener {
   }
 
   @Override
-  public byte[] takeSnapshot() {
-    return state.takeSnapshot(catalog);
+  public Supplier<byte[]> captureSnapshot() {
+    return state.captureSnapshot(catalog);
   }
 
   @Override
-  public void restoreSnapshot(byte[] snapshot) {
-    state.restoreSnapshot(snapshot, catalog);
-    checkClusterVersion();
-    clock.observeCommittedTime(state.getClusterTimeMicros());
-    history.reset(state.getImage());
-    witness.recordSnapshot(state.getImage());
+  public Runnable decodeSnapshot(byte[] snapshot) {
+    Runnable restoreState = state.decodeSnapshot(snapshot, catalog);
+    return () -> {
+      restoreState.run();
+      checkClusterVersion();
+      clock.observeCommittedTime(state.getClusterTimeMicros());
+      history.reset(state.getImage());
+      witness.recordSnapshot(state.getImage());
+    };
   }
 
   @Override
@@ -266,6 +278,7 @@ public final class RegistryNode implements LogListener {
 
   private void runTick() {
     loop.schedule(TICK_NANOS, this::runTick);
+    transfers.removeIdleTransfers();
     long fencedEpoch = history.advanceFencedEpoch();
     if (leader != null) {
       leader.runTick(fencedEpoch);
@@ -366,6 +379,7 @@ public final class RegistryNode implements LogListener {
         }
       }
       case NodeMessage.WorkFailed failure -> catalog.onWorkFailed(failure);
+      case NodeMessage.ImagePartRequest request -> transfers.sendPart(connection, request);
       case NodeMessage.ProposeRoster proposal -> leader.onProposal(proposal);
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
       case NodeMessage.WitnessRequest _,
@@ -375,8 +389,7 @@ public final class RegistryNode implements LogListener {
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);
       case NodeMessage.AdminCall call ->
           catalog.handleAdminRequest(
-              call.request(),
-              reply -> connection.send(new RegistryMessage.AdminResult(call.requestId(), reply)));
+              call.request(), reply -> connection.sendAdminResult(call.requestId(), reply));
       case NodeMessage.Stopped stopped -> leader.onStopped(stopped);
     }
   }

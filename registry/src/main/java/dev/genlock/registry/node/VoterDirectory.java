@@ -49,33 +49,22 @@ final class VoterDirectory {
   }
 
   /** Returns null unless the voter has answered recently, on a connection that is still open. */
-  @Nullable NodeCapabilities findCurrentCapabilities(Address address) {
-    Peer peer = peers.get(address);
-    return peer == null || peer.isAnswering() ? findLastCapabilities(address) : null;
-  }
-
-  /** Returns null if the voter has never answered this process. */
-  @Nullable NodeCapabilities findLastCapabilities(Address address) {
+  @Nullable NodeCapabilities findCapabilities(Address address) {
     if (address.equals(settings.address())) {
       return settings.capabilities();
     }
     Peer peer = peers.get(address);
-    return peer == null ? null : peer.capabilities;
+    return peer == null || peer.isSilent() ? null : peer.capabilities;
   }
 
   private final class Peer implements FrameHandler {
     private final Address address;
     private @Nullable Connection connection;
     private @Nullable NodeCapabilities capabilities;
-    private boolean hasAnswered;
     private long silentSinceNanos;
 
     Peer(Address address) {
       this.address = address;
-    }
-
-    boolean isAnswering() {
-      return hasAnswered && !isSilent();
     }
 
     void poll() {
@@ -99,7 +88,6 @@ final class VoterDirectory {
       if (MessageCodec.decodeFrame(buffer, offset, length, RegistryMessage.class)
           instanceof RegistryMessage.CapabilitiesReport report) {
         capabilities = report.capabilities();
-        hasAnswered = true;
         silentSinceNanos = loop.getNanoTime();
       }
     }
@@ -107,7 +95,7 @@ final class VoterDirectory {
     @Override
     public void onClosed() {
       connection = null;
-      hasAnswered = false;
+      capabilities = null;
     }
   }
 }

@@ -29,9 +29,9 @@ import java.util.stream.Collectors;
  * <p>Demand must persist before a cache is added, and must be absent far longer before one is
  * removed, because a copy costs more than an idle cache.
  */
-final class CachePlanner {
+public final class CachePlanner {
   /** Every commit waits for every reader, so each one adds latency and a way to stall. */
-  static final int MAX_READER_COUNT = 48;
+  public static final int MAX_READER_COUNT = 48;
 
   private static final long ADD_DELAY_NANOS = 2_000_000_000L;
   private static final long REMOVE_DELAY_NANOS = 300_000_000_000L;

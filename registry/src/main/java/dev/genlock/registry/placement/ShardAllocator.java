@@ -19,7 +19,7 @@ public final class ShardAllocator {
   private static final int MAX_SMALL_NODE_COUNT = 8;
 
   static final int MIN_SHARD_COUNT = 6;
-  static final int MAX_SHARD_COUNT = 2048;
+  public static final int MAX_SHARD_COUNT = 2048;
 
   private ShardAllocator() {}
 

@@ -49,8 +49,10 @@ public final class CommittedLog {
     for (GroupFiles.Snapshot snapshot :
         files.listSnapshots().stream().sorted(order.reversed()).toList()) {
       try {
-        listener.restoreSnapshot(
-            Checksums.removeChecksum(Files.readAllBytes(snapshot.path()), snapshot.path()));
+        listener
+            .decodeSnapshot(
+                Checksums.removeChecksum(Files.readAllBytes(snapshot.path()), snapshot.path()))
+            .run();
         return snapshot.index() + 1;
       } catch (DamagedDataException damaged) {
         // An older snapshot is an older catalog, which is still consistent.

@@ -1,6 +1,7 @@
 package dev.genlock.registry.ratis;
 
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.consensus.ConsensusLog;
 import dev.genlock.registry.consensus.LogListener;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,9 +13,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -26,6 +29,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -35,6 +39,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +55,12 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Map<RaftPeerId, Long> warnedNanos = new ConcurrentHashMap<>();
+  private final Object snapshotLock = new Object();
+
+  /** Bounds the entries that wait for the loop, which is slower than a replay of the log. */
+  private final Semaphore queueBytes = new Semaphore(ConsensusLog.MAX_ENTRY_BYTES);
+
+  private volatile @Nullable CompletableFuture<Long> snapshotWrite;
   private final EventLoop loop;
   private final LogListener listener;
   private final GroupStorage groupStorage;
@@ -90,6 +101,8 @@ final class RatisStateMachine extends BaseStateMachine {
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
+    // The installation replaces the directory that the write uses.
+    awaitSnapshotWrite();
   }
 
   @Override
@@ -99,7 +112,7 @@ final class RatisStateMachine extends BaseStateMachine {
       Path file = snapshot.getFile().getPath();
       groupStorage.syncGroupDirectory();
       byte[] state = Checksums.removeChecksum(Files.readAllBytes(file), file);
-      runOnLoop(Executors.callable(() -> listener.restoreSnapshot(state)));
+      runOnLoop(Executors.callable(listener.decodeSnapshot(state)));
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     getLifeCycle().transition(LifeCycle.State.STARTING);
@@ -149,6 +162,7 @@ final class RatisStateMachine extends BaseStateMachine {
       groupStorage.recordAcknowledged(entry.getIndex());
     }
     groupStorage.recordCommitted(entry.getIndex());
+    queueBytes.acquireUninterruptibly(bytes.length);
     loop.execute(
         () -> {
           try {
@@ -156,30 +170,74 @@ final class RatisStateMachine extends BaseStateMachine {
           } catch (RuntimeException e) {
             onFatalError.accept(
                 new IllegalStateException("cannot apply entry " + entry.getIndex(), e));
+          } finally {
+            queueBytes.release(bytes.length);
           }
         });
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  /**
+   * Leases wait for this thread, so another one encodes and writes the snapshot. Ratis calls this
+   * after each batch of entries until it returns an index, and purges the log only then.
+   */
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex applied = getLastAppliedTermIndex();
-    byte[] state = runOnLoop(listener::takeSnapshot);
-    Path file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-    MD5Hash digest;
-    try {
-      DirectorySync.writeFile(file, Checksums.addChecksum(state));
-      // Ratis deletes only those old snapshots that have a digest file.
-      digest = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
-    } catch (IOException e) {
-      // Ratis would serialize the state again, on the loop, after every further entry.
-      onFatalError.accept(e);
-      throw e;
+    CompletableFuture<Long> write = snapshotWrite;
+    if (write != null) {
+      if (!write.isDone()) {
+        return RaftLog.INVALID_LOG_INDEX;
+      }
+      snapshotWrite = null;
+      return write.join();
     }
+    TermIndex applied = getLastAppliedTermIndex();
+    Supplier<byte[]> encodeState = runOnLoop(listener::captureSnapshot);
+    synchronized (snapshotLock) {
+      if (getLifeCycleState() == LifeCycle.State.RUNNING) {
+        snapshotWrite =
+            CompletableFuture.supplyAsync(
+                () -> writeSnapshotOrFail(applied, encodeState),
+                Thread.ofPlatform().name("genlock-registry-snapshot").daemon()::start);
+      }
+    }
+    return RaftLog.INVALID_LOG_INDEX;
+  }
+
+  @Override
+  public void close() throws IOException {
+    awaitSnapshotWrite();
+    super.close();
+  }
+
+  private void awaitSnapshotWrite() {
+    synchronized (snapshotLock) {
+      CompletableFuture<Long> write = snapshotWrite;
+      snapshotWrite = null;
+      if (write != null) {
+        write.join();
+      }
+    }
+  }
+
+  private long writeSnapshotOrFail(TermIndex applied, Supplier<byte[]> encodeState) {
+    try {
+      writeSnapshot(applied, encodeState.get());
+      return applied.getIndex();
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      onFatalError.accept(e);
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+  }
+
+  private void writeSnapshot(TermIndex applied, byte[] state) throws IOException {
+    Path file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
+    DirectorySync.writeFile(file, Checksums.addChecksum(state));
+    // Ratis deletes only those old snapshots that have a digest file.
+    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), applied));
     groupStorage.syncLogDirectory();
-    return applied.getIndex();
   }
 
   private <T> T runOnLoop(Callable<T> task) throws IOException {

@@ -45,6 +45,9 @@ public final class RegistryServer implements AutoCloseable {
   private final ExecutorService background =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("genlock-registry-background").daemon().factory());
+  private final ExecutorService imageEncoder =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("genlock-registry-image").daemon().factory());
   private final RatisLog log;
   private final RegistryNode node;
   private volatile Status status = new Status(false, false, ClusterImage.EMPTY);
@@ -70,7 +73,8 @@ public final class RegistryServer implements AutoCloseable {
             loop,
             network,
             this::fail);
-    node = new RegistryNode(nodeSettings, loop, background, network, log, createCatalog);
+    node =
+        new RegistryNode(nodeSettings, loop, background, imageEncoder, network, log, createCatalog);
   }
 
   /** Binds the service port and returns. The node joins the other registry nodes afterwards. */
@@ -137,6 +141,7 @@ public final class RegistryServer implements AutoCloseable {
         LOG.warn("Could not close the log cleanly", e);
       }
       background.shutdownNow();
+      imageEncoder.shutdownNow();
       network.close();
       termination.complete(null);
     }

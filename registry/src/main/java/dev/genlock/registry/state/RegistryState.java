@@ -17,6 +17,7 @@ import dev.genlock.registry.roster.RosterRepair;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,32 +152,57 @@ public final class RegistryState {
     }
   }
 
-  public byte[] takeSnapshot(Catalog catalog) {
-    return MessageCodec.encodeVersioned(
-        SNAPSHOT_VERSION,
-        new Snapshot(
-            clusterId,
-            replicationFactor,
-            clusterTimeMicros,
-            fencedEpoch,
-            lastShardId,
-            nodeDirectory.getProcessIds(),
-            nodeDirectory.getCapabilities(),
-            image.computeDeltaFrom(ClusterImage.EMPTY),
-            catalog.takeSnapshot()));
+  /** The result encodes the present state, on any thread. */
+  public Supplier<byte[]> captureSnapshot(Catalog catalog) {
+    RegistryState copy = new RegistryState();
+    copy.replaceState(this);
+    Supplier<byte[]> encodeCatalog = catalog.captureSnapshot();
+    return () ->
+        MessageCodec.encodeVersioned(SNAPSHOT_VERSION, copy.toSnapshot(encodeCatalog.get()));
   }
 
-  public void restoreSnapshot(byte[] bytes, Catalog catalog) {
+  /** Decodes on any thread. The result replaces the state. */
+  public Runnable decodeSnapshot(byte[] bytes, Catalog catalog) {
     Snapshot snapshot = MessageCodec.decodeVersioned(SNAPSHOT_VERSION, bytes, Snapshot.class);
-    clusterId = snapshot.clusterId();
-    replicationFactor = snapshot.replicationFactor();
-    clusterTimeMicros = snapshot.clusterTimeMicros();
-    fencedEpoch = snapshot.fencedEpoch();
-    nodeDirectory =
+    RegistryState decoded = new RegistryState();
+    decoded.clusterId = snapshot.clusterId();
+    decoded.replicationFactor = snapshot.replicationFactor();
+    decoded.clusterTimeMicros = snapshot.clusterTimeMicros();
+    decoded.fencedEpoch = snapshot.fencedEpoch();
+    decoded.lastShardId = snapshot.lastShardId();
+    decoded.nodeDirectory =
         new NodeDirectory(
             snapshot.processIds(), Objects.requireNonNullElse(snapshot.capabilities(), Map.of()));
-    lastShardId = snapshot.lastShardId();
-    image = ClusterImage.EMPTY.apply(snapshot.image());
-    catalog.restoreSnapshot(snapshot.catalog());
+    decoded.image = ClusterImage.EMPTY.apply(snapshot.image());
+    Runnable restoreCatalog = catalog.decodeSnapshot(snapshot.catalog());
+    return () -> {
+      replaceState(decoded);
+      restoreCatalog.run();
+    };
+  }
+
+  private void replaceState(RegistryState other) {
+    clusterId = other.clusterId;
+    replicationFactor = other.replicationFactor;
+    clusterTimeMicros = other.clusterTimeMicros;
+    fencedEpoch = other.fencedEpoch;
+    lastShardId = other.lastShardId;
+    nodeDirectory =
+        new NodeDirectory(
+            other.nodeDirectory.getProcessIds(), other.nodeDirectory.getCapabilities());
+    image = other.image;
+  }
+
+  private Snapshot toSnapshot(byte[] catalog) {
+    return new Snapshot(
+        clusterId,
+        replicationFactor,
+        clusterTimeMicros,
+        fencedEpoch,
+        lastShardId,
+        nodeDirectory.getProcessIds(),
+        nodeDirectory.getCapabilities(),
+        image.computeDeltaFrom(ClusterImage.EMPTY),
+        catalog);
   }
 }

@@ -264,7 +264,7 @@ class ContinuityTest extends CatalogFixture {
     push(1);
     repeatEveryMinute(20, () -> push(1));
     host.catalog.onLeadershipChanged(false);
-    host.catalog.restoreSnapshot(host.catalog.takeSnapshot());
+    host.catalog.decodeSnapshot(host.catalog.captureSnapshot().get()).run();
     host.catalog.onLeadershipChanged(true);
     assertNotMaintained("gap");
   }

@@ -52,7 +52,7 @@ class CoordinatorTest extends CatalogFixture {
   void retryWithTheSameKeyReturnsTheFirstReplyOnAnyLeader() {
     RolloutReply first = call(createRollback("eta"), KEYED);
     host.catalog.onLeadershipChanged(false);
-    host.catalog.restoreSnapshot(host.catalog.takeSnapshot());
+    host.catalog.decodeSnapshot(host.catalog.captureSnapshot().get()).run();
     host.catalog.onLeadershipChanged(true);
 
     assertThat(call(createRollback("eta"), KEYED)).isEqualTo(first);
@@ -88,7 +88,7 @@ class CoordinatorTest extends CatalogFixture {
     assertRefused(GENERATION_IN_USE, () -> call(stop, KEYED));
     call(new DeleteDeployment("eta", false));
     host.catalog.onLeadershipChanged(false);
-    host.catalog.restoreSnapshot(host.catalog.takeSnapshot());
+    host.catalog.decodeSnapshot(host.catalog.captureSnapshot().get()).run();
     host.catalog.onLeadershipChanged(true);
 
     assertRefused(GENERATION_IN_USE, () -> call(stop, KEYED));
@@ -277,8 +277,9 @@ class CoordinatorTest extends CatalogFixture {
 
   @Test
   void snapshotOfAnUnknownVersionIsRefused() {
-    byte[] snapshot = host.catalog.takeSnapshot();
+    byte[] snapshot = host.catalog.captureSnapshot().get();
     snapshot[0]++;
-    assertThatThrownBy(() -> host.catalog.restoreSnapshot(snapshot)).hasMessageContaining("format");
+    assertThatThrownBy(() -> host.catalog.decodeSnapshot(snapshot).run())
+        .hasMessageContaining("format");
   }
 }

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
@@ -63,6 +64,8 @@ final class FakeHost implements CatalogHost {
   boolean holdBackgroundTasks;
   boolean checkReplica = true;
   long freeBytes = 1L << 30;
+  long storeHeapBytes = 2L << 30;
+  long registryHeapBytes = 2L << 30;
   private ClusterImage image;
 
   FakeHost() {
@@ -85,16 +88,16 @@ final class FakeHost implements CatalogHost {
   /** Applies one log entry, as the log does for each commit. */
   byte[] commit(byte[] command) {
     log.add(command);
-    byte[] snapshot = checkReplica ? catalog.takeSnapshot() : null;
+    byte[] snapshot = checkReplica ? catalog.captureSnapshot().get() : null;
     ImageEditor editor = new ImageEditor(image);
     byte[] reply = catalog.apply(command, editor, getClusterTimeMicros());
     if (snapshot != null) {
       ReplicatedCatalog replica = new ReplicatedCatalog(this, Duration.ZERO);
-      replica.restoreSnapshot(snapshot);
+      replica.decodeSnapshot(snapshot).run();
       ImageEditor replicaEditor = new ImageEditor(image);
       if (!Arrays.equals(reply, replica.apply(command, replicaEditor, getClusterTimeMicros()))
           || !editor.toDelta().equals(replicaEditor.toDelta())
-          || !Arrays.equals(catalog.takeSnapshot(), replica.takeSnapshot())) {
+          || !Arrays.equals(catalog.captureSnapshot().get(), replica.captureSnapshot().get())) {
         throw new AssertionError("a replica restored from a snapshot diverged");
       }
     }
@@ -138,8 +141,15 @@ final class FakeHost implements CatalogHost {
   }
 
   @Override
-  public Map<String, NodeCapabilities> listCapabilities() {
-    return Map.of("store node store-0", NodeCapabilities.OF_THIS_PROCESS);
+  public Map<String, NodeCapabilities> listRegistryCapabilities() {
+    return Map.of(
+        "registry node r", new NodeCapabilities(ClusterVersion.SUPPORTED, registryHeapBytes));
+  }
+
+  @Override
+  public Map<String, NodeCapabilities> listStoreCapabilities() {
+    return Map.of(
+        "store node store-0", new NodeCapabilities(ClusterVersion.SUPPORTED, storeHeapBytes));
   }
 
   @Override

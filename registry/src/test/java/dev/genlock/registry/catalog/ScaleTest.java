@@ -72,8 +72,8 @@ class ScaleTest extends CatalogFixture {
       applyViews(generation);
       call(new CollectGarbage());
     }
-    byte[] snapshot = host.catalog.takeSnapshot();
-    host.catalog.restoreSnapshot(snapshot);
+    byte[] snapshot = host.catalog.captureSnapshot().get();
+    host.catalog.decodeSnapshot(snapshot).run();
 
     assertThat(host.getImage().views()).hasSize(VIEW_COUNT);
     assertThat(snapshot.length / (30 * VIEW_COUNT)).as("bytes per generation").isLessThan(400);
@@ -89,7 +89,7 @@ class ScaleTest extends CatalogFixture {
         call(new DrainNode("store-1", i % 2 == 0), AdminOptions.DEFAULT.withIdempotencyKey(key));
         host.loop.runForMillis(10);
       }
-      snapshotSizes[round] = host.catalog.takeSnapshot().length;
+      snapshotSizes[round] = host.catalog.captureSnapshot().get().length;
     }
     assertThat(snapshotSizes[1]).isLessThan((int) (snapshotSizes[0] * 1.01));
     assertThat(call(new GetHistory(null, 1_000_000)).entries()).hasSize(10_000);

@@ -129,7 +129,7 @@ class LeaseTest {
 
   @Test
   void sharedFrameCarriesAnyRequestIdAndTime() {
-    GrantFrame frame = new GrantFrame(7, List.of());
+    GrantFrame frame = GrantFrame.tryEncode(7, List.of());
     for (long value : new long[] {0, 1, -1, 255, Long.MIN_VALUE, Long.MAX_VALUE}) {
       byte[] bytes = frame.getFrame(value, ~value);
       assertThat(MessageCodec.decodeFrame(bytes, 0, bytes.length, RegistryMessage.class))
@@ -214,7 +214,7 @@ class LeaseTest {
     registry.createKeyspace(1);
     int firstEntryIndex = registry.committedEntries.size();
     RegistryNode follower = registry.createNode(_ -> {});
-    follower.restoreSnapshot(registry.node.takeSnapshot());
+    follower.decodeSnapshot(registry.node.captureSnapshot().get()).run();
     registry.stores.values().forEach(node -> node.followsTargets = true);
     registry.restartStore("n1", "new disk").followsTargets = true;
     registry.loop.runForMillis(10_000);
@@ -225,7 +225,7 @@ class LeaseTest {
     entries.forEach(follower::apply);
 
     assertThat(follower.getImage().epoch()).isGreaterThan(5);
-    assertThat(follower.takeSnapshot()).isEqualTo(registry.node.takeSnapshot());
+    assertThat(follower.captureSnapshot().get()).isEqualTo(registry.node.captureSnapshot().get());
   }
 
   private List<Long> getGrantedIds() {

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Members of a real Ratis group on loopback, each around a state machine that lists strings. */
 final class TestGroup implements AutoCloseable {
@@ -178,15 +179,18 @@ final class TestGroup implements AutoCloseable {
     }
 
     @Override
-    public byte[] takeSnapshot() {
-      return MessageCodec.encode(values);
+    public Supplier<byte[]> captureSnapshot() {
+      List<String> captured = List.copyOf(values);
+      return () -> MessageCodec.encode(captured);
     }
 
     @Override
-    public void restoreSnapshot(byte[] snapshot) {
-      values.clear();
-      values.addAll(List.of(MessageCodec.decode(snapshot, String[].class)));
-      snapshotRestored = true;
+    public Runnable decodeSnapshot(byte[] snapshot) {
+      return () -> {
+        values.clear();
+        values.addAll(List.of(MessageCodec.decode(snapshot, String[].class)));
+        snapshotRestored = true;
+      };
     }
 
     @Override

@@ -179,7 +179,7 @@ public final class FakeStoreNode implements Connection {
         }
       }
       case RegistryMessage.StatusRequest request when !silent ->
-          sendMessage(new NodeMessage.StatusReply(request.requestId(), createStatus()));
+          sendMessage(new NodeMessage.StatusReply(request.requestId(), 0, 1, createStatus()));
       default -> {}
     }
   }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One {@link RegistryNode} on virtual time and an in-memory log, with scripted store nodes. */
 public final class TestRegistry {
@@ -177,12 +178,14 @@ public final class TestRegistry {
       }
 
       @Override
-      public byte[] takeSnapshot() {
-        return new byte[0];
+      public Supplier<byte[]> captureSnapshot() {
+        return () -> new byte[0];
       }
 
       @Override
-      public void restoreSnapshot(byte[] snapshot) {}
+      public Runnable decodeSnapshot(byte[] snapshot) {
+        return () -> {};
+      }
 
       @Override
       public void onLeadershipChanged(boolean leading) {}

@@ -16,7 +16,7 @@ import java.util.Objects;
 /**
  * Finds the registry leader. It follows redirections and tries the next address when the current
  * one is silent. Earlier connections stay open, so the answers of a leader that is only slow still
- * arrive.
+ * arrive. Administrative calls have a connection of their own, where their size delays no lease.
  */
 final class RegistryConnections {
   private static final long SILENCE_NANOS = 450_000_000;
@@ -27,6 +27,7 @@ final class RegistryConnections {
   private final List<Address> addresses;
   private final Listener listener;
   private final Map<Address, Channel> channels = new LinkedHashMap<>();
+  private final Map<Address, Channel> adminChannels = new LinkedHashMap<>();
   private Address current;
   private int nextAddressIndex;
 
@@ -76,8 +77,17 @@ final class RegistryConnections {
   }
 
   void sendTo(Address address, NodeMessage message) {
-    channels
-        .computeIfAbsent(address, Channel::new)
+    sendOn(channels, address, message);
+  }
+
+  /** Sends to the presumed leader, and returns its address. */
+  Address sendAdminCall(NodeMessage.AdminCall call) {
+    sendOn(adminChannels, current, call);
+    return current;
+  }
+
+  private void sendOn(Map<Address, Channel> pool, Address address, NodeMessage message) {
+    pool.computeIfAbsent(address, _ -> new Channel(address))
         .connection
         .send(MessageCodec.encodeFrame(message));
   }
@@ -139,9 +149,15 @@ final class RegistryConnections {
 
     @Override
     public void onClosed() {
-      channels.remove(address);
-      if (address.equals(current)) {
-        selectNextAddress();
+      if (!adminChannels.remove(address, this)) {
+        channels.remove(address);
+        Channel adminChannel = adminChannels.get(address);
+        if (adminChannel != null) {
+          adminChannel.connection.close();
+        }
+        if (address.equals(current)) {
+          selectNextAddress();
+        }
       }
       listener.onLost(address);
     }

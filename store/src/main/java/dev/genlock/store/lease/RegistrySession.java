@@ -11,9 +11,9 @@ import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +38,7 @@ public final class RegistrySession {
   private final NodeMessage.Register registration;
   private final Listener listener;
   private final RegistryConnections connections;
+  private final ImageReceiver receiver;
   private final TreeMap<Long, Long> sentNanosByRequestId = new TreeMap<>();
   private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
@@ -74,6 +75,7 @@ public final class RegistrySession {
 
   public RegistrySession(
       EventLoop loop,
+      Executor imageDecoder,
       Network network,
       List<Address> registryAddresses,
       NodeMessage.Register registration,
@@ -81,6 +83,7 @@ public final class RegistrySession {
     this.loop = loop;
     this.registration = registration;
     this.listener = listener;
+    receiver = new ImageReceiver(loop, imageDecoder, this::renewSoon);
     self = new Roster.Reader(registration.nodeId(), 0);
     nextRequestId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     lastRequestNanos = loop.getNanoTime();
@@ -112,6 +115,11 @@ public final class RegistrySession {
 
   public ClusterImage getImage() {
     return image;
+  }
+
+  /** Returns the epoch from which deltas are needed. The node may have no lease on it yet. */
+  public long getReceivedEpoch() {
+    return receiver.getEpoch();
   }
 
   public Lease getLease() {
@@ -166,7 +174,7 @@ public final class RegistrySession {
   /** Relays a request. {@code callback} receives the reply, or null if the outcome is unknown. */
   public void callAdmin(byte[] request, Consumer<byte @Nullable []> callback) {
     long requestId = nextRequestId++;
-    Address address = connections.send(new NodeMessage.AdminCall(requestId, request));
+    Address address = connections.sendAdminCall(new NodeMessage.AdminCall(requestId, request));
     adminCalls.put(
         requestId, new AdminCall(address, loop.getNanoTime() + ADMIN_TIMEOUT_NANOS, callback));
   }
@@ -240,6 +248,9 @@ public final class RegistrySession {
         handleGrant(grant);
         failAdminCalls(call -> !call.address.equals(sender));
       }
+      case RegistryMessage.ImageOffer offer ->
+          receiver.handleOffer(offer, request -> connections.sendTo(sender, request));
+      case RegistryMessage.ImagePart part -> receiver.handlePart(part);
       case RegistryMessage.EpochNotice notice -> {
         if (notice.epoch() > image.epoch()) {
           renewSoon();
@@ -247,10 +258,7 @@ public final class RegistrySession {
       }
       case RegistryMessage.StatusRequest request ->
           listener.collectStatus(
-              request,
-              status ->
-                  connections.sendTo(
-                      sender, new NodeMessage.StatusReply(request.requestId(), status)));
+              request, status -> sendStatus(sender, request.requestId(), status));
       case RegistryMessage.AdminResult result -> {
         AdminCall call = adminCalls.remove(result.requestId());
         if (call != null) {
@@ -264,27 +272,27 @@ public final class RegistrySession {
     }
   }
 
+  private void sendStatus(Address address, long requestId, NodeStatus status) {
+    List<NodeStatus> parts = status.split();
+    for (int index = 0; index < parts.size(); index++) {
+      connections.sendTo(
+          address, new NodeMessage.StatusReply(requestId, index, parts.size(), parts.get(index)));
+    }
+  }
+
   private void handleGrant(RegistryMessage.LeaseGrant grant) {
     Long sentNanos = sentNanosByRequestId.remove(grant.requestId());
     if (sentNanos == null) {
       return;
     }
-    ClusterImage previous = image;
-    ClusterImage next = image;
-    List<ImageDelta> applied = new ArrayList<>();
-    for (ImageDelta delta : grant.deltas()) {
-      if (delta.epoch() > next.epoch()
-          && (delta.fromEpoch() == next.epoch() || delta.fromEpoch() == 0)) {
-        next = next.apply(delta);
-        applied.add(delta);
-      }
-    }
-    if (next.epoch() < grant.epoch()) {
+    ImageReceiver.Received granted = receiver.acceptGrant(grant);
+    if (granted == null) {
       return;
     }
-    image = next;
+    ClusterImage previous = image;
+    image = granted.image();
     lease = lease.renew(image.epoch(), sentNanos, loop.getNanoTime(), grant.clusterTimeMicros());
-    listener.onLease(previous, applied);
+    listener.onLease(previous, granted.deltas());
     releaseRenewalWaiters(
         waiter ->
             waiter.firstRequestId <= grant.requestId() || waiter.sufficientEpoch <= image.epoch(),

@@ -15,6 +15,7 @@ import dev.genlock.store.archive.ArchiveFiles;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.congestion.LinkThrottle;
 import dev.genlock.store.disk.ShardDisk;
+import dev.genlock.store.lease.BackfillReportQueue;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.materialization.Materializer;
@@ -33,6 +34,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,16 +59,19 @@ public final class StoreNode {
   private final Materializer materializer;
   private final ReshardParticipant resharding;
   private final ClientService clients;
+  private final BackfillReportQueue backfillReports = new BackfillReportQueue();
   private final SourceComparator sourceComparator;
   private boolean hasCompiledFirstImage;
 
   /**
    * The environment of a node.
    *
+   * @param imageDecoder decodes large images. Leases wait for it, so it must do nothing else.
    * @param onRejected told, on the loop, that the registry requires this process to stop
    */
   public record Host(
       EventLoop loop,
+      Executor imageDecoder,
       Network network,
       ShardDisk disk,
       TableFactory tables,
@@ -94,6 +99,7 @@ public final class StoreNode {
     session =
         new RegistrySession(
             host.loop,
+            host.imageDecoder,
             host.network,
             settings.registryAddresses(),
             registration,
@@ -267,10 +273,10 @@ public final class StoreNode {
           requestId,
           settings.nodeId(),
           session.getSelf().incarnation(),
-          session.getImage().epoch(),
+          session.getReceivedEpoch(),
           host.tables.getUsedBytes(),
           throttle.selectDueSuspects(replicas.getSuspects()),
-          materializer.collectCompletedBackfills());
+          backfillReports.takeBatch(materializer::collectCompletedBackfills));
     }
 
     @Override

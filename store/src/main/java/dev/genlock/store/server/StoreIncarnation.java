@@ -57,6 +57,7 @@ final class StoreIncarnation implements AutoCloseable {
     StoreNode.Host host =
         new StoreNode.Host(
             loop,
+            task -> Thread.ofPlatform().name("genlock-image").daemon().start(task),
             network,
             storage,
             memory,
@@ -105,6 +106,7 @@ final class StoreIncarnation implements AutoCloseable {
                       settings.node(),
                       new StoreNode.Host(
                           warmupLoop,
+                          warmupLoop::execute,
                           warmupNetwork,
                           storage,
                           warmupMemory,

@@ -2,6 +2,7 @@ package dev.genlock.store.serving;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
@@ -73,6 +74,9 @@ final class ClientConnection implements FrameHandler {
     }
     ClientRequest authorized;
     try {
+      if (request.body() instanceof ClientRequest.Admin admin) {
+        AdminCodec.checkRequestLength(admin.request());
+      }
       authorized =
           request.body() instanceof ClientRequest.Admin admin
               ? new ClientRequest(request.requestId(), AccessRules.authorizeRelay(principal, admin))

@@ -7,6 +7,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.ClientReply;
@@ -40,6 +41,11 @@ final class Subscriptions {
 
   /** A task sends updates until it has described this many routes. */
   private static final int ROUTES_PER_TASK = 32;
+
+  /** A view of a route takes about 100 bytes of a message, and the route's key as much as two. */
+  private static final int MAX_UPDATE_WEIGHT = 1 << 16;
+
+  private static final int MAX_ROUTES_PER_REQUEST = MAX_UPDATE_WEIGHT / Manifest.MAX_BINDING_COUNT;
 
   private static final long MIN_PUSH_INTERVAL_NANOS = 100_000_000;
 
@@ -91,6 +97,10 @@ final class Subscriptions {
       throw new GenlockException(
           ErrorCode.OVERLOADED,
           "the node's clients may open at most " + MAX_ROUTE_COUNT + " manifests");
+    }
+    if (keys.size() > MAX_ROUTES_PER_REQUEST) {
+      throw GenlockException.limitExceeded(
+          "one request may resolve at most " + MAX_ROUTES_PER_REQUEST + " manifests");
     }
     add(client);
     return keys.stream().map(key -> openRoute(client, key)).toList();
@@ -300,6 +310,8 @@ final class Subscriptions {
 
   private static ClientReply.Update withRoutes(
       ClientReply.Update topology, List<RouteState> routes) {
+    boolean fits =
+        routes.stream().mapToLong(route -> 2 + route.views().size()).sum() <= MAX_UPDATE_WEIGHT;
     return new ClientReply.Update(
         topology.clusterId(),
         topology.fromEpoch(),
@@ -307,6 +319,7 @@ final class Subscriptions {
         topology.nodes(),
         topology.keyspaces(),
         topology.shards(),
-        routes);
+        fits ? routes : List.of(),
+        !fits);
   }
 }

@@ -64,7 +64,8 @@ final class TopologyUpdates {
         collectChanges(from.nodes(), to.nodes(), node -> node),
         collectChanges(from.keyspaces(), to.keyspaces(), keyspace -> keyspace),
         collectChanges(from.rosters(), to.rosters(), ShardLocation::of),
-        List.of());
+        List.of(),
+        false);
   }
 
   private static boolean hasLiveReader(Roster roster, ClusterImage image) {

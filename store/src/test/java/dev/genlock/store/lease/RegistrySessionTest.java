@@ -60,6 +60,7 @@ class RegistrySessionTest {
             });
     return new RegistrySession(
         loop,
+        loop::execute,
         network,
         List.of(address),
         new NodeMessage.Register(

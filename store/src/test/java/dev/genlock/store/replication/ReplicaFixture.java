@@ -59,6 +59,7 @@ final class ReplicaFixture implements AutoCloseable {
     RegistrySession session =
         new RegistrySession(
             loop,
+            loop::execute,
             network,
             List.of(REGISTRY_ADDRESS),
             createRegistration(nodeId),
@@ -91,7 +92,7 @@ final class ReplicaFixture implements AutoCloseable {
   /** Returns a session that only names the process. */
   static RegistrySession createUnstartedSession(EventLoop loop, String nodeId) {
     return new RegistrySession(
-        loop, null, List.of(REGISTRY_ADDRESS), createRegistration(nodeId), null);
+        loop, loop::execute, null, List.of(REGISTRY_ADDRESS), createRegistration(nodeId), null);
   }
 
   private static NodeMessage.Register createRegistration(String nodeId) {

@@ -54,6 +54,7 @@ class JitWarmupTest {
                     settings,
                     new StoreNode.Host(
                         loop,
+                        loop::execute,
                         network,
                         disk,
                         memory,

@@ -261,7 +261,7 @@ public final class SimulatedConsensus {
             current -> {
               current.apply(entry);
               if (index % snapshotInterval == 0) {
-                saveSnapshot(index, current.takeSnapshot());
+                saveSnapshot(index, current.captureSnapshot().get());
               }
             });
       }
@@ -282,7 +282,7 @@ public final class SimulatedConsensus {
       scheduler.incrementCounter("consensus.snapshot_restored");
       byte[] snapshot = Objects.requireNonNull(snapshots.get(index));
       receivedCount = index;
-      notifyListener(current -> current.restoreSnapshot(snapshot));
+      notifyListener(current -> current.decodeSnapshot(snapshot).run());
     }
 
     private void notifyListener(Consumer<LogListener> notification) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * reports are not replicated: primaries repeat them, so a new leader collects them again.
  */
 final class BackfillTracker {
+  private static final int MAX_WEIGHT_PER_COMMAND = 1 << 18;
+
   private record Reports(long backfillEpoch, Set<Integer> shardIds) {}
 
   private final Leader leader;
@@ -47,7 +49,9 @@ final class BackfillTracker {
       return;
     }
     List<CompletedBackfill> completed = new ArrayList<>();
-    for (var iterator = reportsByViewId.entrySet().iterator(); iterator.hasNext(); ) {
+    long weight = 0;
+    for (var iterator = reportsByViewId.entrySet().iterator();
+        iterator.hasNext() && weight < MAX_WEIGHT_PER_COMMAND; ) {
       Map.Entry<Integer, Reports> entry = iterator.next();
       Reports reports = entry.getValue();
       ViewGeneration view = findRunningView(entry.getKey(), reports.backfillEpoch());
@@ -60,6 +64,7 @@ final class BackfillTracker {
         completed.add(
             new CompletedBackfill(
                 entry.getKey(), reports.backfillEpoch(), List.copyOf(reports.shardIds())));
+        weight += completed.getLast().getWeight();
         iterator.remove();
       }
     }

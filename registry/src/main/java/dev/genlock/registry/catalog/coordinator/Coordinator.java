@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,10 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final int MAX_PENDING_REQUEST_COUNT = 4096;
+
+  /** Shorter requests, such as a rollback, are not refused for the size of others. */
+  private static final int MAX_UNCOUNTED_REQUEST_BYTES = 4096;
+
   private static final int MAX_OPTION_LENGTH = 256;
   private static final ShardSurvey.Scope EVERYTHING =
       new ShardSurvey.Scope(null, null, false, true, null, null);
@@ -64,11 +69,13 @@ public final class Coordinator {
   private final DataChangeTracker dataChanges;
   private final ErasureTracker erasures;
   private final Set<List<?>> endingWork = new HashSet<>();
+  private final CatalogQuota quota;
   private int pendingRequestCount;
+  private long pendingRequestBytes;
 
   public Coordinator(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
     leader = new Leader(host, stateMachine, rollbackWindow);
-
+    quota = new CatalogQuota(leader);
     erasures = new ErasureTracker(leader);
     ledger = new MemoryLedger(leader);
     admission = new MemoryAdmission(leader, ledger);
@@ -110,6 +117,7 @@ public final class Coordinator {
   /** Passes the encoded reply or failure to {@code sendReply}, exactly once. */
   public void handleRequest(byte[] request, Consumer<byte[]> sendReply) {
     pendingRequestCount++;
+    pendingRequestBytes += request.length;
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(bytes -> dispatchRequest(decodeRequest(bytes)))
@@ -117,6 +125,7 @@ public final class Coordinator {
             .thenAccept(
                 reply -> {
                   pendingRequestCount--;
+                  pendingRequestBytes -= request.length;
                   sendReply.accept(reply);
                 });
   }
@@ -126,6 +135,13 @@ public final class Coordinator {
       throw new GenlockException(
           ErrorCode.OVERLOADED,
           "the registry has " + MAX_PENDING_REQUEST_COUNT + " administrative requests pending");
+    }
+    AdminCodec.checkRequestLength(bytes);
+    if (bytes.length > MAX_UNCOUNTED_REQUEST_BYTES
+        && pendingRequestBytes > AdminCodec.MAX_MESSAGE_BYTES) {
+      throw new GenlockException(
+          ErrorCode.OVERLOADED,
+          "the registry has " + pendingRequestBytes + " bytes of administrative requests pending");
     }
     AdminEnvelope call = AdminCodec.decodeRequest(bytes);
     checkLength("the idempotency key", call.options().idempotencyKey());
@@ -167,7 +183,9 @@ public final class Coordinator {
       case AdminRequest.UpgradeCluster _ ->
           leader.awaitBarrier().thenCompose(_ -> upgradeCluster(call));
       case AdminRequest.ReshardKeyspace reshard ->
-          leader.awaitBarrier().thenCompose(_ -> startReshard(reshard, call.options()));
+          leader
+              .awaitBarrier()
+              .thenCompose(_ -> admitGrowth(reshard, () -> startReshard(reshard, call.options())));
       case AdminRequest.Change _, AdminRequest.DataChangeStep _, AdminRequest.OpenWriter _ ->
           execute(call, leader.createEmptyEvidence());
     };
@@ -218,17 +236,24 @@ public final class Coordinator {
 
   private CompletableFuture<byte[]> applyDefinitions(
       AdminEnvelope call, List<AdminRequest.DefinitionFile> files, boolean checkMemory) {
-    return prepare(editor -> CheckedDefinitions.check(editor, files))
+    record Prepared(CheckedDefinitions definitions, CatalogSize growth) {}
+    quota.checkTextLength(files);
+    return prepare(
+            editor -> {
+              CheckedDefinitions definitions = CheckedDefinitions.check(editor, files);
+              return new Prepared(
+                  definitions, CatalogGrowth.measureApply(editor, definitions, leader.host));
+            })
         .thenCompose(
-            definitions ->
+            prepared ->
                 admission
-                    .measureDefinitions(definitions)
+                    .measureDefinitions(prepared.definitions())
                     .thenCompose(
                         report ->
-                            execute(
+                            executeDefinition(
                                 call,
-                                new Command.Define(definitions, report, checkMemory),
-                                leader.createEmptyEvidence())));
+                                new Command.Define(prepared.definitions(), report, checkMemory),
+                                prepared.growth())));
   }
 
   private CompletableFuture<byte[]> beginDataChange(
@@ -273,10 +298,11 @@ public final class Coordinator {
             })
         .thenCompose(
             prepared ->
-                execute(
+                executeDefinition(
                         call,
                         new Command.RegisterManifest(prepared.manifest()),
-                        leader.createEmptyEvidence())
+                        CatalogGrowth.estimateManifest(
+                            prepared.manifest(), leader.stateMachine.getState()))
                     .thenApply(_ -> prepared.reply()));
   }
 
@@ -314,7 +340,7 @@ public final class Coordinator {
                     .exceptionallyCompose(failure -> recordRefusedEvidence(evidence, failure))
                     .thenApply(reply -> AdminCodec.decodeReply(request, reply))
                     .thenApply(new RouteUsage(evidence)::addProcessCounts))
-        .thenApply(AdminCodec::encodeReply);
+        .thenApply(AdminCodec::encodeChangeReply);
   }
 
   /** A refused command changes nothing, but the lag that it found must outlast later writes. */
@@ -371,9 +397,7 @@ public final class Coordinator {
   }
 
   private CompletableFuture<byte[]> upgradeCluster(AdminEnvelope call) {
-    int version =
-        UpgradePlanner.selectVersion(
-            leader.host.getImage().clusterVersion(), leader.host.listCapabilities());
+    int version = UpgradePlanner.selectVersion(leader.host);
     return execute(call, new Command.RaiseClusterVersion(version), leader.createEmptyEvidence());
   }
 
@@ -401,7 +425,7 @@ public final class Coordinator {
               return execute(call, evidence.withRoutes(List.of()))
                   .thenApply(reply -> reporter.addSizes(AdminCodec.decodeReply(request, reply)));
             })
-        .thenApply(AdminCodec::encodeReply);
+        .thenApply(AdminCodec::encodeChangeReply);
   }
 
   private CompletableFuture<byte[]> reportStatus(AdminRequest.GetStatus request) {
@@ -446,7 +470,24 @@ public final class Coordinator {
   }
 
   private CompletableFuture<byte[]> execute(AdminEnvelope call, Evidence evidence) {
-    return execute(call, new Command.Execute(call.request()), evidence);
+    return admitGrowth(
+        call.request(), () -> execute(call, new Command.Execute(call.request()), evidence));
+  }
+
+  private CompletableFuture<byte[]> executeDefinition(
+      AdminEnvelope call, Command.Operation operation, CatalogSize growth) {
+    return quota.admitGrowth(
+        growth,
+        CatalogQuota.Share.DEFINITIONS,
+        () -> execute(call, operation, leader.createEmptyEvidence()));
+  }
+
+  private CompletableFuture<byte[]> admitGrowth(
+      AdminRequest<?> request, Supplier<CompletableFuture<byte[]>> command) {
+    CatalogSize growth =
+        CatalogGrowth.estimateGrowth(
+            request, leader.stateMachine.getState(), leader.host.getImage());
+    return quota.admitGrowth(growth, CatalogQuota.Share.OPERATIONS, command);
   }
 
   private CompletableFuture<byte[]> execute(

@@ -62,6 +62,7 @@ final class ShardSurvey {
   private final Set<String> pendingPrimaries = new TreeSet<>();
   private final Set<String> pendingNodes = new TreeSet<>();
   private final Map<String, NodeStatus> replies = new TreeMap<>();
+  private final SurveyTotals totals;
   private final CompletableFuture<Evidence> result = new CompletableFuture<>();
   private boolean optionalRepliesTimedOut;
 
@@ -69,6 +70,7 @@ final class ShardSurvey {
     this.leader = leader;
     this.scope = scope;
     startMicros = leader.host.getClusterTimeMicros();
+    totals = new SurveyTotals(leader.host.getImage().sources());
     sources = select(leader.host.getImage().sources(), scope.sourceIds());
     views = select(leader.host.getImage().views(), scope.viewIds());
     sources.forEach(source -> keyspaceIds.add(source.keyspaceId()));
@@ -109,8 +111,8 @@ final class ShardSurvey {
             scope.viewIds(),
             scope.sampleCoverage(),
             scope.includeRoutes(),
-            scope.lastReadDeployments(),
-            scope.openDeployments(),
+            retainKnownNames(scope.lastReadDeployments(), image),
+            retainKnownNames(scope.openDeployments(), image),
             SuccessorMonitor.listComparisons(leader.createEditor(), sources),
             null);
     for (String nodeId : pendingNodes) {
@@ -123,7 +125,8 @@ final class ShardSurvey {
     pendingNodes.remove(nodeId);
     pendingPrimaries.remove(nodeId);
     if (status != null) {
-      replies.put(nodeId, status);
+      totals.addStatus(status);
+      replies.put(nodeId, status.withLists(status.shards(), List.of(), List.of(), List.of()));
     }
     finishIfComplete();
   }
@@ -139,9 +142,6 @@ final class ShardSurvey {
   private Evidence createEvidence() {
     Map<Integer, List<String>> leadersByShard = new HashMap<>();
     Map<Integer, Long> termsByShard = new HashMap<>();
-    Map<Integer, List<NodeStatus.Source>> sourceParts = new HashMap<>();
-    Map<Integer, List<NodeStatus.View>> viewParts = new HashMap<>();
-    List<NodeStatus.RouteUse> routes = new ArrayList<>();
     replies.forEach(
         (nodeId, status) -> {
           for (NodeStatus.Shard shard : status.shards()) {
@@ -150,13 +150,6 @@ final class ShardSurvey {
               termsByShard.put(shard.shardId(), shard.term());
             }
           }
-          for (NodeStatus.Source part : status.sources()) {
-            sourceParts.computeIfAbsent(part.sourceId(), id -> new ArrayList<>()).add(part);
-          }
-          for (NodeStatus.View part : status.views()) {
-            viewParts.computeIfAbsent(part.viewId(), id -> new ArrayList<>()).add(part);
-          }
-          routes.addAll(status.routes());
         });
     List<Integer> uncoveredShardIds = new ArrayList<>();
     Set<Integer> coveredKeyspaceIds = new HashSet<>(keyspaceIds);
@@ -174,13 +167,13 @@ final class ShardSurvey {
         startMicros,
         sources.stream()
             .filter(source -> coveredKeyspaceIds.contains(source.keyspaceId()))
-            .map(source -> sumSource(source, sourceParts.getOrDefault(source.id(), List.of())))
+            .map(source -> totals.getSource(source.id()))
             .toList(),
         views.stream()
             .filter(view -> coveredKeyspaceIds.contains(view.keyspaceId()))
-            .map(view -> sumView(view, viewParts.getOrDefault(view.id(), List.of())))
+            .map(view -> totals.getView(view.id()))
             .toList(),
-        routes,
+        totals.listRoutes(),
         uncoveredShardIds);
   }
 
@@ -193,25 +186,12 @@ final class ShardSurvey {
         || Objects.requireNonNull(replies.get(roster.primary())).epoch() >= reshard.phaseEpoch();
   }
 
-  private static NodeStatus.Source sumSource(
-      SourceGeneration source, List<NodeStatus.Source> parts) {
-    return parts.stream()
-        .reduce(
-            NodeStatus.Source.createEmpty(source.id()),
-            (sum, part) -> sum.merge(part, source.getMaxLagMicros()));
-  }
-
-  private static NodeStatus.View sumView(ViewGeneration view, List<NodeStatus.View> parts) {
-    long rowCount = 0;
-    long byteCount = 0;
-    long freshRowCount = 0;
-    for (NodeStatus.View part : parts) {
-      rowCount += part.rowCount();
-      byteCount += part.byteCount();
-      freshRowCount =
-          freshRowCount < 0 || part.freshRowCount() < 0 ? -1 : freshRowCount + part.freshRowCount();
-    }
-    return new NodeStatus.View(view.id(), rowCount, byteCount, freshRowCount);
+  /** The names come from a request, which may repeat or invent any number of them. */
+  private static @Nullable List<String> retainKnownNames(
+      @Nullable List<String> names, ClusterImage image) {
+    return names == null
+        ? null
+        : names.stream().filter(image.deployments()::containsKey).distinct().toList();
   }
 
   private static <T> List<T> select(Map<Integer, T> tables, @Nullable List<Integer> ids) {

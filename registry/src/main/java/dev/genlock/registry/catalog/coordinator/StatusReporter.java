@@ -48,6 +48,7 @@ final class StatusReporter {
   private final Evidence evidence;
   private final RouteUsage usage;
   private final Gates gates;
+  private final Map<Integer, String> viewNames = new HashMap<>();
   private final Map<Integer, NodeStatus.Source> sourceReports = new HashMap<>();
   private final Map<Integer, NodeStatus.View> viewReports = new HashMap<>();
 
@@ -102,7 +103,7 @@ final class StatusReporter {
     Collection<Deployment> deployments =
         request.deployments() == null
             ? editor.image.deployments.getAll().values()
-            : request.deployments().stream().map(editor::getDeployment).toList();
+            : request.deployments().stream().distinct().map(editor::getDeployment).toList();
     return new StatusReply(
         editor.getEpoch(),
         Timestamps.toInstant(editor.nowMicros),
@@ -247,7 +248,9 @@ final class StatusReporter {
           new StatusReply.AdmittedManifest(
               route.manifestId(),
               route.manifestId().equals(deployment.activeManifestId()),
-              route.viewIds().stream().map(editor::getViewName).toList(),
+              route.viewIds().stream()
+                  .map(id -> viewNames.computeIfAbsent(id, editor::getViewName))
+                  .toList(),
               usage.getProcessCount(name, route.manifestId()),
               usage.findLastRead(name, route.manifestId())));
     }

@@ -4,7 +4,9 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.host.CatalogHost;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +16,14 @@ final class UpgradePlanner {
   private UpgradePlanner() {}
 
   /**
-   * Returns the highest version that all {@code nodes} support. Refuses if a node's versions are
-   * unknown, or if some nodes keep the others at {@code currentVersion}.
+   * Returns the highest version that all nodes support. Refuses if a node's versions are unknown,
+   * or if some nodes keep the others at the current one.
    */
-  static int selectVersion(int currentVersion, Map<String, @Nullable NodeCapabilities> nodes) {
+  static int selectVersion(CatalogHost host) {
+    int currentVersion = host.getImage().clusterVersion();
+    Map<String, @Nullable NodeCapabilities> nodes =
+        new LinkedHashMap<>(host.listRegistryCapabilities());
+    nodes.putAll(host.listStoreCapabilities());
     List<String> unknownNames = new ArrayList<>();
     List<String> outdatedNames = new ArrayList<>();
     int commonVersion = Integer.MAX_VALUE;

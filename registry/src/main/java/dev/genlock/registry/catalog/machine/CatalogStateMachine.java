@@ -33,6 +33,7 @@ import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.host.CatalogHost;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Owns the catalog's replicated state, and makes every safety decision from that state and the
@@ -76,7 +77,7 @@ public final class CatalogStateMachine {
         new CatalogEditor(state, image, nowMicros, command.rollbackWindowMicros(), false);
     byte[] reply;
     try {
-      reply = AdminCodec.encodeReply(executeCommand(command, editor));
+      reply = AdminCodec.encodeChangeReply(executeCommand(command, editor));
     } catch (GenlockException e) {
       // A delayed attempt of the same call must not succeed after the caller was refused.
       if (key != null && !e.getCode().isRetryable()) {
@@ -112,26 +113,32 @@ public final class CatalogStateMachine {
     return AdminCodec.encodeReply(executeCommand(command, editor));
   }
 
-  public byte[] takeSnapshot() {
-    return MessageCodec.encodeVersioned(
-        CatalogSnapshot.FORMAT_VERSION,
-        CatalogSnapshot.of(
-            state,
-            replies.getEntries(),
-            auditLog.getEntries(),
-            List.copyOf(recentCommands.values())));
+  /** The result encodes the present state, on any thread. */
+  public Supplier<byte[]> captureSnapshot() {
+    CatalogState captured = state;
+    List<ReplyCache.Entry> replyEntries = replies.getEntries();
+    List<HistoryReply.Entry> history = auditLog.getEntries();
+    List<RecentCommand> commands = List.copyOf(recentCommands.values());
+    return () ->
+        MessageCodec.encodeVersioned(
+            CatalogSnapshot.FORMAT_VERSION,
+            CatalogSnapshot.of(captured, replyEntries, history, commands));
   }
 
-  public void restoreSnapshot(byte[] bytes) {
+  /** Decodes on any thread. The result replaces the state. */
+  public Runnable decodeSnapshot(byte[] bytes) {
     CatalogSnapshot snapshot =
         MessageCodec.decodeVersioned(CatalogSnapshot.FORMAT_VERSION, bytes, CatalogSnapshot.class);
-    state = snapshot.toState();
-    replies = new ReplyCache();
-    snapshot.replies().forEach(replies::add);
-    auditLog = new AuditLog();
-    snapshot.history().forEach(auditLog::add);
-    recentCommands.clear();
-    snapshot.recentCommands().forEach(command -> recentCommands.put(command.id(), command));
+    CatalogState decoded = snapshot.toState();
+    return () -> {
+      state = decoded;
+      replies = new ReplyCache();
+      snapshot.replies().forEach(replies::add);
+      auditLog = new AuditLog();
+      snapshot.history().forEach(auditLog::add);
+      recentCommands.clear();
+      snapshot.recentCommands().forEach(command -> recentCommands.put(command.id(), command));
+    };
   }
 
   /**

@@ -1,0 +1,84 @@
+package dev.genlock.core.heap;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds up the objects of a tree of records and collections, as a JVM with 8-byte references lays
+ * them out. An object counts once for each reference to it, as it does after decoding.
+ */
+public final class RetainedSize {
+  private static final int HEADER_BYTES = 16;
+  private static final int REFERENCE_BYTES = 8;
+  private static final int BOXED_BYTES = 24;
+  private static final int STRING_BYTES = 52;
+  private static final int COLLECTION_BYTES = 48;
+  private static final int MAP_ENTRY_BYTES = 56;
+
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          List<Field> fields =
+              Stream.of(type.getDeclaredFields())
+                  .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                  .toList();
+          fields.forEach(field -> field.setAccessible(true));
+          return fields;
+        }
+      };
+
+  private RetainedSize() {}
+
+  public static long measureBytes(@Nullable Object value) {
+    if (value == null || value instanceof Enum<?> || value instanceof Boolean) {
+      return 0;
+    } else if (value instanceof String text) {
+      return STRING_BYTES + (isLatin1(text) ? 1L : 2L) * text.length();
+    } else if (value instanceof byte[] bytes) {
+      return HEADER_BYTES + (long) bytes.length;
+    } else if (value instanceof Collection<?> elements) {
+      return COLLECTION_BYTES + measureElements(elements, REFERENCE_BYTES);
+    } else if (value instanceof Map<?, ?> map) {
+      return COLLECTION_BYTES
+          + measureElements(map.keySet(), MAP_ENTRY_BYTES)
+          + measureElements(map.values(), 0);
+    }
+    return value instanceof Record ? measureRecord(value) : BOXED_BYTES;
+  }
+
+  private static long measureElements(Collection<?> elements, int overheadBytes) {
+    long byteCount = 0;
+    for (Object element : elements) {
+      byteCount += overheadBytes + measureBytes(element);
+    }
+    return byteCount;
+  }
+
+  private static long measureRecord(Object value) {
+    long byteCount = HEADER_BYTES;
+    for (Field field : FIELDS.get(value.getClass())) {
+      try {
+        byteCount +=
+            REFERENCE_BYTES + (field.getType().isPrimitive() ? 0 : measureBytes(field.get(value)));
+      } catch (IllegalAccessException e) {
+        throw new IllegalStateException("cannot read " + field, e);
+      }
+    }
+    return byteCount;
+  }
+
+  private static boolean isLatin1(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) > 0xFF) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import static dev.genlock.core.heap.RetainedSize.measureBytes;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.generation.CheckedDefinitions;
+import dev.genlock.registry.catalog.generation.DefinitionManager;
+import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.placement.ShardAllocator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates what a request adds to the catalog. Zero exempts it from the limit: so it is for
+ * rollbacks, removals, and the checkpoints of known partitions.
+ */
+final class CatalogGrowth {
+  private static final int WRITER_BYTES = 1024;
+  private static final int PARTITION_BYTES = 256;
+
+  private CatalogGrowth() {}
+
+  static CatalogSize estimateGrowth(
+      AdminRequest<?> request, CatalogState state, ClusterImage image) {
+    return switch (request) {
+      case AdminRequest.Admit admit -> estimateRoutes(admit.deployments(), state, image);
+      case AdminRequest.PromoteDeployments promote ->
+          estimateRoutes(promote.deployments(), state, image);
+      case AdminRequest.PromoteView _ -> CatalogSize.estimateRoute(1);
+      case AdminRequest.OpenWriter open ->
+          CatalogSize.ofSharedBytes(
+              findWriter(open, open.writer(), state) == null ? WRITER_BYTES : 0);
+      case AdminRequest.CheckpointWriter checkpoint -> estimatePartitions(checkpoint, state);
+      case AdminRequest.ReshardKeyspace reshard -> estimateReshard(reshard, image);
+      default -> CatalogSize.ZERO;
+    };
+  }
+
+  /**
+   * Applies {@code definitions} to {@code editor}, a private copy, and measures the difference. It
+   * also refuses an apply whose reply would be too large. Must not run on the event loop.
+   */
+  static CatalogSize measureApply(
+      CatalogEditor editor, CheckedDefinitions definitions, CatalogHost host) {
+    MemoryReport memory = new MemoryReport(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    CatalogSize before = CatalogSize.measure(editor.toState(), editor.image.toImage());
+    AdminCodec.encodeReply(
+        new DefinitionManager(editor, memory, id -> host.createShards(editor.image, id))
+            .applyDefinitions(definitions, false));
+    return CatalogSize.measure(editor.toState(), editor.image.toImage()).minus(before);
+  }
+
+  static CatalogSize estimateManifest(StoredManifest manifest, CatalogState state) {
+    return new CatalogSize(
+        0, state.manifests().containsKey(manifest.id()) ? 0 : measureBytes(manifest));
+  }
+
+  /** Promoting a manifest that is admitted already adds only a step of a bounded history. */
+  private static CatalogSize estimateRoutes(
+      Map<String, String> manifestIds, CatalogState state, ClusterImage image) {
+    CatalogSize growth = CatalogSize.ZERO;
+    for (Map.Entry<String, String> entry : manifestIds.entrySet()) {
+      StoredManifest manifest = state.manifests().get(entry.getValue());
+      Deployment deployment = image.deployments().get(entry.getKey());
+      if (manifest != null) {
+        CatalogSize route = CatalogSize.estimateRoute(manifest.views().size());
+        boolean isAdmitted = deployment != null && deployment.findRoute(manifest.id()) != null;
+        growth = growth.plus(isAdmitted ? new CatalogSize(0, route.registryBytes() / 2) : route);
+      }
+    }
+    return growth;
+  }
+
+  private static CatalogSize estimatePartitions(
+      AdminRequest.CheckpointWriter checkpoint, CatalogState state) {
+    WriterState writer = findWriter(checkpoint, checkpoint.writer(), state);
+    Map<String, Long> known = writer == null ? Map.of() : writer.getPositions();
+    return new CatalogSize(
+        0,
+        checkpoint.positions().keySet().stream()
+            .filter(partition -> !known.containsKey(partition))
+            .mapToLong(partition -> PARTITION_BYTES + 2 * measureBytes(partition))
+            .sum());
+  }
+
+  /** A reshard to fewer shards is the remedy for a catalog that is too large. */
+  private static CatalogSize estimateReshard(
+      AdminRequest.ReshardKeyspace reshard, ClusterImage image) {
+    Keyspace keyspace = image.keyspaces().get(reshard.keyspaceId());
+    return keyspace == null
+            || reshard.shardCount() <= keyspace.countTargetShards()
+            || reshard.shardCount() > ShardAllocator.MAX_SHARD_COUNT
+        ? CatalogSize.ZERO
+        : CatalogSize.estimateShards(image, keyspace.id(), reshard.shardCount());
+  }
+
+  private static @Nullable WriterState findWriter(
+      AdminRequest.SourceWrite request, String writerName, CatalogState state) {
+    Integer sourceId =
+        state
+            .sources()
+            .unretiredIds()
+            .get(new GenerationName(request.source(), request.generation()));
+    SourceProgress progress = sourceId == null ? null : state.progress().get(sourceId);
+    return progress == null ? null : progress.writers().get(writerName);
+  }
+}

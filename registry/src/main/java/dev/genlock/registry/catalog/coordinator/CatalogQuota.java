@@ -1,0 +1,163 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeCapabilities;
+import dev.genlock.registry.catalog.state.CatalogState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a command, before it is logged, if it would grow the catalog beyond what the smallest
+ * node's heap allows. Sizes differ between releases, so the state machine must not depend on them.
+ *
+ * <p>The size is measured in the background. Admitted commands add their estimated growth to it,
+ * and it is measured again before any refusal.
+ */
+final class CatalogQuota {
+  /** A store node that is far behind holds two images and one encoded copy. */
+  private static final int STORE_HEAP_DIVISOR = 6;
+
+  /** A registry node also holds the encoded copies of snapshots and image transfers. */
+  private static final int REGISTRY_HEAP_DIVISOR = 8;
+
+  /** Keeps an encoded snapshot or image, each one array, far below 2 GiB. */
+  private static final long MAX_REGISTRY_BYTES = 512L << 20;
+
+  /** Parsing takes up to 32 bytes for each character, and may use half of the heap. */
+  private static final int TEXT_HEAP_DIVISOR = 64;
+
+  /** Replicas and rollbacks change the size without an estimate. */
+  private static final long MAX_MEASUREMENT_AGE_NANOS = 10_000_000_000L;
+
+  /** The part of the limit that a kind of command may fill. */
+  enum Share {
+    /** Leaves room for the rollouts and writers of what is defined already. */
+    DEFINITIONS(75),
+    OPERATIONS(100);
+
+    private final int percent;
+
+    Share(int percent) {
+      this.percent = percent;
+    }
+  }
+
+  private final Leader leader;
+  private @Nullable CatalogSize measured;
+  private @Nullable CompletableFuture<Void> measurement;
+  private long measuredNanos;
+
+  /**
+   * The growth of all commands that were admitted, of those that have ended, and of those measured.
+   */
+  private CatalogSize admittedGrowth = CatalogSize.ZERO;
+
+  private CatalogSize endedGrowth = CatalogSize.ZERO;
+  private CatalogSize measuredGrowth = CatalogSize.ZERO;
+
+  CatalogQuota(Leader leader) {
+    this.leader = leader;
+  }
+
+  /** Runs {@code command} if {@code growth} fits, and else fails with LIMIT_EXCEEDED. */
+  <T> CompletableFuture<T> admitGrowth(
+      CatalogSize growth, Share share, Supplier<CompletableFuture<T>> command) {
+    if (growth.equals(CatalogSize.ZERO)) {
+      return command.get();
+    }
+    if (measured != null && findRefusal(measured, growth, share) == null) {
+      if (leader.host.getLoop().getNanoTime() - measuredNanos > MAX_MEASUREMENT_AGE_NANOS) {
+        var _ = measureCatalog();
+      }
+      return runReserved(growth, command);
+    }
+    return measureCatalog()
+        .thenCompose(
+            _ -> {
+              String refusal = findRefusal(Objects.requireNonNull(measured), growth, share);
+              if (refusal != null) {
+                throw GenlockException.limitExceeded(refusal);
+              }
+              return runReserved(growth, command);
+            });
+  }
+
+  /** Refuses definition files whose parsing could exhaust a registry node's heap. */
+  void checkTextLength(List<AdminRequest.DefinitionFile> files) {
+    long length = files.stream().mapToLong(file -> file.text().length()).sum();
+    Map.Entry<String, Long> smallest = findSmallestHeap(leader.host.listRegistryCapabilities());
+    if (length > smallest.getValue() / TEXT_HEAP_DIVISOR) {
+      throw GenlockException.limitExceeded(
+          "the files have %d characters, but the heap of %s allows %d in one request; apply them in parts"
+              .formatted(length, smallest.getKey(), smallest.getValue() / TEXT_HEAP_DIVISOR));
+    }
+  }
+
+  private <T> CompletableFuture<T> runReserved(
+      CatalogSize growth, Supplier<CompletableFuture<T>> command) {
+    CompletableFuture<T> result = command.get();
+    admittedGrowth = admittedGrowth.plus(growth);
+    return result.whenComplete((_, _) -> endedGrowth = endedGrowth.plus(growth));
+  }
+
+  private CompletableFuture<Void> measureCatalog() {
+    if (measurement == null || measurement.isDone()) {
+      CatalogState state = leader.stateMachine.getState();
+      ClusterImage image = leader.host.getImage();
+      CatalogSize includedGrowth = endedGrowth;
+      measurement =
+          leader
+              .runInBackground(() -> CatalogSize.measure(state, image))
+              .thenAccept(
+                  size -> {
+                    measured = size;
+                    measuredGrowth = includedGrowth;
+                    measuredNanos = leader.host.getLoop().getNanoTime();
+                  });
+    }
+    return measurement;
+  }
+
+  private @Nullable String findRefusal(CatalogSize size, CatalogSize growth, Share share) {
+    CatalogSize total = size.plus(admittedGrowth.minus(measuredGrowth)).plus(growth);
+    Map.Entry<String, Long> store = findSmallestHeap(leader.host.listStoreCapabilities());
+    long storeLimit = store.getValue() / STORE_HEAP_DIVISOR / 100 * share.percent;
+    if (growth.storeBytes() > 0 && total.storeBytes() > storeLimit) {
+      return describeExcess(store.getKey(), total.storeBytes(), growth.storeBytes(), storeLimit);
+    }
+    Map.Entry<String, Long> registry = findSmallestHeap(leader.host.listRegistryCapabilities());
+    long registryLimit =
+        Math.min(MAX_REGISTRY_BYTES, registry.getValue() / REGISTRY_HEAP_DIVISOR)
+            / 100
+            * share.percent;
+    return growth.registryBytes() > 0 && total.registryBytes() > registryLimit
+        ? describeExcess(
+            registry.getKey(), total.registryBytes(), growth.registryBytes(), registryLimit)
+        : null;
+  }
+
+  private static String describeExcess(String node, long totalBytes, long addedBytes, long limit) {
+    return ("the change adds %d bytes to the catalog, which would then take %d bytes of the heap of"
+            + " %s; the limit is %d. Retire unused generations and deployments, run 'genlock gc',"
+            + " or raise that node's --memory")
+        .formatted(addedBytes, totalBytes, node, limit);
+  }
+
+  private static Map.Entry<String, Long> findSmallestHeap(
+      Map<String, @Nullable NodeCapabilities> nodes) {
+    Map.Entry<String, Long> smallest = Map.entry("any node", Long.MAX_VALUE);
+    for (Map.Entry<String, @Nullable NodeCapabilities> node : nodes.entrySet()) {
+      NodeCapabilities capabilities = node.getValue();
+      if (capabilities != null && capabilities.heapBytes() < smallest.getValue()) {
+        smallest = Map.entry(node.getKey(), capabilities.heapBytes());
+      }
+    }
+    return smallest;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.genlock.registry.node;
+
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.protocol.control.ImageTransfer;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.MessageCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The encoded {@link ImageTransfer}s that store nodes are fetching. All nodes at one epoch share a
+ * transfer, and nodes that find no free slot wait for one. Encoding runs off the loop.
+ */
+final class ImageTransfers {
+  private static final Logger LOG = LoggerFactory.getLogger(ImageTransfers.class);
+  private static final int MAX_TRANSFER_COUNT = 3;
+
+  /** A node that fetches a transfer also asks for a lease four times a second. */
+  private static final long IDLE_TIMEOUT_NANOS = 1_000_000_000L;
+
+  private static final RegistryMessage.ImageOffer PENDING =
+      new RegistryMessage.ImageOffer(0, 0, 0, 0);
+
+  private final EventLoop loop;
+  private final Executor encoder;
+  private final Runnable onEncoded;
+  private final List<Transfer> transfers = new ArrayList<>();
+
+  private static final class Transfer {
+    final long id;
+    final long fromEpoch;
+    final long epoch;
+    byte @Nullable [] bytes;
+    long usedNanos;
+
+    Transfer(long id, long fromEpoch, long epoch) {
+      this.id = id;
+      this.fromEpoch = fromEpoch;
+      this.epoch = epoch;
+    }
+  }
+
+  ImageTransfers(EventLoop loop, Executor encoder, Runnable onEncoded) {
+    this.loop = loop;
+    this.encoder = encoder;
+    this.onEncoded = onEncoded;
+  }
+
+  /** Returns a transfer from {@code fromEpoch} that leads beyond {@code knownEpoch}, if any. */
+  RegistryMessage.@Nullable ImageOffer findOffer(long fromEpoch, long knownEpoch) {
+    for (Transfer transfer : transfers) {
+      if (transfer.fromEpoch == fromEpoch && transfer.epoch > knownEpoch) {
+        transfer.usedNanos = loop.getNanoTime();
+        return transfer.bytes == null
+            ? PENDING
+            : new RegistryMessage.ImageOffer(
+                transfer.id, fromEpoch, transfer.epoch, transfer.bytes.length);
+      }
+    }
+    return null;
+  }
+
+  /** Starts to encode {@code deltas} if a slot is free, and returns the offer for the meantime. */
+  RegistryMessage.ImageOffer startTransfer(List<ImageDelta> deltas) {
+    if (transfers.size() >= MAX_TRANSFER_COUNT) {
+      return PENDING;
+    }
+    Transfer transfer =
+        new Transfer(
+            loop.getRandom().nextLong(), deltas.getFirst().fromEpoch(), deltas.getLast().epoch());
+    transfers.add(transfer);
+    encoder.execute(() -> encodeTransfer(transfer, deltas));
+    return PENDING;
+  }
+
+  void sendPart(NodeConnection connection, NodeMessage.ImagePartRequest request) {
+    for (Transfer transfer : transfers) {
+      byte[] bytes = transfer.bytes;
+      if (transfer.id == request.transferId() && bytes != null) {
+        transfer.usedNanos = loop.getNanoTime();
+        int end = Math.min(bytes.length, request.offset() + ImageTransfer.PART_BYTES);
+        connection.send(
+            new RegistryMessage.ImagePart(
+                transfer.id, request.offset(), Arrays.copyOfRange(bytes, request.offset(), end)));
+      }
+    }
+  }
+
+  /** Returns the epoch after which the fetching nodes will need deltas. */
+  long getOldestEpoch() {
+    return transfers.stream().mapToLong(transfer -> transfer.epoch).min().orElse(Long.MAX_VALUE);
+  }
+
+  void removeIdleTransfers() {
+    long nowNanos = loop.getNanoTime();
+    transfers.removeIf(
+        transfer -> transfer.bytes != null && nowNanos - transfer.usedNanos > IDLE_TIMEOUT_NANOS);
+  }
+
+  private void encodeTransfer(Transfer transfer, List<ImageDelta> deltas) {
+    try {
+      byte[] bytes = MessageCodec.encode(new ImageTransfer(deltas));
+      loop.execute(
+          () -> {
+            transfer.bytes = bytes;
+            transfer.usedNanos = loop.getNanoTime();
+            onEncoded.run();
+          });
+    } catch (RuntimeException e) {
+      LOG.error("Cannot encode the image of epoch {}", transfer.epoch, e);
+      loop.execute(() -> transfers.remove(transfer));
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.genlock.registry.catalog;
+
+import static dev.genlock.core.error.ErrorCode.LIMIT_EXCEEDED;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.transport.MessageCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogLimitTest extends CatalogFixture {
+  private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
+
+  @BeforeEach
+  void applySource() {
+    host.checkReplica = false;
+    applyAndBackfill(SOURCE + formatView("prep", 60, "never"));
+  }
+
+  @Test
+  void applyBeyondTheSmallestHeapIsRefusedBeforeItIsLogged() {
+    host.storeHeapBytes = 8 << 20;
+    apply(formatViews("a", 100, "seconds * 2.0"));
+    int entryCount = host.log.size();
+
+    assertRefused(LIMIT_EXCEEDED, createApply(formatViews("b", 100, "seconds * 2.0")))
+        .contains("heap of store node store-0", "the limit is 1048575");
+    host.storeHeapBytes = 1 << 30;
+    host.registryHeapBytes = 2 << 20;
+    assertRefused(LIMIT_EXCEEDED, createApply(formatViews("b", 100, "seconds * 2.0")))
+        .contains("heap of registry node r;");
+    assertThat(host.log).hasSize(entryCount);
+  }
+
+  @Test
+  void compiledExpressionsCount() {
+    host.storeHeapBytes = 8 << 20;
+    apply(formatViews("short", 20, "seconds"));
+
+    assertRefused(
+        LIMIT_EXCEEDED, createApply(formatViews("long", 20, "seconds + ".repeat(60) + "1.0")));
+  }
+
+  @Test
+  void concurrentAppliesShareTheLimit() {
+    host.storeHeapBytes = 8 << 20;
+    host.holdCommits = true;
+    List<PendingReply<DefinitionsReply>> replies =
+        List.of("a", "b").stream()
+            .map(
+                name ->
+                    send(
+                        createApply(formatViews(name, 100, "seconds * 2.0")), AdminOptions.DEFAULT))
+            .toList();
+    host.heldCommits.forEach(Runnable::run);
+
+    assertThat(replies.getFirst().await().views()).hasSize(100);
+    assertThat(catchThrowable(replies.getLast()::await)).hasMessageContaining("the limit is");
+  }
+
+  @Test
+  void fullCatalogStillAllowsRollbacksCheckpointsAndRemovals() {
+    applyAndBackfill(formatView("prep", 61, "never"));
+    String first = createManifest("prep@1:time");
+    promote("eta", first);
+    promote("eta", createManifest("prep@2:time"));
+    long token = call(new AdminRequest.OpenWriter("stats", 1, "job")).token();
+    call(createCheckpoint(token, "known"));
+    host.storeHeapBytes = 1 << 10;
+    host.registryHeapBytes = 32 << 10;
+
+    assertRefused(LIMIT_EXCEEDED, createPromotion("other", first));
+    assertRefused(LIMIT_EXCEEDED, createCheckpoint(token, "new"));
+    assertRefused(LIMIT_EXCEEDED, new AdminRequest.OpenWriter("stats", 1, "other"));
+    assertRefused(LIMIT_EXCEEDED, new AdminRequest.ReshardKeyspace(1, 2048));
+    assertRefused(LIMIT_EXCEEDED, new AdminRequest.CreateManifest(List.of("prep@1,2:time"), true));
+
+    assertThat(apply(formatView("prep", 61, "never")).views().getFirst().created()).isFalse();
+    assertThat(rollBack("eta")).isEqualTo(first);
+    call(createCheckpoint(token, "known"));
+    call(new AdminRequest.OpenWriter("stats", 1, "job"));
+    call(new AdminRequest.DeleteDeployment("eta", true));
+    assertThat(host.getImage().deployments()).isEmpty();
+  }
+
+  @Test
+  void routesMayUseTheRoomThatDefinitionsLeave() {
+    host.storeHeapBytes = 1 << 20;
+    int viewCount = 0;
+    while (catchThrowable(applyView(viewCount)) == null) {
+      viewCount++;
+    }
+    String manifestId = createManifest("prep@1:time");
+
+    promote("eta", manifestId);
+    Map<String, String> deployments =
+        IntStream.range(0, 100).boxed().collect(toMap(index -> "d" + index, _ -> manifestId));
+    assertRefused(LIMIT_EXCEEDED, new AdminRequest.PromoteDeployments(deployments, null));
+  }
+
+  @Test
+  void textThatTheRegistryCannotParseInItsHeapIsRefused() {
+    host.registryHeapBytes = 64 << 10;
+
+    assertRefused(LIMIT_EXCEEDED, createApply(" ".repeat(1025))).contains("apply them in parts");
+  }
+
+  @Test
+  void encodedImageHoldsEachSourceOnce() {
+    apply(formatWideSource(500));
+    int sourceBytes = encodeImage().length;
+    apply(formatViews("v", 200, "seconds"));
+
+    assertThat(encodeImage().length).isBetween(sourceBytes, sourceBytes + 200 * 512);
+  }
+
+  @Test
+  void oversizedRequestOrReplyFailsOnlyThatCall() {
+    apply(formatWideSource(20));
+    applyAndBackfill(formatViews("v", 256, "seconds"));
+    List<String> features = IntStream.range(0, 256).mapToObj("v%d@1:time"::formatted).toList();
+
+    assertRefused(LIMIT_EXCEEDED, new AdminRequest.CreateManifest(features, false))
+        .contains("the reply would exceed");
+    assertRefused(LIMIT_EXCEEDED, createApply(" ".repeat(18 << 20))).contains("the request has");
+    assertThat(createManifest("v0@1:time")).isNotEmpty();
+  }
+
+  private ThrowingCallable applyView(int index) {
+    return () -> apply(formatView("view" + index, 1, "never"));
+  }
+
+  private byte[] encodeImage() {
+    return MessageCodec.encode(host.getImage().computeDeltaFrom(ClusterImage.EMPTY));
+  }
+
+  private static AdminRequest.CheckpointWriter createCheckpoint(long token, String partition) {
+    return new AdminRequest.CheckpointWriter(
+        "stats", 1, "job", token, Map.of(partition, 1L), null, List.of(), 0, null);
+  }
+
+  private static String formatWideSource(int columnCount) {
+    return formatSource(
+        "initial_load: none, max_lag: never",
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> "c" + index + ", description: " + "x".repeat(4000))
+            .toArray(String[]::new));
+  }
+
+  private static String formatViews(String prefix, int count, String expression) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                """
+                  - {name: %s%d, source: stats, max_staleness: never,
+                     features: [{name: time, type: float64, expression: "%s"}]}
+                """
+                    .formatted(prefix, index, expression))
+        .collect(joining("", "views:\n", ""));
+  }
+}

@@ -1,0 +1,22 @@
+package dev.genlock.store.lease;
+
+import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
+import dev.genlock.protocol.transport.Batches;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Spreads the reports of completed backfills over as many lease requests as they need. */
+public final class BackfillReportQueue {
+  private static final int MAX_WEIGHT_PER_REQUEST = 1 << 15;
+
+  private final ArrayDeque<CompletedBackfill> reports = new ArrayDeque<>();
+
+  /** Returns the reports of one request. {@code collectReports} is called once all were sent. */
+  public List<CompletedBackfill> takeBatch(Supplier<List<CompletedBackfill>> collectReports) {
+    if (reports.isEmpty()) {
+      reports.addAll(collectReports.get());
+    }
+    return Batches.takeBatch(reports, CompletedBackfill::getWeight, MAX_WEIGHT_PER_REQUEST);
+  }
+}
