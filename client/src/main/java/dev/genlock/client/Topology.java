@@ -51,6 +51,7 @@ final class Topology {
     private Shard[] slots;
 
     private int version;
+    private boolean removed;
 
     private ShardMap(int keyspaceId) {
       // Until the keyspace is known, its keys map to a placeholder with an id that no shard has.
@@ -61,12 +62,18 @@ final class Topology {
       return version > 0;
     }
 
+    /** Returns whether the keyspace was removed, which happens after its last source is retired. */
+    boolean isRemoved() {
+      return removed;
+    }
+
     /** Returns a number that grows whenever keys move between shards. */
     int getVersion() {
       return version;
     }
 
     private void replaceSlots(Shard[] newSlots) {
+      removed = false;
       if (!Arrays.equals(slots, newSlots)) {
         slots = newSlots;
         version++;
@@ -133,6 +140,10 @@ final class Topology {
     }
     update.shards().removed().forEach(locations::remove);
     update.shards().updated().forEach(location -> locations.put(location.shardId(), location));
+    if (whole) {
+      shardMaps.values().forEach(shardMap -> shardMap.removed = shardMap.isKnown());
+    }
+    update.keyspaces().removed().forEach(keyspaceId -> getShardMap(keyspaceId).removed = true);
     for (Keyspace keyspace : update.keyspaces().updated()) {
       getShardMap(keyspace.id())
           .replaceSlots(keyspace.shardIds().stream().map(this::getShard).toArray(Shard[]::new));

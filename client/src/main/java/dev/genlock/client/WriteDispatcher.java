@@ -133,6 +133,13 @@ final class WriteDispatcher {
         context.submit(
             ErrorCode.OUTCOME_UNKNOWN,
             future -> {
+              if (topology.getShardMap(keyspaceId).isRemoved()) {
+                throw new GenlockException(
+                    ErrorCode.NOT_FOUND,
+                    "the source generation is retired, and its keyspace "
+                        + keyspaceId
+                        + " was removed");
+              }
               if (mode.kind() == ClientRequest.WriteKind.PUSH && !waitForSpace) {
                 checkBacklogs(keyspaceId, block, mode);
               }

@@ -5,11 +5,14 @@ import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.RowProgressBar;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.StatusReply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -24,6 +27,8 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = "Save the catalog and all source rows of a serving cluster in a directory.")
 public final class BackupCommand implements Callable<Integer> {
+  private static final int MAX_EXPORT_ATTEMPT_COUNT = 3;
+
   @Mixin private GatewayOptions gatewayOptions;
   @Mixin private Output output;
 
@@ -51,7 +56,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private BackupIndex writeBackup(GenlockClient client, RowProgressBar bar)
       throws IOException, InterruptedException {
-    CatalogReply catalog = client.callAdmin(new AdminRequest.ExportCatalog());
+    CatalogReply catalog = fetchCatalog(client);
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     StatusReply status = client.callAdmin(new AdminRequest.GetStatus(null, List.of(), List.of()));
     bar.startPhase(
@@ -59,5 +64,31 @@ public final class BackupCommand implements Callable<Integer> {
     List<BackupIndex.Source> sources =
         new RowCopier(client, directory, bar).copySources(catalog.sources());
     return directory.writeCatalog(catalog, sources);
+  }
+
+  /** Returns the whole catalog. A new leader has no export of the old one, so that starts again. */
+  private static CatalogReply fetchCatalog(GenlockClient client) {
+    for (int attempt = 1; ; attempt++) {
+      CatalogReply first = client.callAdmin(new AdminRequest.ExportCatalog());
+      List<byte[]> parts = new ArrayList<>(List.of(first.catalog()));
+      try {
+        while (parts.size() < first.partCount()) {
+          parts.add(
+              client
+                  .callAdmin(new AdminRequest.GetCatalogPart(first.exportId(), parts.size()))
+                  .bytes());
+        }
+        return new CatalogReply(
+            first.clusterId(),
+            first.epoch(),
+            first.time(),
+            first.sources(),
+            CatalogReply.joinParts(parts));
+      } catch (GenlockException e) {
+        if (e.getCode() != ErrorCode.CONFLICT || attempt == MAX_EXPORT_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 }

@@ -8,11 +8,13 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -61,7 +63,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     BackupDirectory directory = BackupDirectory.open(backupDirectory);
     BackupIndex index = directory.readIndex();
-    byte[] catalog = directory.readCatalog();
+    List<byte[]> catalogParts = CatalogReply.splitCatalog(directory.readCatalog());
     try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       bar.startPhase("Verifying", index.countRows());
       for (BackupIndex.Source source : index.sources()) {
@@ -69,9 +71,19 @@ public final class RestoreCommand implements Callable<Integer> {
         bar.addRows(source.rowCount());
       }
       try (GenlockClient client = gatewayOptions.connectToStores()) {
+        int uploadedCount = catalogParts.size() - 1;
+        for (int partIndex = 0; partIndex < uploadedCount; partIndex++) {
+          client.callAdmin(
+              new AdminRequest.UploadCatalogPart(
+                  index.id(), partIndex, catalogParts.get(partIndex)));
+        }
         client.callAdmin(
             new AdminRequest.BeginRestore(
-                index.id(), catalog, skippedGenerationCount, index.getCopiedVersions()));
+                index.id(),
+                catalogParts.getLast(),
+                uploadedCount,
+                skippedGenerationCount,
+                index.getCopiedVersions()));
         bar.startPhase("Writing", index.countRows());
         for (BackupIndex.Source source : index.sources()) {
           directory.readRows(

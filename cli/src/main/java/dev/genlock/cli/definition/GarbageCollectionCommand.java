@@ -8,7 +8,10 @@ import java.util.Map;
 import picocli.CommandLine.Command;
 
 /** Retires the generations that nothing needs. */
-@Command(name = "gc", description = "Retire superseded generations, and show what pins the others.")
+@Command(
+    name = "gc",
+    description =
+        "Retire superseded generations, remove unused manifests and keyspaces, and show what pins the rest.")
 public final class GarbageCollectionCommand extends ChangeCommand {
   @Override
   protected void execute() {
@@ -26,6 +29,11 @@ public final class GarbageCollectionCommand extends ChangeCommand {
           generation.lastRead(),
           generation.retired() ? retired : "kept: " + String.join("; ", generation.pinnedBy()));
     }
-    return table + (dryRun ? "Would free " : "Freed ") + ByteSizes.format(reply.freedBytes()) + ".";
+    return table
+        + (dryRun ? "Would free " : "Freed ")
+        + ByteSizes.format(reply.freedBytes())
+        + ", %d unused manifests and %d keyspaces without a source"
+            .formatted(reply.removedManifestCount(), reply.removedKeyspaceIds().size())
+        + ".";
   }
 }

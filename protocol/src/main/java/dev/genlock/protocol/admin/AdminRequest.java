@@ -553,10 +553,23 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /** Returns a later part of an export. CONFLICT means that the export must start again. */
+  record GetCatalogPart(long exportId, int partIndex) implements Query<CatalogReply.Part> {
+    @Override
+    public Class<CatalogReply.Part> getReplyType() {
+      return CatalogReply.Part.class;
+    }
+  }
+
+  /** Saves one of the parts of a catalog that precede the last, for {@link BeginRestore}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record UploadCatalogPart(String backupId, int partIndex, byte[] bytes) implements Change {}
+
   /**
    * Installs an exported catalog in an empty cluster, with no view readable. It changes nothing if
    * the restore of {@code backupId} has begun and not finished.
    *
+   * @param catalog its last part, which follows {@code uploadedPartCount} others
    * @param skippedGenerationCount how many source generation numbers to leave unused
    * @param copiedVersions by the id of a source generation; an absent one has the catalog's version
    */
@@ -564,6 +577,7 @@ public sealed interface AdminRequest<R> {
   record BeginRestore(
       String backupId,
       byte[] catalog,
+      int uploadedPartCount,
       int skippedGenerationCount,
       Map<Integer, CopiedVersion> copiedVersions)
       implements Change {
@@ -573,7 +587,7 @@ public sealed interface AdminRequest<R> {
     }
 
     public BeginRestore(String backupId, byte[] catalog, int skippedGenerationCount) {
-      this(backupId, catalog, skippedGenerationCount, Map.of());
+      this(backupId, catalog, 0, skippedGenerationCount, Map.of());
     }
   }
 

@@ -2,10 +2,20 @@ package dev.genlock.protocol.admin;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Every unretired generation, and whether the collection retires it. */
-public record GarbageReply(long epoch, long freedBytes, List<Generation> generations) {
+/** Every unretired generation and whether the collection retires it, and what else it removes. */
+public record GarbageReply(
+    long epoch,
+    long freedBytes,
+    List<Generation> generations,
+    int removedManifestCount,
+    List<Integer> removedKeyspaceIds) {
+  /** A reply that release 0.1.0 saved under an idempotency key has no keyspaces. */
+  public GarbageReply {
+    removedKeyspaceIds = Objects.requireNonNullElse(removedKeyspaceIds, List.of());
+  }
 
   /**
    * A source or view generation.

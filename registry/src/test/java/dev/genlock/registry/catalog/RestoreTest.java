@@ -7,14 +7,23 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.admin.WriterReply;
+import dev.genlock.registry.catalog.machine.Command;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.PackedValue;
+import dev.genlock.registry.catalog.state.StoredManifest;
+import dev.genlock.registry.consensus.ConsensusLog;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +88,49 @@ class RestoreTest extends CatalogFixture {
     target.call(new AdminRequest.Rollback(null, promotionEpoch, null, false));
     assertThat(target.getActiveManifest("eta")).isEqualTo(oldManifest);
     target.assertRefused(ErrorCode.CONFLICT, begin).contains("already restored");
+  }
+
+  @Test
+  void catalogLargerThanALogEntryIsExportedAndRestoredInParts() {
+    host.checkReplica = false;
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < 6; index++) {
+      byte[] features = new byte[3 << 20];
+      random.nextBytes(features);
+      StoredManifest manifest =
+          new StoredManifest("large" + index, new PackedValue(features), List.of(), 0, false);
+      host.commit(
+          new Command(
+                  index,
+                  AdminOptions.DEFAULT,
+                  "",
+                  0,
+                  Evidence.createEmpty(host.getClusterTimeMicros()),
+                  new Command.RegisterManifest(manifest),
+                  CatalogEditor.RULES_VERSION)
+              .encode());
+    }
+
+    CatalogReply export = call(new AdminRequest.ExportCatalog());
+    byte[] part = export.catalog();
+    int lastIndex = export.partCount() - 1;
+    for (int index = 0; index < lastIndex; index++) {
+      target
+          .assertRefused(
+              ErrorCode.CONFLICT,
+              new AdminRequest.BeginRestore("backup", part, lastIndex, 0, Map.of()))
+          .contains("part " + index);
+      target.call(new AdminRequest.UploadCatalogPart("backup", index, part));
+      part = call(new AdminRequest.GetCatalogPart(export.exportId(), index + 1)).bytes();
+    }
+    restore(new AdminRequest.BeginRestore("backup", part, lastIndex, 0, Map.of()));
+
+    assertThat(lastIndex * CatalogReply.PART_BYTES)
+        .isGreaterThanOrEqualTo(ConsensusLog.MAX_ENTRY_BYTES);
+    assertThat(target.getActiveManifest("eta")).isEqualTo(newManifest);
+    assertThat(target.call(new AdminRequest.CollectGarbage()).removedManifestCount()).isEqualTo(6);
+    host.catalog.onLeadershipChanged(true);
+    assertRefused(ErrorCode.CONFLICT, new AdminRequest.GetCatalogPart(export.exportId(), 1));
   }
 
   @Test
@@ -148,7 +200,7 @@ class RestoreTest extends CatalogFixture {
 
     target.call(
         new AdminRequest.BeginRestore(
-            "backup", catalog, 0, Map.of(sourceId, new AdminRequest.CopiedVersion(2, asOf))));
+            "backup", catalog, 0, 0, Map.of(sourceId, new AdminRequest.CopiedVersion(2, asOf))));
     target.completeBackfills();
     target.call(new AdminRequest.FinishRestore("backup", false));
 
@@ -170,6 +222,7 @@ class RestoreTest extends CatalogFixture {
         new AdminRequest.BeginRestore(
             "second",
             target.call(new AdminRequest.ExportCatalog()).catalog(),
+            0,
             0,
             Map.of(sourceId, new AdminRequest.CopiedVersion(0, null))));
     assertThat(rolledBack.getStatus().sources().getFirst().gaps())

@@ -10,7 +10,6 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.ErasureRecords;
-import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.KeyspacesReply;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeMessage;
@@ -21,7 +20,6 @@ import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.ErasedKeys;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
-import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
@@ -66,6 +64,7 @@ public final class Coordinator {
   private final MemoryAdmission admission;
   private final ShardMonitor monitor;
   private final BackfillTracker backfills;
+  private final CatalogExporter exporter;
   private final DataChangeTracker dataChanges;
   private final ErasureTracker erasures;
   private final Set<List<?>> endingWork = new HashSet<>();
@@ -81,6 +80,7 @@ public final class Coordinator {
     admission = new MemoryAdmission(leader, ledger);
     monitor = new ShardMonitor(leader, ledger);
     backfills = new BackfillTracker(leader);
+    exporter = new CatalogExporter(leader);
     dataChanges = new DataChangeTracker(leader, monitor);
   }
 
@@ -217,12 +217,9 @@ public final class Coordinator {
       case AdminRequest.GetNodes _ -> encodeReply(leader.host.describeNodes());
       case AdminRequest.GetKeyspaces _ ->
           encodeReply(KeyspacesReply.fromImage(leader.host.getImage()));
-      case AdminRequest.ExportCatalog _ -> {
-        String clusterId = leader.host.describeNodes().clusterId();
-        List<HistoryReply.Entry> history = leader.stateMachine.getAllHistory();
-        yield leader.runInBackground(
-            () -> AdminCodec.encodeReply(CatalogExport.exportCatalog(editor, clusterId, history)));
-      }
+      case AdminRequest.ExportCatalog _ ->
+          exporter.exportCatalog().thenApply(AdminCodec::encodeReply);
+      case AdminRequest.GetCatalogPart get -> encodeReply(exporter.getPart(get));
       case AdminRequest.GetStatus get -> reportStatus(get);
       case AdminRequest.BeginLoad begin -> beginLoad(begin);
       case AdminRequest.Plan plan -> {

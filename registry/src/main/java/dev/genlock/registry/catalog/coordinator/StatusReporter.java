@@ -165,7 +165,12 @@ final class StatusReporter {
               generation.retired(),
               generation.pinnedBy()));
     }
-    return new GarbageReply(reply.epoch(), freedBytes, generations);
+    return new GarbageReply(
+        reply.epoch(),
+        freedBytes,
+        generations,
+        reply.removedManifestCount(),
+        reply.removedKeyspaceIds());
   }
 
   private StatusReply.Source describeSource(int sourceId) {

@@ -1,6 +1,8 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
@@ -9,6 +11,7 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.Messages;
+import dev.genlock.registry.catalog.state.RouteHistory;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,8 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 
-/** Retires the generations that a later apply superseded and that nothing pins. */
+/**
+ * Retires the superseded generations that nothing pins, and removes unused manifests and keyspaces.
+ */
 public final class GarbageCollector {
   private static final String CURRENT = "it is the last applied definition";
   private static final int MAX_REPORTED_PIN_COUNT = 5;
@@ -70,7 +76,57 @@ public final class GarbageCollector {
     if (!retiredNames.isEmpty()) {
       editor.recordChange("gc", Messages.formatList(retiredNames), retiredNames);
     }
-    return new GarbageReply(editor.getEpoch(), 0, generations);
+    if (editor.rulesVersion == 0) {
+      return new GarbageReply(editor.getEpoch(), 0, generations, 0, List.of());
+    }
+    int manifestCount = removeUnusedManifests(editor);
+    List<Integer> keyspaceIds = removeUnusedKeyspaces(editor);
+    editor.catalogUpload = null;
+    return new GarbageReply(editor.getEpoch(), 0, generations, manifestCount, keyspaceIds);
+  }
+
+  /** Keeps the manifests that are new, admitted, or in a promotion that a rollback can undo. */
+  private static int removeUnusedManifests(CatalogEditor editor) {
+    Set<String> usedIds = new HashSet<>();
+    for (Deployment deployment : editor.image.deployments.getAll().values()) {
+      deployment.routes().forEach(route -> usedIds.add(route.manifestId()));
+      for (RouteHistory.Step step : editor.getRouteHistory(deployment.name()).steps()) {
+        step.otherRoutes().forEach(route -> usedIds.add(route.manifestId()));
+        if (step.activeRoute() != null) {
+          usedIds.add(step.activeRoute().manifestId());
+        }
+      }
+    }
+    List<String> unusedIds =
+        editor.manifests.values().stream()
+            .filter(manifest -> !isWithinWindow(editor, manifest.createdMicros()))
+            .map(StoredManifest::id)
+            .filter(id -> !usedIds.contains(id))
+            .toList();
+    if (!unusedIds.isEmpty()) {
+      editor.manifests = editor.manifests.minusAll(unusedIds);
+      editor.recordChange("gc", "manifests " + Messages.formatList(unusedIds), List.of());
+    }
+    return unusedIds.size();
+  }
+
+  /** Removes the keyspaces without a source. The store nodes then delete their shards' files. */
+  private static List<Integer> removeUnusedKeyspaces(CatalogEditor editor) {
+    Set<Integer> unusedIds = new TreeSet<>(editor.image.keyspaces.getAll().keySet());
+    editor.image.sources.getAll().values().forEach(source -> unusedIds.remove(source.keyspaceId()));
+    for (Roster roster : editor.image.rosters.getAll().values()) {
+      if (unusedIds.contains(roster.keyspaceId())) {
+        editor.image.rosters.remove(roster.shardId());
+      }
+    }
+    for (int keyspaceId : unusedIds) {
+      editor.image.keyspaces.remove(keyspaceId);
+      editor.lastKeyspaceId = Math.max(editor.lastKeyspaceId, keyspaceId);
+    }
+    if (!unusedIds.isEmpty()) {
+      editor.recordChange("gc", "keyspaces " + Messages.formatList(unusedIds), List.of());
+    }
+    return List.copyOf(unusedIds);
   }
 
   /** Shortens a long list of pins for a reply. */

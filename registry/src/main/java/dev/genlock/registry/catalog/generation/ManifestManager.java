@@ -53,9 +53,12 @@ public final class ManifestManager {
           manifest.id() + " (" + Messages.formatList(generations) + ")",
           List.of(manifest.id()));
     }
-    if (existing == null || !existing.admitted()) {
-      editor.manifests = editor.manifests.plus(manifest.id(), manifest);
-    }
+    // The new time keeps gc from removing it before the admission that usually follows.
+    StoredManifest registered =
+        existing != null && existing.admitted()
+            ? existing.withCreatedMicros(manifest.createdMicros())
+            : manifest;
+    editor.manifests = editor.manifests.plus(manifest.id(), registered);
   }
 
   /** Returns the manifest with its definitions and this cluster's generation numbers. */

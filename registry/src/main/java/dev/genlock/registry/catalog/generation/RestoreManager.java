@@ -9,16 +9,19 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.CatalogUpload;
 import dev.genlock.registry.catalog.state.RestoreState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -32,6 +35,9 @@ public final class RestoreManager {
   private static final long SKIPPED_EPOCH_COUNT = 1_000_000;
 
   private static final int MAX_SKIPPED_GENERATION_COUNT = 10_000;
+
+  /** 1 GiB, which is more than any registry can hold. */
+  private static final int MAX_PART_COUNT = 256;
 
   /** The decoded catalog of a backup that began at {@code timeMicros}. */
   public record BackupCatalog(
@@ -50,6 +56,52 @@ public final class RestoreManager {
         .formatted(Objects.requireNonNull(editor.restore).backupId());
   }
 
+  /**
+   * Saves a part. A repeated one changes nothing, and one of another backup discards the others.
+   */
+  public static void uploadCatalogPart(
+      CatalogEditor editor, AdminRequest.UploadCatalogPart request) {
+    if (isRestoring(editor, request.backupId())) {
+      return;
+    }
+    checkEmpty(editor);
+    if (request.partIndex() < 0
+        || request.partIndex() >= MAX_PART_COUNT
+        || request.bytes().length != CatalogReply.PART_BYTES) {
+      throw GenlockException.invalidArgument(
+          "part %d of the catalog has %d bytes; expected an index below %d and %d bytes"
+              .formatted(
+                  request.partIndex(),
+                  request.bytes().length,
+                  MAX_PART_COUNT,
+                  CatalogReply.PART_BYTES));
+    }
+    SortedMap<Integer, byte[]> parts = new TreeMap<>(getUploadedParts(editor, request.backupId()));
+    parts.put(request.partIndex(), request.bytes());
+    editor.catalogUpload = new CatalogUpload(request.backupId(), parts);
+  }
+
+  private static Map<Integer, byte[]> getUploadedParts(CatalogEditor editor, String backupId) {
+    CatalogUpload upload = editor.catalogUpload;
+    return upload != null && upload.backupId().equals(backupId) ? upload.parts() : Map.of();
+  }
+
+  private static byte[] joinCatalog(CatalogEditor editor, AdminRequest.BeginRestore request) {
+    List<byte[]> parts = new ArrayList<>();
+    for (int index = 0; index < request.uploadedPartCount(); index++) {
+      byte[] part = getUploadedParts(editor, request.backupId()).get(index);
+      if (part == null) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "part %d of the catalog of backup %s is missing; run the restore again"
+                .formatted(index, request.backupId()));
+      }
+      parts.add(part);
+    }
+    parts.add(request.catalog());
+    return CatalogReply.joinParts(parts);
+  }
+
   /** Installs the catalog. {@code createShards} adds the shards of a keyspace, given its id. */
   public static void beginRestore(
       CatalogEditor editor,
@@ -66,11 +118,12 @@ public final class RestoreManager {
       return;
     }
     checkEmpty(editor);
-    BackupCatalog backup = decodeCatalog.apply(request.catalog());
+    BackupCatalog backup = decodeCatalog.apply(joinCatalog(editor, request));
     editor.image.skipToEpoch(backup.image().epoch() + SKIPPED_EPOCH_COUNT);
     editor.replaceState(backup.state());
     editor.backfilledEpochs = CatalogState.EMPTY.backfilledEpochs();
     editor.purgedErasureEpoch = 0;
+    editor.catalogUpload = null;
     editor.restoredHistory = backup.history();
     editor.restore =
         new RestoreState(

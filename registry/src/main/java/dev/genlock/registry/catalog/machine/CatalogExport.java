@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.machine;
 
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
@@ -11,15 +10,11 @@ import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.PackedValue;
-import dev.genlock.registry.consensus.ConsensusLog;
 import java.util.List;
 
 /** The catalog as a backup holds it: the snapshot, and the image without nodes and rosters. */
 public final class CatalogExport {
   private static final byte FORMAT_VERSION = 2;
-
-  /** A restore commits the catalog as one log entry, of which the rest is far below 64 KiB. */
-  private static final int MAX_BYTE_COUNT = ConsensusLog.MAX_ENTRY_BYTES - (64 << 10);
 
   record Content(long timeMicros, ImageDelta image, CatalogSnapshot snapshot) {}
 
@@ -40,11 +35,6 @@ public final class CatalogExport {
         MessageCodec.encodeVersioned(
             FORMAT_VERSION,
             PackedValue.pack(new Content(editor.nowMicros, image.toDelta(), snapshot)));
-    if (bytes.length > MAX_BYTE_COUNT) {
-      throw GenlockException.limitExceeded(
-          "the compressed catalog has %d bytes; the limit for a backup is %d"
-              .formatted(bytes.length, MAX_BYTE_COUNT));
-    }
     List<CatalogReply.SourceTable> sources =
         editor.image.sources.getAll().values().stream()
             .map(

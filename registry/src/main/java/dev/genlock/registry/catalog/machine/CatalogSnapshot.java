@@ -4,6 +4,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.CatalogUpload;
 import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.GenerationRecord;
@@ -36,6 +37,7 @@ record CatalogSnapshot(
     List<HistoryReply.Entry> history,
     List<RecentCommand> recentCommands,
     long purgedErasureEpoch,
+    @Nullable CatalogUpload catalogUpload,
     @Nullable RestoreState restore) {
 
   static final byte FORMAT_VERSION = 1;
@@ -92,6 +94,7 @@ record CatalogSnapshot(
         history,
         recentCommands,
         state.purgedErasureEpoch(),
+        state.catalogUpload(),
         state.restore());
   }
 
@@ -109,6 +112,7 @@ record CatalogSnapshot(
         indexValues(manifests, StoredManifest::id),
         indexValues(routeHistories, RouteHistory::deployment),
         purgedErasureEpoch,
+        catalogUpload,
         restore);
   }
 

@@ -229,7 +229,8 @@ public final class CatalogStateMachine {
           Command.RecordEvidence _ ->
           true;
       case Command.Execute(AdminRequest<?> request) ->
-          request instanceof AdminRequest.BeginRestore
+          request instanceof AdminRequest.UploadCatalogPart
+              || request instanceof AdminRequest.BeginRestore
               || request instanceof AdminRequest.FinishRestore
               || request instanceof AdminRequest.ImportErasures
               || request instanceof AdminRequest.MembershipChange;
@@ -270,6 +271,7 @@ public final class CatalogStateMachine {
       case AdminRequest.RecordCorrection correction ->
           SourceManager.recordCorrection(editor, correction);
       case AdminRequest.CloseWriter close -> WriterManager.closeWriter(editor, close);
+      case AdminRequest.UploadCatalogPart part -> RestoreManager.uploadCatalogPart(editor, part);
       case AdminRequest.BeginRestore begin ->
           RestoreManager.beginRestore(
               editor,

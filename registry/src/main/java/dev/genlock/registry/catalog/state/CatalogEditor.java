@@ -49,6 +49,7 @@ public final class CatalogEditor {
   public PSortedMap<String, StoredManifest> manifests;
   public PSortedMap<String, RouteHistory> routeHistories;
   public long purgedErasureEpoch;
+  public @Nullable CatalogUpload catalogUpload;
   public @Nullable RestoreState restore;
 
   /** History entries from a backup, which precede {@link #getChanges}. */
@@ -86,6 +87,7 @@ public final class CatalogEditor {
   public void replaceState(CatalogState state) {
     lastTableId = state.lastTableId();
     purgedErasureEpoch = state.purgedErasureEpoch();
+    catalogUpload = state.catalogUpload();
     restore = state.restore();
     entities = state.entities();
     sources = state.sources();
@@ -113,6 +115,7 @@ public final class CatalogEditor {
         manifests,
         routeHistories,
         purgedErasureEpoch,
+        catalogUpload,
         restore);
   }
 

@@ -33,6 +33,7 @@ public record CatalogState(
     PSortedMap<String, StoredManifest> manifests,
     PSortedMap<String, RouteHistory> routeHistories,
     long purgedErasureEpoch,
+    @Nullable CatalogUpload catalogUpload,
     @Nullable RestoreState restore) {
 
   public static final CatalogState EMPTY =
@@ -49,5 +50,6 @@ public record CatalogState(
           TreePMap.empty(),
           TreePMap.empty(),
           0,
+          null,
           null);
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A manifest that refers to its generations by table id.
  *
  * @param features an array of {@link ManifestFeature}
+ * @param createdMicros when it was last created or imported
  * @param admitted whether any deployment has ever admitted it
  */
 public record StoredManifest(
@@ -18,5 +19,9 @@ public record StoredManifest(
 
   public StoredManifest withAdmitted() {
     return new StoredManifest(id, features, views, createdMicros, true);
+  }
+
+  public StoredManifest withCreatedMicros(long newCreatedMicros) {
+    return new StoredManifest(id, features, views, newCreatedMicros, admitted);
   }
 }
