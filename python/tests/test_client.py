@@ -256,3 +256,10 @@ def test_gateway_refuses_a_malformed_column(cluster, manifest, values, expected_
             get_vectors(request.SerializeToString(), timeout=60)
 
     assert failure.value.code() == grpc.StatusCode.INVALID_ARGUMENT
+
+
+def test_cancel_reshard_reaches_the_registry(client, manifest):
+    with pytest.raises(genlock.GenlockError, match="keyspace 1 has no reshard to cancel"):
+        client.cancel_reshard(1)
+    with pytest.raises(genlock.GenlockError, match="keyspace_id is -1"):
+        client.cancel_reshard(-1)

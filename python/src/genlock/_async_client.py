@@ -113,6 +113,15 @@ class AsyncClient:
     ) -> Erasure:
         return await erase_keys(self._connection, keys, wait, dry_run, idempotency_key, timeout)
 
+    async def cancel_reshard(self, keyspace_id: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
+        if not isinstance(keyspace_id, int) or not 0 <= keyspace_id < 2**31:
+            raise create_argument_error(
+                f"keyspace_id is {keyspace_id!r:.80}; expected an id from 'genlock keyspace list'"
+            )
+        request = messages.CancelReshardRequest(keyspace_id=keyspace_id)
+        reply = await self._connection.call("CancelReshard", request, timeout, is_change=True)
+        return reply.epoch
+
     async def close(self) -> None:
         await self._connection.close()
 

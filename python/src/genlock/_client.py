@@ -135,6 +135,10 @@ class Client:
             )
         )
 
+    def cancel_reshard(self, keyspace_id: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
+        """Abandons the keyspace's reshard, unless it has switched, and returns the new epoch."""
+        return _run_coroutine(self._client.cancel_reshard(keyspace_id, timeout=timeout))
+
     def close(self) -> None:
         """Closes the connection, and with it all readers."""
         _run_coroutine(self._client.close())

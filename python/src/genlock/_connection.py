@@ -58,7 +58,7 @@ class Connection:
                 getattr(messages, f"{name}Request").SerializeToString,
                 getattr(messages, f"{name}Response").FromString,
             )
-            for name in ("DescribeReader", "GetVectors", "WriteRows", "EraseKeys")
+            for name in ("DescribeReader", "GetVectors", "WriteRows", "EraseKeys", "CancelReshard")
         }
 
     def _create_metadata(self) -> tuple[tuple[str, str], ...]:

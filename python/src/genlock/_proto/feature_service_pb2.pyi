@@ -183,3 +183,15 @@ class EraseKeysResponse(_message.Message):
     key_counts: _containers.ScalarMap[str, int]
     pending_work: str
     def __init__(self, epoch: _Optional[int] = ..., time_micros: _Optional[int] = ..., key_counts: _Optional[_Mapping[str, int]] = ..., pending_work: _Optional[str] = ...) -> None: ...
+
+class CancelReshardRequest(_message.Message):
+    __slots__ = ("keyspace_id",)
+    KEYSPACE_ID_FIELD_NUMBER: _ClassVar[int]
+    keyspace_id: int
+    def __init__(self, keyspace_id: _Optional[int] = ...) -> None: ...
+
+class CancelReshardResponse(_message.Message):
+    __slots__ = ("epoch",)
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    def __init__(self, epoch: _Optional[int] = ...) -> None: ...

@@ -21,6 +21,8 @@ import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReaderCache;
+import dev.genlock.gateway.v1.CancelReshardRequest;
+import dev.genlock.gateway.v1.CancelReshardResponse;
 import dev.genlock.gateway.v1.DescribeReaderRequest;
 import dev.genlock.gateway.v1.DescribeReaderResponse;
 import dev.genlock.gateway.v1.EraseKeysRequest;
@@ -32,6 +34,7 @@ import dev.genlock.gateway.v1.ReaderId;
 import dev.genlock.gateway.v1.WriteRowsRequest;
 import dev.genlock.gateway.v1.WriteRowsResponse;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,6 +85,24 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   @Override
   public void eraseKeys(EraseKeysRequest request, StreamObserver<EraseKeysResponse> observer) {
     calls.run(observer, call -> ErasureCall.eraseKeys(client, call, request));
+  }
+
+  @Override
+  public void cancelReshard(
+      CancelReshardRequest request, StreamObserver<CancelReshardResponse> observer) {
+    calls.run(
+        observer,
+        call -> {
+          call.principal().checkAdmin();
+          AdminOptions options =
+              AdminOptions.DEFAULT.withCaller(
+                  call.principal().resolveCaller(AdminOptions.DEFAULT.caller()));
+          long epoch =
+              client
+                  .callAdmin(new AdminRequest.CancelReshard(request.getKeyspaceId()), options)
+                  .epoch();
+          return CancelReshardResponse.newBuilder().setEpoch(epoch).build();
+        });
   }
 
   /** Unless {@code mayBlock}, it returns null if the reader is not cached. */

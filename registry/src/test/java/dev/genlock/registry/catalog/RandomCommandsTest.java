@@ -8,6 +8,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Route;
+import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.Admit;
 import dev.genlock.protocol.admin.AdminRequest.BackfillView;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomCommandsTest extends CatalogFixture {
   private static final List<String> DEPLOYMENTS = List.of("eta", "ranker");
 
-  private final List<String> manifests = new ArrayList<>();
+  private final List<Manifest> manifests = new ArrayList<>();
   private final Map<String, Set<Route>> abandonedRoutes = new HashMap<>();
   private int rollbackCount;
 
@@ -46,7 +47,8 @@ class RandomCommandsTest extends CatalogFixture {
       applyAndBackfill(formatView("prep", divisor, "2h"));
     }
     for (String generations : List.of("1", "2", "3", "1,2", "2,3,1")) {
-      manifests.add(createManifest("prep@" + generations + ":time"));
+      manifests.add(
+          call(new AdminRequest.GetManifest(createManifest("prep@" + generations + ":time"))));
     }
     for (int step = 0; step < 300; step++) {
       String deployment = DEPLOYMENTS.get(random.nextInt(DEPLOYMENTS.size()));
@@ -73,7 +75,13 @@ class RandomCommandsTest extends CatalogFixture {
   }
 
   private AdminRequest<?> createRequest(Random random, String deployment) {
-    String manifest = manifests.get(random.nextInt(manifests.size()));
+    Manifest file = manifests.get(random.nextInt(manifests.size()));
+    // A collection may have removed it. The command line also imports a manifest file before each
+    // use.
+    if (!tryCall(new AdminRequest.GetManifest(file.id()))) {
+      tryCall(new AdminRequest.ImportManifest(file));
+    }
+    String manifest = file.id();
     int number = 1 + random.nextInt(call(new GetView("prep", 0)).generation());
     return switch (random.nextInt(16)) {
       case 0, 1, 2, 3, 4 -> createPromotion(deployment, manifest);
