@@ -50,3 +50,14 @@ Linux marks the pages of a failed sync clean. A restarted node reads them from t
 The store writes back the records that it has just verified, not a second read, which could come from the disk after an eviction. The registry
 rewrites its last segment, which is small, before it verifies it. `LogBounds.sync` had a related fault: a failure on the background thread consumed the
 dirty flag, so the thread that deletes segments saw success.
+
+## Checks
+
+`genlock verify` injects these faults through a preloaded library, so the product has no switch. A hole left by a failed sync would only make the node
+quarantine itself later and recover, which no history shows; the library therefore tracks the bytes of the failed sync, and the run fails unless they are written again.
+
+| Build | Fault | Result |
+|---|---|---|
+| Without the cut | `tear_all_writes` | All three registry nodes quarantined their data; no recovery in 120 s |
+| Without the rewrite | `fail_store_sync`, `fail_registry_sync` | Each run fails: the data was not written again |
+| With both | The six faults and six older ones, during reshards, for 12 minutes | 924,458 calls, no violation, every round recovered |
