@@ -201,6 +201,18 @@ def test_invalid_row_writes_nothing(client, reader, overrides, expected_message)
     assert reader.get_vectors({"shop_id": [30]}).statuses[0, 0] == "NOT_FOUND"
 
 
+def test_older_row_is_reported_as_superseded_unless_it_overwrites(client, reader):
+    client.write_rows("shop_rows@1", create_rows([40]))
+    older_rows = create_rows([40, 41], event_time=NOW - timedelta(seconds=5), seconds=2.0)
+
+    result = client.write_rows("shop_rows@1", older_rows)
+    assert (result, result.row_count, result.superseded_row_count) == (2, 2, 1)
+    assert reader.get_vectors(older_rows).to_numpy()[:, 0].tolist() == [1, 2]
+
+    assert client.write_rows("shop_rows@1", older_rows, overwrite=True).superseded_row_count == 0
+    assert reader.get_vectors(older_rows).to_numpy()[:, 0].tolist() == [2, 2]
+
+
 def test_reader_is_confined_to_its_manifest(client, manifest):
     narrow = client.open_reader("shop_model", manifest, features=["shops:ratio", "shops:open"])
     assert narrow.get_vectors({"shop_id": [BIG_KEY]}).to_numpy().tolist() == [[3, 1]]

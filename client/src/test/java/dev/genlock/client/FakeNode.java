@@ -4,6 +4,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +43,10 @@ final class FakeNode {
 
   ErrorCode readRefusal;
   boolean refusesPings;
+
+  /** The rows dated before this are reported as superseded. */
+  long floorMicros = Long.MIN_VALUE;
+
   int refusedPingCount;
   int leaseMillis = 3000;
   long epochLag;
@@ -255,7 +261,13 @@ final class FakeNode {
         }
       }
       savedWrites.add(write);
-      return ClientReply.Written.NONE;
+      BitSet supersededRows = new BitSet();
+      int index = 0;
+      for (RowBlockReader rows = new RowBlockReader(write.rows()); rows.next(); index++) {
+        supersededRows.set(
+            index, RowHeader.getEventTimeMicros(write.rows(), rows.getRowOffset()) < floorMicros);
+      }
+      return new ClientReply.Written(supersededRows);
     }
 
     private void reply(long requestId, ClientReply.Body body) {

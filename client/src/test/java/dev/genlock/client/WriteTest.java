@@ -89,6 +89,25 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
+  void attributesSupersededRowsToTheCallsThatSharedAMessage() {
+    SourceWriter writer = openWriter();
+    getNode("a").floorMicros = client.getClusterTimeMicros() - 60_000_000;
+
+    List<CompletableFuture<WriteResult>> writes =
+        LongStream.range(0, 30)
+            .mapToObj(
+                key ->
+                    writer.writeAndCountAsync(
+                        List.of(createRow(key, 0), createRow(key + 100, key % 3 == 0 ? -120 : 0))))
+            .toList();
+
+    for (int key = 0; key < writes.size(); key++) {
+      assertThat(awaitResult(writes.get(key))).isEqualTo(new WriteResult(2, key % 3 == 0 ? 1 : 0));
+    }
+    assertThat(getNode("a").savedWrites).hasSize(2);
+  }
+
+  @Test
   void coalescesConcurrentCallsOfDifferentSources() {
     cluster.addSource(createSource("refunds", ORDERS.entities().get(0), null));
     SourceWriter orders = openWriter();

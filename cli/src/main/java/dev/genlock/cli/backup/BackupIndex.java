@@ -33,11 +33,11 @@ record BackupIndex(
       long rowCount,
       AdminRequest.@Nullable CopiedVersion dataVersion) {}
 
-  Map<Integer, AdminRequest.CopiedVersion> getCopiedVersions() {
-    Map<Integer, AdminRequest.CopiedVersion> versions = new HashMap<>();
+  Map<String, AdminRequest.CopiedVersion> getCopiedVersions() {
+    Map<String, AdminRequest.CopiedVersion> versions = new HashMap<>();
     for (Source source : sources) {
       if (source.dataVersion() != null) {
-        versions.put(source.table().tableId(), source.dataVersion());
+        versions.put(source.table().name(), source.dataVersion());
       }
     }
     return versions;

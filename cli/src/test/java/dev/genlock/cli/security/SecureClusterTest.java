@@ -254,6 +254,15 @@ class SecureClusterTest {
           () ->
               client.writeBlock(view.keyspaceId(), otherRows, ClientRequest.WriteKind.PUSH, null));
       assertFails(ErrorCode.PERMISSION_DENIED, () -> client.openSession(other, "job"));
+      client.openWriter("own", 1, null).overwrite(List.of(createRow(8, "eight")));
+      for (AdminRequest<?> request :
+          List.of(
+              new AdminRequest.RecordCorrection("other", 1, 1),
+              new AdminRequest.RollBackSource("other", 1, null),
+              new AdminRequest.BeginReplace("other", 1, Instant.EPOCH, null, 0, 0, null, List.of()),
+              new AdminRequest.AbandonDataChange("other", 1, 1))) {
+        assertFails(ErrorCode.PERMISSION_DENIED, () -> client.callAdmin(request));
+      }
       assertFails(
           ErrorCode.PERMISSION_DENIED,
           () -> client.scan(view.keyspaceId(), other.getSource().id(), _ -> {}));
@@ -298,6 +307,12 @@ class SecureClusterTest {
             new Call("writer:own", source + "/rows", "{'rows': []}"),
             new Call("writer:own", source + "/writers/http/open", "{}"),
             new Call("writer:own", source + "/load/begin", "{'row_count': 1}"),
+            new Call(
+                "writer:own",
+                source + "/replace?dry_run=true",
+                "{'row_count': 1, 'as_of': '2026-01-01'}"),
+            new Call("writer:own", source + "/versions", null),
+            new Call("monitor", source + "/versions", null),
             new Call("admin", "/v1/gc?dry_run=true", "{}"),
             new Call("monitor", "/v1/status", null),
             new Call("monitor", "/metrics", null));

@@ -571,7 +571,7 @@ public sealed interface AdminRequest<R> {
    *
    * @param catalog its last part, which follows {@code uploadedPartCount} others
    * @param skippedGenerationCount how many source generation numbers to leave unused
-   * @param copiedVersions by the id of a source generation; an absent one has the catalog's version
+   * @param copiedVersions by {@code source@N}; an absent one has the catalog's version
    */
   @SuppressWarnings("ArrayRecordComponent")
   record BeginRestore(
@@ -579,7 +579,7 @@ public sealed interface AdminRequest<R> {
       byte[] catalog,
       int uploadedPartCount,
       int skippedGenerationCount,
-      Map<Integer, CopiedVersion> copiedVersions)
+      Map<String, CopiedVersion> copiedVersions)
       implements Change {
     /** The log of release 0.1.0 has no {@code copiedVersions}. */
     public BeginRestore {

@@ -193,14 +193,13 @@ class RestoreTest extends CatalogFixture {
 
   @Test
   void restoredVersionIsTheOneThatWasCopiedAndAnUndoneLoadLeavesAGap() {
-    int sourceId = findSource(1).id();
     Instant asOf = getNow();
     int changeId = call(DataVersionFixture.createReplace(1, asOf)).changeId();
     byte[] catalog = createBegin(0).catalog();
 
     target.call(
         new AdminRequest.BeginRestore(
-            "backup", catalog, 0, 0, Map.of(sourceId, new AdminRequest.CopiedVersion(2, asOf))));
+            "backup", catalog, 0, 0, Map.of("stats@1", new AdminRequest.CopiedVersion(2, asOf))));
     target.completeBackfills();
     target.call(new AdminRequest.FinishRestore("backup", false));
 
@@ -224,7 +223,7 @@ class RestoreTest extends CatalogFixture {
             target.call(new AdminRequest.ExportCatalog()).catalog(),
             0,
             0,
-            Map.of(sourceId, new AdminRequest.CopiedVersion(0, null))));
+            Map.of("stats@1", new AdminRequest.CopiedVersion(0, null))));
     assertThat(rolledBack.getStatus().sources().getFirst().gaps())
         .extracting(StatusReply.Gap::reason)
         .containsExactly("a load was undone during the backup");

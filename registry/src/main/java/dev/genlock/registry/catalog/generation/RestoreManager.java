@@ -140,7 +140,7 @@ public final class RestoreManager {
       editor.image.sources.put(source);
       fenceWriters(editor, source);
       DataVersionManager.restoreVersion(
-          editor, source.id(), request.copiedVersions().get(source.id()));
+          editor, source.id(), request.copiedVersions().get(editor.getSourceName(source.id())));
     }
     for (ViewGeneration view : backup.image().views().values()) {
       editor.image.views.put(
