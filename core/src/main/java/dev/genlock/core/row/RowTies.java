@@ -26,7 +26,7 @@ public final class RowTies {
   public static RowBlockWriter removeEarlierRows(RowBlockWriter block) {
     Map<ByteBuffer, Integer> lastIndexes = new HashMap<>();
     boolean[] tied = new boolean[block.getRowCount()];
-    RowBlockReader row = new RowBlockReader(block.getBuffer(), 0, block.size());
+    RowBlockReader row = block.createReader();
     for (int index = 0; row.next(); index++) {
       Integer earlierIndex = lastIndexes.put(ByteBuffer.wrap(encodeIdentity(row)), index);
       if (earlierIndex != null) {
@@ -39,18 +39,10 @@ public final class RowTies {
   /** Returns a copy of {@code block} without the rows whose indexes {@code isRemoved} accepts. */
   public static RowBlockWriter removeRows(RowBlockWriter block, IntPredicate isRemoved) {
     RowBlockWriter result = new RowBlockWriter(block.size());
-    byte[] bytes = block.getBuffer();
-    RowBlockReader row = new RowBlockReader(bytes, 0, block.size());
+    RowBlockReader row = block.createReader();
     for (int index = 0; row.next(); index++) {
       if (!isRemoved.test(index)) {
-        result.append(
-            row.getTableId(),
-            bytes,
-            row.getKeyOffset(),
-            row.getKeyLength(),
-            bytes,
-            row.getRowOffset(),
-            row.getRowLength());
+        result.append(row.getTableId(), row);
       }
     }
     return result;

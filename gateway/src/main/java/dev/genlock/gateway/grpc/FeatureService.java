@@ -216,7 +216,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       RowBlockWriter block = new RowBlockWriter();
       // One default, which no explicit created time equals, makes the rows without one tie.
       encoder.appendTo(block, writer.getSource().id(), row, Long.MIN_VALUE);
-      RowBlockReader entry = new RowBlockReader(block.getBuffer(), 0, block.size());
+      RowBlockReader entry = block.createReader();
       entry.next();
       identities.add(ByteString.copyFrom(RowTies.encodeIdentity(entry)));
     }

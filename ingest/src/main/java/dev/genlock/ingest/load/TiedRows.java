@@ -1,6 +1,5 @@
 package dev.genlock.ingest.load;
 
-import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTies;
@@ -37,7 +36,7 @@ final class TiedRows {
     // An appender belongs to the thread that created it.
     try (DuckDBConnection connection = database.openConnection();
         DuckDBAppender appender = connection.createAppender("row_times")) {
-      for (var row = new RowBlockReader(bytes, 0, block.size()); row.next(); position++) {
+      for (var row = block.createReader(); row.next(); position++) {
         appender
             .beginRow()
             .append(Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getRowOffset()))
