@@ -120,7 +120,7 @@ class AsyncClient:
             )
         request = messages.CancelReshardRequest(keyspace_id=keyspace_id)
         reply = await self._connection.call("CancelReshard", request, timeout, is_change=True)
-        return reply.epoch
+        return int(reply.epoch)
 
     async def close(self) -> None:
         await self._connection.close()
