@@ -21,9 +21,15 @@ public final class DefinitionDiff {
 
   /** Compares two views, including their sources under the path {@code source}. */
   public static List<DefinitionChange> compute(ViewDefinition before, ViewDefinition after) {
+    return compute(before, after, computeSourceChanges(before, after));
+  }
+
+  /** Takes the result of {@link #computeSourceChanges}, which all views of two sources share. */
+  public static List<DefinitionChange> compute(
+      ViewDefinition before, ViewDefinition after, List<DefinitionChange> sourceChanges) {
     DefinitionDiff diff = new DefinitionDiff();
     diff.compareValues("name", before.name(), after.name(), true);
-    diff.compareSources("source.", before.source(), after.source());
+    diff.changes.addAll(sourceChanges);
     diff.compareValues(
         "max_staleness",
         Durations.format(before.maxStaleness()),
@@ -32,6 +38,12 @@ public final class DefinitionDiff {
     diff.compareFields("features", before.features(), after.features());
     diff.compareValues("description", before.description(), after.description(), false);
     diff.compareValues("owner", before.owner(), after.owner(), false);
+    return List.copyOf(diff.changes);
+  }
+
+  public static List<DefinitionChange> computeSourceChanges(ViewDefinition before, ViewDefinition after) {
+    DefinitionDiff diff = new DefinitionDiff();
+    diff.compareSources("source.", before.source(), after.source());
     return List.copyOf(diff.changes);
   }
 

@@ -82,6 +82,7 @@ class CatalogLimitTest extends CatalogFixture {
     assertRefused(LIMIT_EXCEEDED, createPromotion("other", first));
     assertRefused(LIMIT_EXCEEDED, createCheckpoint(token, "new"));
     assertRefused(LIMIT_EXCEEDED, new AdminRequest.OpenWriter("stats", 1, "other"));
+    assertRefused(LIMIT_EXCEEDED, new AdminRequest.Erase(Map.of("restaurant", List.of("1"))));
     assertRefused(LIMIT_EXCEEDED, new AdminRequest.ReshardKeyspace(1, 2048));
     assertRefused(LIMIT_EXCEEDED, new AdminRequest.CreateManifest(List.of("prep@1,2:time"), true));
 
@@ -134,6 +135,17 @@ class CatalogLimitTest extends CatalogFixture {
         .contains("the reply would exceed");
     assertRefused(LIMIT_EXCEEDED, createApply(" ".repeat(18 << 20))).contains("the request has");
     assertThat(createManifest("v0@1:time")).isNotEmpty();
+  }
+
+  @Test
+  void applyWhoseDifferencesWouldNotFitInAReplyIsRefused() {
+    String views = formatViews("v", 600, "seconds");
+    apply(views);
+    apply(formatWideSource(500));
+
+    assertRefused(LIMIT_EXCEEDED, createApply(views)).contains("differences in all");
+    assertThat(apply(formatViews("v", 2, "seconds")).views())
+        .allMatch(view -> view.changes().size() == 500);
   }
 
   private ThrowingCallable applyView(int index) {

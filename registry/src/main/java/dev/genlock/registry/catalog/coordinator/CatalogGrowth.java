@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.Erasure;
 import static dev.genlock.core.heap.RetainedSize.measureBytes;
 
 import dev.genlock.core.definition.GenerationName;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogGrowth {
   private static final int WRITER_BYTES = 1024;
   private static final int PARTITION_BYTES = 256;
+  private static final int ERASURE_BYTES = 256;
 
   private CatalogGrowth() {}
 
@@ -44,6 +47,9 @@ final class CatalogGrowth {
               findWriter(open, open.writer(), state) == null ? WRITER_BYTES : 0);
       case AdminRequest.CheckpointWriter checkpoint -> estimatePartitions(checkpoint, state);
       case AdminRequest.ReshardKeyspace reshard -> estimateReshard(reshard, image);
+      case AdminRequest.Erase erase -> estimateErasures(erase.keys().size(), erase.countKeys());
+      case AdminRequest.ImportErasures erasures ->
+          CatalogSize.ofSharedBytes(measureBytes(erasures.records()));
       default -> CatalogSize.ZERO;
     };
   }
@@ -81,6 +87,12 @@ final class CatalogGrowth {
       }
     }
     return growth;
+  }
+
+  private static CatalogSize estimateErasures(int entityCount, long keyCount) {
+    long recordCount = entityCount + keyCount / Erasure.MAX_KEY_COUNT;
+    return CatalogSize.ofSharedBytes(
+        ERASURE_BYTES * recordCount + ErasureHasher.DIGEST_LENGTH * keyCount);
   }
 
   private static CatalogSize estimatePartitions(

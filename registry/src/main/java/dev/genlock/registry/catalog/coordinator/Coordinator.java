@@ -318,11 +318,11 @@ public final class Coordinator {
                         : computeHash(new AdminEnvelope(request, salt))))
         .thenCompose(
             prepared ->
-                leader.execute(
+admitGrowth(request, () -> leader.execute(
                     new Command.AddErasure(prepared.keys()),
                     leader.createEmptyEvidence(),
                     call.options(),
-                    prepared.requestHash()));
+                    prepared.requestHash())));
   }
 
   private CompletableFuture<byte[]> executeRollout(

@@ -37,10 +37,14 @@ import java.util.function.IntFunction;
 
 /** Registers definitions: it numbers new generations, and reuses those whose fingerprints match. */
 public final class DefinitionManager {
+  /** Ends a plan, which precedes every apply, whose reply would not fit in a message. */
+  private static final int MAX_PLANNED_CHANGE_COUNT = 250_000;
+
   private final CatalogEditor editor;
   private final IntFunction<List<Integer>> createShards;
   private final MemoryEstimator memory;
   private final Map<String, Set<String>> deploymentsByView = new HashMap<>();
+  private final Map<List<Integer>, List<DefinitionChange>> changesBySourceIds = new HashMap<>();
   private final List<String> changedNames = new ArrayList<>();
 
   /**
@@ -61,7 +65,16 @@ public final class DefinitionManager {
     List<DefinitionsReply.Source> sources = new ArrayList<>();
     definitions.sources().forEach(source -> sources.add(applySource(source)));
     List<DefinitionsReply.View> views = new ArrayList<>();
-    definitions.views().forEach(view -> views.add(applyView(view)));
+    long changeCount = 0;
+    for (CheckedDefinitions.View view : definitions.views()) {
+      views.add(applyView(view));
+      changeCount += views.getLast().changes().size();
+      if (!checkMemory && changeCount > MAX_PLANNED_CHANGE_COUNT) {
+        throw GenlockException.limitExceeded(
+            "the views have more than %d differences in all, counting those of their sources; apply them in parts"
+                .formatted(MAX_PLANNED_CHANGE_COUNT));
+      }
+    }
     RetentionRules.checkViews(editor);
     if (checkMemory) {
       memory.checkFits("the backfill");
@@ -166,7 +179,7 @@ public final class DefinitionManager {
     List<DefinitionChange> changes =
         previousId == null
             ? List.of()
-            : DefinitionDiff.compute(editor.getViewDefinition(previousId), definition);
+            : compareViews(previousId, definition, sourceId);
     ViewGeneration view =
         new ViewGeneration(
             existing != null ? existing.id() : editor.allocateTableId(),
@@ -203,6 +216,15 @@ public final class DefinitionManager {
         changes,
         created ? List.copyOf(deploymentsByView.getOrDefault(name, Set.of())) : List.of(),
         created ? memory.addBackfill(view) : 0);
+  }
+
+  private List<DefinitionChange> compareViews(int previousId, ViewDefinition view, int sourceId) {
+    ViewDefinition previous = editor.getViewDefinition(previousId);
+    List<DefinitionChange> sourceChanges =
+        changesBySourceIds.computeIfAbsent(
+            List.of(editor.views.get(previousId).sourceId(), sourceId),
+            _ -> DefinitionDiff.computeSourceChanges(previous, view));
+    return DefinitionDiff.compute(previous, view, sourceChanges);
   }
 
   private void indexDeployments(CheckedDefinitions definitions) {

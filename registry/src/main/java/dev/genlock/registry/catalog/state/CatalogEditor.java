@@ -63,6 +63,7 @@ public final class CatalogEditor {
 
   private final boolean dryRun;
   private int lastTableId;
+  private final Map<Integer, SourceDefinition> retiredSources = new HashMap<>();
   private final Map<Integer, Integer> resolvedViewIds = new HashMap<>();
   private @Nullable GenerationIndex resolvedViews;
   private final List<Change> changes = new ArrayList<>();
@@ -191,7 +192,7 @@ public final class CatalogEditor {
     SourceGeneration source = image.sources.find(id);
     return source != null
         ? source.definition()
-        : sources.get(id).definition().unpack(SourceDefinition.class);
+        : retiredSources.computeIfAbsent(id, _ -> sources.get(id).definition().unpack(SourceDefinition.class));
   }
 
   public ViewDefinition getViewDefinition(int id) {
