@@ -41,7 +41,8 @@ public final class DefinitionDiff {
     return List.copyOf(diff.changes);
   }
 
-  public static List<DefinitionChange> computeSourceChanges(ViewDefinition before, ViewDefinition after) {
+  public static List<DefinitionChange> computeSourceChanges(
+      ViewDefinition before, ViewDefinition after) {
     DefinitionDiff diff = new DefinitionDiff();
     diff.compareSources("source.", before.source(), after.source());
     return List.copyOf(diff.changes);

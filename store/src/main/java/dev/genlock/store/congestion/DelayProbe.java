@@ -46,7 +46,7 @@ public final class DelayProbe {
    * The replies of one interval. Both delays are {@link #NO_SAMPLE} without a reply.
    *
    * @param commonDelayNanos of the first reply to the newest probe, so no single peer causes it
-   * @param maxDelayNanos of the slowest reply
+   * @param maxDelayNanos the longest on the way to a peer, which is the part that entries cause
    */
   record Sample(long commonDelayNanos, long maxDelayNanos) {}
 
@@ -58,18 +58,20 @@ public final class DelayProbe {
   }
 
   public void handlePing(String nodeId, Ping ping) {
-    links.send(nodeId, new Pong(ping.processId(), ping.sentNanos()));
+    links.send(nodeId, new Pong(ping.processId(), ping.sentNanos(), loop.getNanoTime()));
   }
 
   public void handlePong(String nodeId, Pong pong) {
     if (pong.processId() == processId) {
       long sentNanos = pong.sentNanos();
-      long delayNanos =
-          discountProcessDelay(nodeId, getPath(nodeId).recordReply(sentNanos, loop.getNanoTime()));
-      maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
+      Path path = getPath(nodeId);
+      long roundTripDelayNanos = path.recordReply(sentNanos, loop.getNanoTime());
+      long outboundNanos =
+          path.outbound.estimateDelayNanos(sentNanos, pong.receivedNanos(), roundTripDelayNanos);
+      maxDelayNanos = Math.max(maxDelayNanos, discountProcessDelay(nodeId, outboundNanos));
       if (sentNanos - newestAnsweredNanos > 0) {
         newestAnsweredNanos = sentNanos;
-        commonDelayNanos = delayNanos;
+        commonDelayNanos = discountProcessDelay(nodeId, roundTripDelayNanos);
       }
     }
   }
@@ -127,6 +129,7 @@ public final class DelayProbe {
   }
 
   private static final class Path {
+    final OutboundDelay outbound = new OutboundDelay();
     long recentBytes;
     long slowReplyNanos;
     private long latencyNanos;

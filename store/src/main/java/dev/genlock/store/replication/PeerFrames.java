@@ -128,7 +128,10 @@ public final class PeerFrames {
       case Ping ping ->
           putHeader(PING, message).putLong(ping.processId()).putLong(ping.sentNanos());
       case Pong pong ->
-          putHeader(PONG, message).putLong(pong.processId()).putLong(pong.sentNanos());
+          putHeader(PONG, message)
+              .putLong(pong.processId())
+              .putLong(pong.sentNanos())
+              .putLong(pong.receivedNanos());
       case LogQuery _ -> putHeader(LOG_QUERY, message);
       case LogReply reply -> {
         putHeader(LOG_REPLY, message).putLong(reply.lastTerm()).putLong(reply.lastIndex());
@@ -203,7 +206,7 @@ public final class PeerFrames {
           new Import(shardId, input.getInt(), input.getLong(), input.getLong(), getBytes(input));
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
       case PING -> new Ping(input.getLong(), input.getLong());
-      case PONG -> new Pong(input.getLong(), input.getLong());
+      case PONG -> new Pong(input.getLong(), input.getLong(), input.getLong());
       case LOG_QUERY -> new LogQuery(shardId, term);
       case LOG_REPLY ->
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));

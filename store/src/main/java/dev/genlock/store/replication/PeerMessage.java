@@ -56,8 +56,8 @@ public sealed interface PeerMessage {
   /** Measures the delay to a peer, which echoes both components in a {@link Pong}. */
   record Ping(long processId, long sentNanos) implements PeerMessage {}
 
-  /** The answer to a {@link Ping}. */
-  record Pong(long processId, long sentNanos) implements PeerMessage {}
+  /** The answer to a {@link Ping}, which arrived at {@code receivedNanos} on the peer's clock. */
+  record Pong(long processId, long sentNanos, long receivedNanos) implements PeerMessage {}
 
   /** A reader with pending rows asks for the commit index. */
   record CommitQuery(int shardId, long term, long queryId) implements PeerMessage {}

@@ -318,11 +318,14 @@ public final class Coordinator {
                         : computeHash(new AdminEnvelope(request, salt))))
         .thenCompose(
             prepared ->
-admitGrowth(request, () -> leader.execute(
-                    new Command.AddErasure(prepared.keys()),
-                    leader.createEmptyEvidence(),
-                    call.options(),
-                    prepared.requestHash())));
+                admitGrowth(
+                    request,
+                    () ->
+                        leader.execute(
+                            new Command.AddErasure(prepared.keys()),
+                            leader.createEmptyEvidence(),
+                            call.options(),
+                            prepared.requestHash())));
   }
 
   private CompletableFuture<byte[]> executeRollout(

@@ -177,9 +177,7 @@ public final class DefinitionManager {
     ViewGeneration existing = existingId == null ? null : editor.image.views.find(existingId);
     Integer previousId = editor.views.currentIds().get(name);
     List<DefinitionChange> changes =
-        previousId == null
-            ? List.of()
-            : compareViews(previousId, definition, sourceId);
+        previousId == null ? List.of() : compareViews(previousId, definition, sourceId);
     ViewGeneration view =
         new ViewGeneration(
             existing != null ? existing.id() : editor.allocateTableId(),

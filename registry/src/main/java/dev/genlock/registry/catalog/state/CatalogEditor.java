@@ -192,7 +192,8 @@ public final class CatalogEditor {
     SourceGeneration source = image.sources.find(id);
     return source != null
         ? source.definition()
-        : retiredSources.computeIfAbsent(id, _ -> sources.get(id).definition().unpack(SourceDefinition.class));
+        : retiredSources.computeIfAbsent(
+            id, _ -> sources.get(id).definition().unpack(SourceDefinition.class));
   }
 
   public ViewDefinition getViewDefinition(int id) {
