@@ -27,7 +27,7 @@ final class DataActors implements Actor {
   private final DataReader reader;
   private final CompletableFuture<Void> setup = new CompletableFuture<>();
 
-  private record Producer(Caller caller, DataWriter writer, DataSwitcher switcher) {}
+  private record Producer(Caller caller, DataWriter writer, ReplaceLoader loader) {}
 
   DataActors(
       Function<String, Caller> createCaller,
@@ -80,9 +80,9 @@ final class DataActors implements Actor {
     List<Supplier<CompletableFuture<Void>>> steps =
         List.of(
             () -> readAllRows(view),
-            () -> first.switcher.loadOldSnapshot(view),
+            () -> first.loader.loadOldSnapshot(view),
             () -> readAllRows(view),
-            () -> first.switcher.rollBack(view.getNewestSource(), null),
+            () -> first.loader.rollBack(view.getNewestSource(), null),
             () -> readAllRows(view),
             () -> view.hasExpiringRows() ? awaitExpiry(view) : first.writer.pushRandomRows(view));
     return first.caller.runInOrder(steps, Supplier::get);
@@ -154,7 +154,7 @@ final class DataActors implements Actor {
             caller.repeatRandomly(
                 settings.switchInterval(),
                 stopped,
-                () -> producer.switcher.makeRandomChange(caller.pickElement(views)))));
+                () -> producer.loader.makeRandomChange(caller.pickElement(views)))));
   }
 
   private Producer createProducer(Caller caller, Function<Caller, Writer> createWriter) {
@@ -162,6 +162,6 @@ final class DataActors implements Actor {
     return new Producer(
         caller,
         new DataWriter(caller, settings.keyCount(), writer),
-        new DataSwitcher(caller, settings.keyCount(), writer));
+        new ReplaceLoader(caller, settings.keyCount(), writer));
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Makes replace loads and rolls them back. Two of these actors do not coordinate, so their changes
  * overlap. A load's as-of time may be before or after the served one's, or slightly ahead.
  */
-final class DataSwitcher {
+final class ReplaceLoader {
   private static final long MAX_SNAPSHOT_AGE_MICROS = 12_000_000;
   private static final long MAX_ROW_AGE_MICROS = 3_000_000;
   private static final Duration BLOCK_INTERVAL = Duration.ofMillis(80);
@@ -49,7 +49,7 @@ final class DataSwitcher {
   private final int keyCount;
   private final Writer writer;
 
-  DataSwitcher(Caller caller, int keyCount, Writer writer) {
+  ReplaceLoader(Caller caller, int keyCount, Writer writer) {
     this.caller = caller;
     this.keyCount = keyCount;
     this.writer = writer;
