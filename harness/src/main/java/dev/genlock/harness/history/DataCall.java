@@ -67,6 +67,9 @@ public sealed interface DataCall extends Operation.Call {
   /** An erasure of keys from every source. {@code timeMicros} is the reply's. */
   record Erase(List<Long> keys, long timeMicros) implements DataCall {}
 
+  /** A wait until no node's directory holds a row that an earlier {@link Erase} covers. */
+  record AwaitPurge() implements DataCall {}
+
   /** Sets the retention of a source generation, or with null removes it. */
   record SetRetention(GenerationName source, @Nullable Long retentionMicros) implements DataCall {}
 }

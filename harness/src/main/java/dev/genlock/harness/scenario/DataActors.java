@@ -1,6 +1,5 @@
 package dev.genlock.harness.scenario;
 
-import dev.genlock.protocol.admin.ErasureReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,11 +68,14 @@ final class DataActors implements Actor {
    */
   @Override
   public CompletableFuture<Void> runFinalCalls() {
-    return Scenario.awaitAll(views.stream().map(this::checkView))
-        .thenComposeAsync(
-            _ -> first.writer.eraseRandomKeys(views.getFirst()), first.caller.loop()::execute)
-        .thenCompose(erasure -> first.writer.awaitErasure(erasure, ErasureReply.State.PURGED))
-        .thenCompose(_ -> readAllRows(views.getFirst()));
+    List<Supplier<CompletableFuture<Void>>> steps =
+        List.of(
+            first.writer::awaitPurge,
+            () -> Scenario.awaitAll(views.stream().map(this::checkView)),
+            () -> first.writer.eraseRandomKeys(views.getFirst()),
+            first.writer::awaitPurge,
+            () -> readAllRows(views.getFirst()));
+    return first.caller.runInOrder(steps, Supplier::get);
   }
 
   private CompletableFuture<Void> checkView(DataView view) {

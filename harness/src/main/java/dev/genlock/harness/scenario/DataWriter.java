@@ -2,6 +2,7 @@ package dev.genlock.harness.scenario;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.harness.history.DataCall.AwaitPurge;
 import dev.genlock.harness.history.DataCall.Correction;
 import dev.genlock.harness.history.DataCall.Erase;
 import dev.genlock.harness.history.DataCall.Push;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes, corrects and erases the rows of the data views. Its rows are on time, late or a few
@@ -30,6 +32,7 @@ final class DataWriter {
   private final int keyCount;
   private final Writer writer;
   private final Map<DataView, List<RowWrite>> sentRowsByView = new HashMap<>();
+  private @Nullable ErasureReply lastErasure;
 
   DataWriter(Caller caller, int keyCount, Writer writer) {
     this.caller = caller;
@@ -91,8 +94,8 @@ final class DataWriter {
                                     })));
   }
 
-  /** Erases keys of the entity of {@code view}, and yields the erasure once it is executed. */
-  CompletableFuture<ErasureReply> eraseRandomKeys(DataView view) {
+  /** Erases keys of the entity of {@code view}, which all data views share. */
+  CompletableFuture<Void> eraseRandomKeys(DataView view) {
     long invokeNanos = caller.clock().getAsLong();
     List<Long> keys =
         Stream.generate(() -> caller.pickKey(keyCount))
@@ -103,15 +106,25 @@ final class DataWriter {
     return caller
         .callUnrecorded(new AdminRequest.Erase(Map.of(view.definition.entity(), keyTexts)))
         .thenCompose(recorded -> awaitErasure(recorded, ErasureReply.State.EXECUTED))
-        .thenApply(
+        .thenAccept(
             erasure -> {
               Erase call = new Erase(keys, Timestamps.toMicros(erasure.time()));
               caller.recordCall(invokeNanos, call, null);
-              return erasure;
+              lastErasure = erasure;
             });
   }
 
-  CompletableFuture<ErasureReply> awaitErasure(ErasureReply erasure, ErasureReply.State state) {
+  /** Completes when every node has purged the rows of this writer's erasures. */
+  CompletableFuture<Void> awaitPurge() {
+    long invokeNanos = caller.clock().getAsLong();
+    return lastErasure == null
+        ? CompletableFuture.completedFuture(null)
+        : awaitErasure(lastErasure, ErasureReply.State.PURGED)
+            .thenRun(() -> caller.recordCall(invokeNanos, new AwaitPurge(), null));
+  }
+
+  private CompletableFuture<ErasureReply> awaitErasure(
+      ErasureReply erasure, ErasureReply.State state) {
     return caller.pollUntil(
         new AdminRequest.GetErasure(erasure.epoch()), reply -> reply.hasReached(state));
   }

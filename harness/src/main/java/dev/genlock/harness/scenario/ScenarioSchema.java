@@ -217,6 +217,16 @@ public final class ScenarioSchema implements ValueOracle {
         .computeDigest(generation);
   }
 
+  /** Returns the string that a row of a data view's source holds, and its view rows too. */
+  public String computeLabel(GenerationName source, RowWrite row) {
+    return dataViews.stream()
+        .filter(view -> view.source.equals(source.name()))
+        .findFirst()
+        .orElseThrow()
+        .computeColumns(source.number(), row)
+        .label;
+  }
+
   /** Returns the digest of one returned row, given the status and value at each feature index. */
   public static long computeDigest(
       IntFunction<FeatureStatus> getStatus, IntFunction<@Nullable Object> getValue) {

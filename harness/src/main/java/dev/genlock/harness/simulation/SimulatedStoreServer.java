@@ -25,6 +25,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +56,7 @@ final class SimulatedStoreServer implements Server {
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
   private int diskCount;
+  private Collection<byte[]> archivedBlocks = List.of();
 
   SimulatedStoreServer(SimulatedCluster cluster, int number) {
     this.cluster = cluster;
@@ -105,6 +107,8 @@ final class SimulatedStoreServer implements Server {
     Network sockets = cluster.network.attach(process);
     TableMemory memory = new TableMemory();
     memories.add(memory);
+    MemoryArchiveFiles archiveFiles = new MemoryArchiveFiles(loop);
+    archivedBlocks = archiveFiles.getBlocks();
     TransformCompiler compiler =
         (view, onCompiled) ->
             loop.schedule(
@@ -127,7 +131,7 @@ final class SimulatedStoreServer implements Server {
             sockets,
             disk.open(loop),
             memory,
-            new MemoryArchiveFiles(loop),
+            archiveFiles,
             compiler,
             workers,
             meters,
@@ -167,6 +171,11 @@ final class SimulatedStoreServer implements Server {
     }
     cluster.scheduler.trace(host.getName(), () -> "uses " + memory.getUsedBytes() + " bytes");
     cluster.scheduler.schedule(durationNanos, ballast::drop);
+  }
+
+  /** Returns the contents of the node's log, checkpoints and archive files. */
+  List<byte[]> listFileContents() {
+    return Stream.concat(disk.listContents().stream(), archivedBlocks.stream()).toList();
   }
 
   /** Remembers the present contents of the disk for {@link #replaceDisk}. */

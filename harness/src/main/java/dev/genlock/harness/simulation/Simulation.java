@@ -98,6 +98,9 @@ public final class Simulation {
                   operation -> {
                     recordOperation(operation);
                     probes.forEach(probe -> probeAcknowledgedKey(probe, operation));
+                    if (operation.call() instanceof DataCall.AwaitPurge) {
+                      searchForErasedRows(cluster);
+                    }
                   });
       for (int number = 1; number <= 2; number++) {
         scenario.startWriter(startProbedCaller.apply("writer-" + number));
@@ -164,6 +167,19 @@ public final class Simulation {
         case DataCall.Replace load ->
             probe.readAcknowledgedKey(load.source().name(), load.rows().getLast().key());
         default -> {}
+      }
+    }
+  }
+
+  private void searchForErasedRows(SimulatedCluster cluster) {
+    ErasedRowSearch search = new ErasedRowSearch(schema, operations);
+    for (SimulatedStoreServer server : cluster.storeServers) {
+      for (byte[] contents : server.listFileContents()) {
+        Operation.RowWrite row = search.findRow(contents);
+        if (row != null) {
+          String name = server.getHost().getName();
+          reportFailure(new IllegalStateException("PURGE: the disk of " + name + " holds " + row));
+        }
       }
     }
   }

@@ -64,6 +64,16 @@ public final class SimulatedDisk {
     return copy;
   }
 
+  /** Returns every durable entry and checkpoint chunk. */
+  public List<byte[]> listContents() {
+    List<byte[]> contents = new ArrayList<>();
+    for (ShardState shard : shards.values()) {
+      contents.addAll(shard.entries.values());
+      contents.addAll(shard.checkpoint == null ? List.of() : shard.checkpoint.chunks);
+    }
+    return contents;
+  }
+
   /** Delays every sync until {@code durationNanos} from now. */
   public void stall(long durationNanos) {
     stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + durationNanos);
