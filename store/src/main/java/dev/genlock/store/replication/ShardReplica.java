@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * as high as any that it promised from its first image, and handles no message before that.
  */
 public final class ShardReplica {
+  private static final int COMMIT_QUERY_TICKS = 20;
+
   private final ReplicaContext context;
   private final ShardState state;
   private final ShardLog log;
@@ -51,6 +53,8 @@ public final class ShardReplica {
   private long matchIndex;
 
   private boolean owesAck;
+  private long checkedCommitIndex;
+  private int uncommittedTickCount;
 
   ShardReplica(int shardId, ReplicaContext context, boolean hasDisk) {
     this.context = context;
@@ -144,6 +148,18 @@ public final class ShardReplica {
       }
     } else if (recovery != null) {
       recovery.tick();
+    } else {
+      checkForLostCommit();
+    }
+  }
+
+  /** A commit is announced once. If that is lost and no entry follows, the replica has to ask. */
+  private void checkForLostCommit() {
+    if (log.getCommitIndex() == log.getLastIndex() || log.getCommitIndex() != checkedCommitIndex) {
+      checkedCommitIndex = log.getCommitIndex();
+      uncommittedTickCount = 0;
+    } else if (++uncommittedTickCount % COMMIT_QUERY_TICKS == 0 && !primaryId.isEmpty()) {
+      sendCommitQuery(context.createId());
     }
   }
 

@@ -15,6 +15,7 @@ import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import dev.genlock.store.state.LogEntry;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,21 @@ class WitnessPollTest {
   @AfterEach
   void closeFixture() {
     fixture.close();
+  }
+
+  /** A purge waits for the entry, and an idle shard has no read or entry that would commit it. */
+  @Test
+  void replicaThatMissedTheLastCommitAsksForIt() {
+    for (int tick = 0; tick < 30; tick++) {
+      fixture.replica.tick(Set.of());
+    }
+    fixture.runTasks();
+    List<PeerMessage.CommitQuery> queries = fixture.listSent("a", PeerMessage.CommitQuery.class);
+    assertThat(queries).hasSize(1);
+
+    fixture.deliverMessage("a", new CommitReply(SHARD_ID, 1, queries.getFirst().queryId(), 2));
+
+    assertThat(getCommitIndex()).isEqualTo(2);
   }
 
   @Test
