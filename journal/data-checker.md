@@ -27,7 +27,7 @@ row order. In the worst, a rollback preferred an archived correction to every la
 | A row that expired during a load returned at the switch | 3 of 200 | The sweep removes the staged row in the same entry. |
 | An expired row returned at a reshard's switch, and stayed because the retention had been removed | 1 of 300 | Nothing expires during a reshard. |
 | The delayed first attempt of a checkpoint moved a writer's positions back | 1 of 300 | Checkpoints have a sequence number. |
-| A gate that waited for a row in flight opened when the shard's primary changed | 2 of 300 | See [source-comparison](continuity.md). |
+| A gate that waited for a row in flight opened when the shard's primary changed | 2 of 300 | See [generation-comparison.md](generation-comparison.md). |
 
 For the reshard, forwarding the removals was rejected: a new primary restarts the export and would lose the unsent ones, and both sets of shards serve
 reads for a moment. The price of the suspension is that expired rows take memory until the reshard ends.
