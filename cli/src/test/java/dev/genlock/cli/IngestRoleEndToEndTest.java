@@ -67,7 +67,8 @@ class IngestRoleEndToEndTest extends KafkaFixture {
       assertThat(readValue(3)).isEqualTo(30.0);
       assertThat(readVector(3).getEventTimeMicros(0)).isEqualTo(Timestamps.toMicros(now));
       assertThat(cluster.runCommand("status").stdout())
-          .contains("rejected 5 records", "partition 0 offset 5", "prep_seconds", "slow");
+          .contains("rejected 5 records", "partition 0 offset 5", "prep_seconds")
+          .doesNotContain("slow");
       assertThat(Files.readString(log))
           .contains(
               "partition 0 offset 1: invalid JSON",

@@ -89,6 +89,7 @@ class SalvageEndToEndTest {
                       START_TIME.plusSeconds(2),
                       "_delete",
                       true)));
+      cluster.runWhenAvailable("erase", "restaurant=-1");
       cluster.waitUntilReplicated();
       lastEpoch = cluster.runForJson("status").at("/cluster/epoch").asLong();
       runCommand(
@@ -121,6 +122,7 @@ class SalvageEndToEndTest {
         GenlockClient client = cluster.connectClient()) {
       cluster.runCommand("restore", salvaged).assertSuccess();
 
+      assertThat(cluster.runForJson("erasures", "list").path("key_count").asInt()).isOne();
       FeatureReader reader = client.openReader("prep", prepManifest);
       assertValues(reader, 2);
       assertThat(reader.getVector(Map.of("restaurant_id", DELETED_KEY)).isPresent(0)).isFalse();

@@ -7,6 +7,7 @@ import dev.genlock.cli.command.RowProgressBar;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.StatusReply;
@@ -63,7 +64,9 @@ public final class BackupCommand implements Callable<Integer> {
         "Copying", status.sources().stream().mapToLong(StatusReply.Source::rowCount).sum());
     List<BackupIndex.Source> sources =
         new RowCopier(client, directory, bar).copySources(catalog.sources());
-    return directory.writeCatalog(catalog, sources);
+    // These include the erasures of rows that were copied meanwhile.
+    List<Erasure> erasures = client.callAdmin(new AdminRequest.ExportErasures()).records();
+    return directory.writeCatalog(catalog, sources, erasures);
   }
 
   /** Returns the whole catalog. A new leader has no export of the old one, so that starts again. */

@@ -1,7 +1,9 @@
 package dev.genlock.cli.backup;
 
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.erasure.ErasureFile;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.transport.Connection;
@@ -41,6 +43,7 @@ import tools.jackson.databind.JsonNode;
 final class BackupDirectory {
   private static final String INDEX_FILE = "backup.json";
   private static final String CATALOG_FILE = "catalog.bin";
+  private static final String ERASURE_FILE = "erasures.bin";
   private static final String CHECKSUM_FILE = "SHA256SUMS";
   private static final String SEPARATOR = "  ";
   private static final int BUFFER_BYTES = 1 << 20;
@@ -110,7 +113,8 @@ final class BackupDirectory {
   }
 
   /** Completes the backup, which is on disk when this returns. */
-  BackupIndex writeCatalog(CatalogReply catalog, List<BackupIndex.Source> sources)
+  BackupIndex writeCatalog(
+      CatalogReply catalog, List<BackupIndex.Source> sources, List<Erasure> erasures)
       throws IOException {
     BackupIndex index =
         new BackupIndex(
@@ -121,6 +125,7 @@ final class BackupDirectory {
             catalog.time(),
             sources);
     writeFile(CATALOG_FILE, catalog.catalog());
+    writeFile(ERASURE_FILE, ErasureFile.encode(erasures));
     writeFile(INDEX_FILE, Output.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(index));
     Path temporaryFile = directory.resolve(CHECKSUM_FILE + ".tmp");
     Files.write(
@@ -139,9 +144,9 @@ final class BackupDirectory {
   BackupIndex readIndex() throws IOException {
     JsonNode index = Output.MAPPER.readTree(readFile(INDEX_FILE));
     int version = index.path("format_version").asInt(0);
-    if (version != BackupIndex.FORMAT_VERSION) {
+    if (version < 1 || version > BackupIndex.FORMAT_VERSION) {
       throw GenlockException.invalidArgument(
-          "%s has format_version %d; expected %d"
+          "%s has format_version %d; expected 1 to %d"
               .formatted(directory.resolve(INDEX_FILE), version, BackupIndex.FORMAT_VERSION));
     }
     return Output.MAPPER.treeToValue(index, BackupIndex.class);
@@ -149,6 +154,12 @@ final class BackupDirectory {
 
   byte[] readCatalog() throws IOException {
     return readFile(CATALOG_FILE);
+  }
+
+  List<Erasure> readErasures() throws IOException {
+    return readIndex().formatVersion() == 1
+        ? List.of()
+        : ErasureFile.decode(directory.resolve(ERASURE_FILE), readFile(ERASURE_FILE));
   }
 
   /** Passes on the row blocks. The checksum is known only after the last. */

@@ -20,7 +20,8 @@ record BackupIndex(
     long epoch,
     Instant time,
     List<Source> sources) {
-  static final int FORMAT_VERSION = 1;
+  /** Version 1 has no erasures. */
+  static final int FORMAT_VERSION = 2;
 
   /**
    * One source generation.

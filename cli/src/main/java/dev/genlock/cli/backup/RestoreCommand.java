@@ -4,16 +4,21 @@ import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.GatewayOptions;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.RowProgressBar;
+import dev.genlock.cli.erasure.ErasureFile;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +61,13 @@ public final class RestoreCommand implements Callable<Integer> {
           "Leave N source generation numbers unused, because the old cluster may have issued them after the backup. Default: ${DEFAULT-VALUE}.")
   private int skippedGenerationCount;
 
+  @Option(
+      names = "--erasures",
+      paramLabel = "FILE|DIR",
+      description =
+          "Also apply the erasures of this export or newer backup, before any row is written. Repeatable.")
+  private List<Path> erasurePaths = List.of();
+
   private final ArrayDeque<UnsavedBlock> unsavedBlocks = new ArrayDeque<>();
   private long unsavedBytes;
 
@@ -64,6 +76,7 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupDirectory directory = BackupDirectory.open(backupDirectory);
     BackupIndex index = directory.readIndex();
     List<byte[]> catalogParts = CatalogReply.splitCatalog(directory.readCatalog());
+    List<Erasure> erasures = readErasures(directory);
     try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       bar.startPhase("Verifying", index.countRows());
       for (BackupIndex.Source source : index.sources()) {
@@ -84,6 +97,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 uploadedCount,
                 skippedGenerationCount,
                 index.getCopiedVersions()));
+        ErasureFile.importRecords(client, erasures);
+        ErasureFile.waitForErasures(client, ErasureReply.State.EXECUTED);
         bar.startPhase("Writing", index.countRows());
         for (BackupIndex.Source source : index.sources()) {
           directory.readRows(
@@ -95,6 +110,17 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     output.printResult(index, () -> formatResult(index));
     return ExitCodes.SUCCESS;
+  }
+
+  private List<Erasure> readErasures(BackupDirectory directory) throws IOException {
+    List<Erasure> erasures = new ArrayList<>(directory.readErasures());
+    for (Path path : erasurePaths) {
+      erasures.addAll(
+          Files.isDirectory(path)
+              ? BackupDirectory.open(path).readErasures()
+              : ErasureFile.read(path));
+    }
+    return erasures;
   }
 
   private void writeBlock(GenlockClient client, int keyspaceId, byte[] block, RowProgressBar bar) {
@@ -132,6 +158,11 @@ public final class RestoreCommand implements Callable<Integer> {
     String text =
         "Restored backup %s: the catalog and %d rows. Restart the clients of the old cluster."
             .formatted(index.id(), index.countRows());
+    if (erasurePaths.isEmpty()) {
+      text +=
+          "%nIf keys were erased after the backup, apply that with 'genlock erasures import'."
+              .formatted();
+    }
     return noGap
         ? text
         : "%s%nEach source has a gap from %s, until its writers resume or a snapshot is loaded with --mode replace."

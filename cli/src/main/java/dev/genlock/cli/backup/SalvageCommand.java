@@ -6,6 +6,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import dev.genlock.registry.server.RegistryDirectory;
@@ -126,8 +127,14 @@ public final class SalvageCommand implements Callable<Integer> {
         sources.add(new BackupIndex.Source(table, spool.getRowCount(table.tableId()), null));
       }
     }
+    List<Erasure> erasures = new ArrayList<>(image.erasures().values());
+    if (catalogSource.backupDirectory != null) {
+      erasures.addAll(BackupDirectory.open(catalogSource.backupDirectory).readErasures());
+    }
     return new Result(
-        directory.writeCatalog(export.reply(), sources), export.changes(), incompleteShardIds);
+        directory.writeCatalog(export.reply(), sources, erasures.stream().distinct().toList()),
+        export.changes(),
+        incompleteShardIds);
   }
 
   private static String describeIncompleteShards(List<Integer> shardIds) {

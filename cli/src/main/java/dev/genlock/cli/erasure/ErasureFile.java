@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -34,8 +35,9 @@ public final class ErasureFile {
 
   private ErasureFile() {}
 
-  public static byte[] encode(ErasureRecords records) {
-    return appendChecksum(MessageCodec.encodeVersioned(FORMAT_VERSION, records));
+  public static byte[] encode(List<Erasure> records) {
+    return appendChecksum(
+        MessageCodec.encodeVersioned(FORMAT_VERSION, new ErasureRecords(records)));
   }
 
   public static List<Erasure> read(Path file) throws IOException {
@@ -58,7 +60,9 @@ public final class ErasureFile {
   }
 
   /** Adds the records that the cluster lacks, and returns their number of keys. */
-  public static long importRecords(GenlockClient client, List<Erasure> records) {
+  public static long importRecords(GenlockClient client, List<Erasure> unsortedRecords) {
+    List<Erasure> records =
+        unsortedRecords.stream().sorted(Comparator.comparingLong(Erasure::epoch)).toList();
     AdminOptions options = AdminOptions.DEFAULT.withCaller(System.getProperty("user.name"));
     long addedKeyCount = 0;
     List<Erasure> batch = new ArrayList<>();

@@ -8,7 +8,6 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureChangeReply;
-import dev.genlock.protocol.admin.ErasureRecords;
 import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.protocol.admin.ErasuresReply;
 import java.io.IOException;
@@ -68,19 +67,19 @@ public final class ErasuresCommand {
 
     @Override
     protected void execute() throws IOException {
-      ErasureRecords exported;
+      List<Erasure> records;
       try (GenlockClient client = connectToStores()) {
-        exported = client.callAdmin(new AdminRequest.ExportErasures());
+        records = client.callAdmin(new AdminRequest.ExportErasures()).records();
       }
       // A temporary file is readable only by its owner, and a crash leaves the earlier export.
       Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), "erasures", "");
       try {
-        Files.write(temporaryFile, ErasureFile.encode(exported), StandardOpenOption.SYNC);
+        Files.write(temporaryFile, ErasureFile.encode(records), StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(temporaryFile);
       }
-      long keyCount = exported.records().stream().mapToLong(Erasure::getKeyCount).sum();
+      long keyCount = records.stream().mapToLong(Erasure::getKeyCount).sum();
       output.printResult(
           new KeyCount(keyCount),
           () -> "Saved the hashes of " + Output.formatCount(keyCount, "key") + " in " + file + ".");

@@ -314,6 +314,11 @@ class SecureClusterTest {
             new Call("writer:own", source + "/versions", null),
             new Call("monitor", source + "/versions", null),
             new Call("admin", "/v1/gc?dry_run=true", "{}"),
+            new Call(
+                "admin",
+                "/v1/erasures/drop?dry_run=true",
+                "{\"before\": \"2020-01-01T00:00:00Z\"}"),
+            new Call("monitor", "/v1/erasures", null),
             new Call("monitor", "/v1/status", null),
             new Call("monitor", "/metrics", null));
     ClientCredentials unrelated = issueCredentials("reader:fraud", "writer:other");

@@ -229,10 +229,10 @@ public final class KafkaIngester implements AutoCloseable {
   }
 
   private void rejectRecord(ConsumerRecord<byte[], byte[]> record, GenlockException error) {
-    String reason =
-        "topic %s partition %d offset %d: %s"
-            .formatted(record.topic(), record.partition(), record.offset(), error.getMessage())
-            .replaceAll("\\p{Cntrl}", " ");
+    String position =
+        "topic %s partition %d offset %d"
+            .formatted(record.topic(), record.partition(), record.offset());
+    String reason = (position + ": " + error.getMessage()).replaceAll("\\p{Cntrl}", " ");
     reason = reason.substring(0, Math.min(reason.length(), Names.MAX_TEXT_LENGTH));
     if (++consecutiveRejectionCount > settings.maxConsecutiveRejections()) {
       throw GenlockException.invalidArgument(
@@ -242,7 +242,17 @@ public final class KafkaIngester implements AutoCloseable {
     }
     LOG.warn("Rejected the record at {}", reason);
     rejectedRecords.increment();
-    session.recordRejected(reason);
+    // The cause may quote a value, which no erasure could remove from the registry's log.
+    session.recordRejected(position + ": " + getContext(error) + "see the ingester's log");
+  }
+
+  /** Returns what {@link GenlockException#withContext} added, such as the name of a field. */
+  private static String getContext(GenlockException error) {
+    return error.getCause() instanceof GenlockException cause
+            && error.getMessage().endsWith(cause.getMessage())
+        ? error.getMessage().substring(0, error.getMessage().length() - cause.getMessage().length())
+            + getContext(cause)
+        : "";
   }
 
   private static GenlockException translateException(

@@ -56,6 +56,8 @@ final class FakeHost implements CatalogHost {
   final Set<String> silentNodeIds = new HashSet<>();
   final Map<String, Long> reportedTerms = new HashMap<>();
   final Map<String, Long> reportedEpochs = new HashMap<>();
+  final Map<String, Long> erasedEpochs = new HashMap<>();
+  final Map<String, Long> purgedEpochs = new HashMap<>();
   final List<byte[]> log = new ArrayList<>();
   final ArrayDeque<Runnable> heldCommits = new ArrayDeque<>();
   final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
@@ -244,17 +246,24 @@ final class FakeHost implements CatalogHost {
   }
 
   private NodeStatus createStatus(String nodeId, RegistryMessage.StatusRequest request) {
+    long erasedEpoch = erasedEpochs.getOrDefault(nodeId, 0L);
+    long purgedEpoch = purgedEpochs.getOrDefault(nodeId, 0L);
     List<NodeStatus.Shard> shards = new ArrayList<>();
     for (Roster roster : image.rosters().values()) {
       long term = reportedTerms.getOrDefault(nodeId, roster.term());
       boolean leading = roster.primary().equals(nodeId);
-      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, 0, 0));
+      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, 0, erasedEpoch));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();
     List<NodeStatus.View> views = new ArrayList<>();
     if (!nodeId.equals(NODE_IDS.getFirst())) {
       return new NodeStatus(
-          reportedEpochs.getOrDefault(nodeId, image.epoch()), shards, sources, views, List.of(), 0);
+          reportedEpochs.getOrDefault(nodeId, image.epoch()),
+          shards,
+          sources,
+          views,
+          List.of(),
+          purgedEpoch);
     }
     for (int id : Objects.requireNonNullElse(request.sourceIds(), image.sources().keySet())) {
       SourceRows rows = sourceRows.getOrDefault(id, new SourceRows());
@@ -276,7 +285,12 @@ final class FakeHost implements CatalogHost {
       views.add(new NodeStatus.View(id, rowCount, rowCount * 50, freshRowCount));
     }
     return new NodeStatus(
-        image.epoch(), shards, sources, views, request.includeRoutes() ? routeUses : List.of(), 0);
+        image.epoch(),
+        shards,
+        sources,
+        views,
+        request.includeRoutes() ? routeUses : List.of(),
+        purgedEpoch);
   }
 
   /** Unless a test sets a result, every row has the same key and none is confirmed as missed. */

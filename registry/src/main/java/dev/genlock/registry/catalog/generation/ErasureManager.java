@@ -5,6 +5,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.Timestamps;
@@ -39,10 +40,16 @@ public final class ErasureManager {
    */
   public static final long CLOCK_MARGIN_MICROS = 250_000;
 
-  /** Every node holds the erasures on its heap: 32 bytes per key and 250 per record. */
-  static final int MAX_TOTAL_KEY_COUNT = 1_000_000;
+  /** The heap that a store node needs for an erased key: its digest and its part of the index. */
+  private static final int HEAP_BYTES_PER_KEY = 32;
 
-  static final int MAX_TOTAL_RECORD_COUNT = 100_000;
+  private static final int HEAP_BYTES_PER_RECORD = 256;
+
+  /** The erasures may take this share of the smallest node's table memory, within the bounds. */
+  private static final int TABLE_MEMORY_DIVISOR = 32;
+
+  private static final long MIN_LIMIT_BYTES = 4 << 20;
+  private static final long MAX_LIMIT_BYTES = 32 << 20;
   private static final int RECORD_INDEX_BITS = 20;
 
   /** What makes two records of different clusters the same. */
@@ -149,9 +156,10 @@ public final class ErasureManager {
   }
 
   private static void addRecords(CatalogEditor editor, List<Erasure> records, String action) {
-    Collection<Erasure> known = editor.image.erasures.getAll().values();
-    checkTotal("erased keys", countKeys(known) + countKeys(records), MAX_TOTAL_KEY_COUNT);
-    checkTotal("erasure records", known.size() + records.size(), MAX_TOTAL_RECORD_COUNT);
+    if (records.isEmpty()) {
+      return;
+    }
+    checkHeapLimit(editor, records);
     checkNoReshardIsSwitching(editor, countKeysByEntity(records).keySet());
     for (int index = 0; index < records.size(); index++) {
       long epoch = records.get(index).epoch();
@@ -161,11 +169,22 @@ public final class ErasureManager {
     recordChange(editor, action, records);
   }
 
-  private static void checkTotal(String name, long count, int maxCount) {
-    if (count > maxCount) {
+  private static void checkHeapLimit(CatalogEditor editor, List<Erasure> addedRecords) {
+    Collection<Erasure> known = editor.image.erasures.getAll().values();
+    long keyCount = countKeys(known) + countKeys(addedRecords);
+    long recordCount = (long) known.size() + addedRecords.size();
+    long heapBytes = keyCount * HEAP_BYTES_PER_KEY + recordCount * HEAP_BYTES_PER_RECORD;
+    long tableMemoryBytes =
+        editor.image.nodes.getAll().values().stream()
+            .mapToLong(NodeInfo::memoryLimitBytes)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long limitBytes =
+        Math.clamp(tableMemoryBytes / TABLE_MEMORY_DIVISOR, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+    if (heapBytes > limitBytes) {
       throw GenlockException.limitExceeded(
-          "the cluster would have %d %s; the limit is %d. 'genlock erasures drop' removes old ones"
-              .formatted(count, name, maxCount));
+          "%d erased keys in %d records would take %d bytes of each node's heap; the limit is %d. 'genlock erasures drop' removes old erasures"
+              .formatted(keyCount, recordCount, heapBytes, limitBytes));
     }
   }
 

@@ -37,7 +37,6 @@ public final class SalvageManager {
     ClusterImage image = layout.toImage();
     editor.image.skipToEpoch(image.epoch());
     image.keyspaces().values().forEach(editor.image.keyspaces::put);
-    image.erasures().values().forEach(editor.image.erasures::put);
     List<String> changes = new ArrayList<>();
     for (int sourceId : List.copyOf(editor.image.sources.getAll().keySet())) {
       if (!image.sources().containsKey(sourceId)) {
