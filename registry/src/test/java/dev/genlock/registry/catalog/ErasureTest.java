@@ -71,7 +71,7 @@ class ErasureTest extends CatalogFixture {
     assertThat(List.of(entry.caller(), entry.action(), entry.summary()))
         .containsExactly("privacy", "erase", "1 key of restaurant");
     List<byte[]> stored = new ArrayList<>(host.log);
-    stored.add(host.catalog.takeSnapshot());
+    stored.add(host.catalog.captureSnapshot().get());
     assertThat(stored).noneMatch(bytes -> new String(bytes, ISO_8859_1).contains(key));
     assertThat(createErase(key).toString()).doesNotContain(key);
   }
@@ -135,10 +135,11 @@ class ErasureTest extends CatalogFixture {
 
   @Test
   void totalIsLimitedAndOnlyPurgedErasuresAreDropped() {
+    host.storeHeapBytes = 24 << 20;
     long epoch = call(createRangeErase(0, 100_000)).epoch();
     assertThat(host.getImage().erasures()).hasSize(25);
     assertRefused(ErrorCode.LIMIT_EXCEEDED, createRangeErase(100_000, 140_000))
-        .contains("erasures drop");
+        .contains("drop old erasures");
     AdminRequest.DropErasures dropAll = new AdminRequest.DropErasures(getNow().plus(HOUR));
     assertThat(call(dropAll).keyCount()).isZero();
 
@@ -148,6 +149,23 @@ class ErasureTest extends CatalogFixture {
     assertThat(call(new AdminRequest.DropErasures(getNow().minus(HOUR))).keyCount()).isZero();
     assertThat(call(dropAll).keyCount()).isEqualTo(100_000);
     assertThat(call(createRangeErase(100_000, 140_000)).epoch()).isGreaterThan(epoch);
+  }
+
+  @Test
+  void mostErasuresThatAreAcceptedFitOneExport() {
+    host.checkReplica = false;
+    String name = "e".repeat(128);
+    List<Erasure> records =
+        IntStream.range(0, 60_000)
+            .mapToObj(
+                index ->
+                    new Erasure(0, 0, Long.MIN_VALUE + index, name, new byte[32], new byte[16]))
+            .toList();
+    call(new AdminRequest.ImportErasures(records.subList(0, 30_000)));
+    call(new AdminRequest.ImportErasures(records.subList(30_000, 60_000)));
+
+    assertRefused(ErrorCode.LIMIT_EXCEEDED, createRangeErase(0, 20_000)).contains("erasures drop");
+    assertThat(call(new AdminRequest.ExportErasures()).records()).hasSameSizeAs(records);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
+import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class CatalogGrowth {
   private static final int WRITER_BYTES = 1024;
   private static final int PARTITION_BYTES = 256;
-  private static final int ERASURE_BYTES = 256;
 
   private CatalogGrowth() {}
 
@@ -47,9 +47,6 @@ final class CatalogGrowth {
               findWriter(open, open.writer(), state) == null ? WRITER_BYTES : 0);
       case AdminRequest.CheckpointWriter checkpoint -> estimatePartitions(checkpoint, state);
       case AdminRequest.ReshardKeyspace reshard -> estimateReshard(reshard, image);
-      case AdminRequest.Erase erase -> estimateErasures(erase.keys().size(), erase.countKeys());
-      case AdminRequest.ImportErasures erasures ->
-          CatalogSize.ofSharedBytes(measureBytes(erasures.records()));
       default -> CatalogSize.ZERO;
     };
   }
@@ -66,6 +63,13 @@ final class CatalogGrowth {
         new DefinitionManager(editor, memory, id -> host.createShards(editor.image, id))
             .applyDefinitions(definitions, false));
     return CatalogSize.measure(editor.toState(), editor.image.toImage()).minus(before);
+  }
+
+  /** Applies {@code request} to {@code editor}, a private copy, which skips known records. */
+  static CatalogSize estimateImport(CatalogEditor editor, AdminRequest.ImportErasures request) {
+    CatalogSize before = CatalogSize.estimateErasures(editor.image.erasures.getAll().values());
+    ErasureManager.importErasures(editor, request);
+    return CatalogSize.estimateErasures(editor.image.erasures.getAll().values()).minus(before);
   }
 
   static CatalogSize estimateManifest(StoredManifest manifest, CatalogState state) {
@@ -87,12 +91,6 @@ final class CatalogGrowth {
       }
     }
     return growth;
-  }
-
-  private static CatalogSize estimateErasures(int entityCount, long keyCount) {
-    long recordCount = entityCount + keyCount / Erasure.MAX_KEY_COUNT;
-    return CatalogSize.ofSharedBytes(
-        ERASURE_BYTES * recordCount + ErasureHasher.DIGEST_LENGTH * keyCount);
   }
 
   private static CatalogSize estimatePartitions(

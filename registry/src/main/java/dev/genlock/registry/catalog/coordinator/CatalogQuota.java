@@ -145,7 +145,7 @@ final class CatalogQuota {
   private static String describeExcess(String node, long totalBytes, long addedBytes, long limit) {
     return ("the change adds %d bytes to the catalog, which would then take %d bytes of the heap of"
             + " %s; the limit is %d. Retire unused generations and deployments, run 'genlock gc',"
-            + " or raise that node's --memory")
+            + " drop old erasures, or raise that node's --memory")
         .formatted(addedBytes, totalBytes, node, limit);
   }
 

@@ -5,13 +5,16 @@ import static dev.genlock.core.heap.RetainedSize.measureBytes;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.placement.CachePlanner;
+import java.util.Collection;
 import java.util.Objects;
 
 /**
@@ -37,7 +40,7 @@ record CatalogSize(long storeBytes, long registryBytes) {
   static CatalogSize measure(CatalogState state, ClusterImage image) {
     ImageDelta wholeImage = image.computeDeltaFrom(ClusterImage.EMPTY);
     long imageBytes = measureBytes(wholeImage);
-    long derivedBytes = 0;
+    long derivedBytes = ErasureManager.countEncodedBytes(image.erasures().values());
     for (SourceGeneration source : image.sources().values()) {
       derivedBytes +=
           estimateGenerationBytes(image, source.keyspaceId())
@@ -70,6 +73,12 @@ record CatalogSize(long storeBytes, long registryBytes) {
             + image.views().values().stream().filter(v -> v.keyspaceId() == keyspaceId).count();
     return ofSharedBytes((long) SHARD_BYTES * shardCount)
         .plus(new CatalogSize(tableCount * estimateReplicaBytes(image, shardCount), 0));
+  }
+
+  /** A store node's index of erasures is about as large as the records. */
+  static CatalogSize estimateErasures(Collection<Erasure> records) {
+    long byteCount = ErasureManager.countEncodedBytes(records);
+    return new CatalogSize(2 * byteCount, byteCount);
   }
 
   /** Returns the size of {@code byteCount} in the image, which every node holds. */

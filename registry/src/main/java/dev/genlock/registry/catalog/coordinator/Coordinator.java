@@ -176,8 +176,8 @@ public final class Coordinator {
       }
       case AdminRequest.BeginDataChange begin -> beginDataChange(call, begin);
       case AdminRequest.Erase erase -> eraseKeys(call, erase);
-      case AdminRequest.ImportErasures _, AdminRequest.DropErasures _ ->
-          execute(call, leader.createEmptyEvidence());
+      case AdminRequest.ImportErasures records -> importErasures(call, records);
+      case AdminRequest.DropErasures _ -> execute(call, leader.createEmptyEvidence());
       case AdminRequest.RetireSource retire -> retireSource(call, retire.source());
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
       case AdminRequest.UpgradeCluster _ ->
@@ -318,14 +318,26 @@ public final class Coordinator {
                         : computeHash(new AdminEnvelope(request, salt))))
         .thenCompose(
             prepared ->
-                admitGrowth(
-                    request,
+                quota.admitGrowth(
+                    CatalogSize.estimateErasures(prepared.keys().toRecords(0, 0)),
+                    CatalogQuota.Share.OPERATIONS,
                     () ->
                         leader.execute(
                             new Command.AddErasure(prepared.keys()),
                             leader.createEmptyEvidence(),
                             call.options(),
                             prepared.requestHash())));
+  }
+
+  private CompletableFuture<byte[]> importErasures(
+      AdminEnvelope call, AdminRequest.ImportErasures request) {
+    return prepare(editor -> CatalogGrowth.estimateImport(editor, request))
+        .thenCompose(
+            growth ->
+                quota.admitGrowth(
+                    growth,
+                    CatalogQuota.Share.OPERATIONS,
+                    () -> execute(call, leader.createEmptyEvidence())));
   }
 
   private CompletableFuture<byte[]> executeRollout(

@@ -70,6 +70,21 @@ public record ErasedKeys(byte[] hashKey, SortedMap<String, byte[]> digestsByEnti
     return new ErasedKeys(hashKey, digestsByEntity);
   }
 
+  /** Returns the records of an erasure, which have no ids yet. */
+  public List<Erasure> toRecords(long epoch, long timeMicros) {
+    int recordBytes = Erasure.MAX_KEY_COUNT * ErasureHasher.DIGEST_LENGTH;
+    List<Erasure> records = new ArrayList<>();
+    digestsByEntity.forEach(
+        (entityName, digests) -> {
+          for (int start = 0; start < digests.length; start += recordBytes) {
+            int end = Math.min(start + recordBytes, digests.length);
+            byte[] part = Arrays.copyOfRange(digests, start, end);
+            records.add(new Erasure(0, epoch, timeMicros, entityName, hashKey, part));
+          }
+        });
+    return records;
+  }
+
   /** Returns a codec for each type of the entity, which source generations may disagree on. */
   private static List<KeyCodec> listCodecs(CatalogEditor editor, String entityName) {
     Map<ValueType, KeyCodec> codecs = new EnumMap<>(ValueType.class);

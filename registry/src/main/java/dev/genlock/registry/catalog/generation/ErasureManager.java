@@ -5,7 +5,6 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
-import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.Timestamps;
@@ -15,12 +14,10 @@ import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -40,16 +37,12 @@ public final class ErasureManager {
    */
   public static final long CLOCK_MARGIN_MICROS = 250_000;
 
-  /** The heap that a store node needs for an erased key: its digest and its part of the index. */
-  private static final int HEAP_BYTES_PER_KEY = 32;
+  /** An export of all erasures is one reply. */
+  private static final long MAX_ENCODED_BYTES = 16 << 20;
 
-  private static final int HEAP_BYTES_PER_RECORD = 256;
+  /** What the encoding of a record takes beside its digests and its entity's name, at most. */
+  private static final int RECORD_OVERHEAD_BYTES = 132;
 
-  /** The erasures may take this share of the smallest node's table memory, within the bounds. */
-  private static final int TABLE_MEMORY_DIVISOR = 32;
-
-  private static final long MIN_LIMIT_BYTES = 4 << 20;
-  private static final long MAX_LIMIT_BYTES = 32 << 20;
   private static final int RECORD_INDEX_BITS = 20;
 
   /** What makes two records of different clusters the same. */
@@ -63,18 +56,8 @@ public final class ErasureManager {
   private ErasureManager() {}
 
   public static ErasureReply addErasure(CatalogEditor editor, ErasedKeys keys) {
-    long epoch = editor.image.getNextEpoch();
     long timeMicros = editor.nowMicros + CLOCK_MARGIN_MICROS;
-    int recordBytes = Erasure.MAX_KEY_COUNT * ErasureHasher.DIGEST_LENGTH;
-    List<Erasure> records = new ArrayList<>();
-    for (Map.Entry<String, byte[]> entity : keys.digestsByEntity().entrySet()) {
-      byte[] digests = entity.getValue();
-      for (int start = 0; start < digests.length; start += recordBytes) {
-        byte[] part =
-            Arrays.copyOfRange(digests, start, Math.min(start + recordBytes, digests.length));
-        records.add(new Erasure(0, epoch, timeMicros, entity.getKey(), keys.hashKey(), part));
-      }
-    }
+    List<Erasure> records = keys.toRecords(editor.image.getNextEpoch(), timeMicros);
     addRecords(editor, records, "erase");
     return new ErasureReply(
         editor.getEpoch(),
@@ -149,6 +132,12 @@ public final class ErasureManager {
     return records.stream().mapToLong(Erasure::getKeyCount).sum();
   }
 
+  public static long countEncodedBytes(Collection<Erasure> records) {
+    return records.stream()
+        .mapToLong(r -> (long) RECORD_OVERHEAD_BYTES + r.entityName().length() + r.digests().length)
+        .sum();
+  }
+
   public static SortedMap<String, Integer> countKeysByEntity(Collection<Erasure> records) {
     SortedMap<String, Integer> keyCounts = new TreeMap<>();
     records.forEach(r -> keyCounts.merge(r.entityName(), r.getKeyCount(), Integer::sum));
@@ -159,7 +148,7 @@ public final class ErasureManager {
     if (records.isEmpty()) {
       return;
     }
-    checkHeapLimit(editor, records);
+    checkTotalSize(editor, records);
     checkNoReshardIsSwitching(editor, countKeysByEntity(records).keySet());
     for (int index = 0; index < records.size(); index++) {
       long epoch = records.get(index).epoch();
@@ -169,22 +158,14 @@ public final class ErasureManager {
     recordChange(editor, action, records);
   }
 
-  private static void checkHeapLimit(CatalogEditor editor, List<Erasure> addedRecords) {
-    Collection<Erasure> known = editor.image.erasures.getAll().values();
-    long keyCount = countKeys(known) + countKeys(addedRecords);
-    long recordCount = (long) known.size() + addedRecords.size();
-    long heapBytes = keyCount * HEAP_BYTES_PER_KEY + recordCount * HEAP_BYTES_PER_RECORD;
-    long tableMemoryBytes =
-        editor.image.nodes.getAll().values().stream()
-            .mapToLong(NodeInfo::memoryLimitBytes)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    long limitBytes =
-        Math.clamp(tableMemoryBytes / TABLE_MEMORY_DIVISOR, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
-    if (heapBytes > limitBytes) {
+  private static void checkTotalSize(CatalogEditor editor, List<Erasure> addedRecords) {
+    long byteCount =
+        countEncodedBytes(editor.image.erasures.getAll().values())
+            + countEncodedBytes(addedRecords);
+    if (byteCount > MAX_ENCODED_BYTES) {
       throw GenlockException.limitExceeded(
-          "%d erased keys in %d records would take %d bytes of each node's heap; the limit is %d. 'genlock erasures drop' removes old erasures"
-              .formatted(keyCount, recordCount, heapBytes, limitBytes));
+          "all erasures would take %d bytes; the limit is %d. 'genlock erasures drop' removes old ones"
+              .formatted(byteCount, MAX_ENCODED_BYTES));
     }
   }
 
