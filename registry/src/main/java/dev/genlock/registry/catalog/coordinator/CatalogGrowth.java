@@ -5,8 +5,6 @@ import static dev.genlock.core.heap.RetainedSize.measureBytes;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
-import dev.genlock.core.image.Erasure;
-import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
