@@ -86,6 +86,24 @@ Each figure is one run, and includes the steps above it.
 - With a queue of 50 ms, an intermediate build saved 2,516 rows/s and answered all reads, but evicted one store when the cap began.
 - The earlier fix of the accept backlog did nothing on epoll, which its first test showed. Netty also needs `respectMaybeMoreData(false)`.
 
+## The delay in one direction
+
+`SaturatedLinkTest` failed when writes got smaller frames. Other seeds showed that it had passed by chance: it needs 5,700 rows in 30 s, and 2 of 8 seeds reached that
+before the change. Bytes per link showed the cause. The signal was a round trip, so a node also reduced its entries for the queue at a peer, and one node filled its link while the others were
+at 70 to 77%. A pong now carries the time at which its ping arrived, from which `OutboundDelay` bounds the outbound part.
+
+| Signal for the size of entries | Seeds | Rows in 30 s | Slowest read |
+|---|---:|---:|---:|
+| Slowest round trip, before binary write frames | 8 | 5,059 to 5,877 | 73 to 91 ms |
+| The same, after | 8 | 5,081 to 6,016 | 65 to 107 ms |
+| Slowest minus half of the fastest | 4 | 4,476 to 4,627 | 44 to 61 ms |
+| Two thirds of the slowest | 4 | 5,430 to 5,840 | 88 to 105 ms |
+| Mean of the slowest and the fastest | 4 | 5,632 to 6,188 | 88 to 115 ms |
+| Upper bound of the outbound delay (chosen) | 8 | 5,811 to 6,118 | 97 to 176 ms |
+
+I expected the third to raise the rate. It let one node take its whole link, and the others backed off to 55%. The chosen signal costs read latency during
+a write overload, because every link now has a queue. These are simulated links; the runs on real ones above were not repeated.
+
 ## Not done
 
 Snapshots and reshard copies are not throttled. Before these changes, cache joins alone on these links caused two evictions, so the benchmark caps the links after the caches have joined.

@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
 
 /** A connection to a store node that sends frames which the client library would not. */
 final class RawConnection implements AutoCloseable {
-  private static final byte[] PREAMBLE = {'G', 'N', 'L', 'K', 1, 0, 0, 0};
+  private static final byte[] PREAMBLE = {'G', 'N', 'L', 'K', 2, 0, 0, 0, 2, 0, 0, 0};
 
   private final Socket tcp;
   private final Socket tls;
@@ -33,7 +33,7 @@ final class RawConnection implements AutoCloseable {
     byte[] token = credentials.getToken().getBytes(US_ASCII);
     tls.getOutputStream()
         .write(
-            allocate(token.length + 10)
+            allocate(Short.BYTES + token.length + PREAMBLE.length)
                 .putShort((short) token.length)
                 .put(token)
                 .put(PREAMBLE)

@@ -91,6 +91,13 @@ class RestoreTest extends CatalogFixture {
   }
 
   @Test
+  void catalogThatExceedsTheHeapOfTheNewClusterIsRefused() {
+    target.host.storeHeapBytes = 64 << 10;
+
+    target.assertRefused(ErrorCode.LIMIT_EXCEEDED, createBegin(0)).contains("store node store-0");
+  }
+
+  @Test
   void catalogLargerThanALogEntryIsExportedAndRestoredInParts() {
     host.checkReplica = false;
     SplittableRandom random = new SplittableRandom(1);

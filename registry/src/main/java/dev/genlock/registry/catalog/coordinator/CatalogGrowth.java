@@ -14,6 +14,8 @@ import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.generation.RestoreManager;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.StoredManifest;
@@ -45,6 +47,7 @@ final class CatalogGrowth {
               findWriter(open, open.writer(), state) == null ? WRITER_BYTES : 0);
       case AdminRequest.CheckpointWriter checkpoint -> estimatePartitions(checkpoint, state);
       case AdminRequest.ReshardKeyspace reshard -> estimateReshard(reshard, image);
+      case AdminRequest.UploadCatalogPart part -> new CatalogSize(0, part.bytes().length);
       default -> CatalogSize.ZERO;
     };
   }
@@ -56,10 +59,28 @@ final class CatalogGrowth {
   static CatalogSize measureApply(
       CatalogEditor editor, CheckedDefinitions definitions, CatalogHost host) {
     MemoryReport memory = new MemoryReport(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    DefinitionManager manager =
+        new DefinitionManager(editor, memory, id -> host.createShards(editor.image, id));
+    return measureChange(
+        editor, () -> AdminCodec.encodeReply(manager.applyDefinitions(definitions, false)));
+  }
+
+  /** As {@link #measureApply}, for the catalog of a backup. */
+  static CatalogSize measureRestore(
+      CatalogEditor editor, AdminRequest.BeginRestore request, CatalogHost host) {
+    return measureChange(
+        editor,
+        () ->
+            RestoreManager.beginRestore(
+                editor,
+                request,
+                CatalogExport::decodeCatalog,
+                id -> host.createShards(editor.image, id)));
+  }
+
+  private static CatalogSize measureChange(CatalogEditor editor, Runnable change) {
     CatalogSize before = CatalogSize.measure(editor.toState(), editor.image.toImage());
-    AdminCodec.encodeReply(
-        new DefinitionManager(editor, memory, id -> host.createShards(editor.image, id))
-            .applyDefinitions(definitions, false));
+    change.run();
     return CatalogSize.measure(editor.toState(), editor.image.toImage()).minus(before);
   }
 

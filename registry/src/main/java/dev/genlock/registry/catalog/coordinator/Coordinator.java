@@ -178,6 +178,7 @@ public final class Coordinator {
       case AdminRequest.Erase erase -> eraseKeys(call, erase);
       case AdminRequest.ImportErasures records -> importErasures(call, records);
       case AdminRequest.DropErasures _ -> execute(call, leader.createEmptyEvidence());
+      case AdminRequest.BeginRestore begin -> beginRestore(call, begin);
       case AdminRequest.RetireSource retire -> retireSource(call, retire.source());
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
       case AdminRequest.UpgradeCluster _ ->
@@ -406,6 +407,17 @@ public final class Coordinator {
     return surveySource(name)
         .thenCompose(first -> monitor.awaitRowsInFlight(scope, first))
         .thenCompose(evidence -> execute(call, evidence));
+  }
+
+  private CompletableFuture<byte[]> beginRestore(
+      AdminEnvelope call, AdminRequest.BeginRestore request) {
+    return prepare(editor -> CatalogGrowth.measureRestore(editor, request, leader.host))
+        .thenCompose(
+            growth ->
+                quota.admitGrowth(
+                    growth,
+                    CatalogQuota.Share.OPERATIONS,
+                    () -> execute(call, leader.createEmptyEvidence())));
   }
 
   private CompletableFuture<byte[]> upgradeCluster(AdminEnvelope call) {

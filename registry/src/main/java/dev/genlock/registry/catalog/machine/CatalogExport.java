@@ -46,7 +46,7 @@ public final class CatalogExport {
         clusterId, editor.getEpoch(), Timestamps.toInstant(editor.nowMicros), sources, bytes);
   }
 
-  static RestoreManager.BackupCatalog decodeCatalog(byte[] bytes) {
+  public static RestoreManager.BackupCatalog decodeCatalog(byte[] bytes) {
     Content content =
         MessageCodec.decodeVersioned(FORMAT_VERSION, bytes, PackedValue.class)
             .unpack(Content.class);
