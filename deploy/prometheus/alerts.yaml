@@ -28,7 +28,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} shards lack a replica"}
       - alert: GenlockDiskFailure
-        expr: increase(genlock_store_disk_failures_total[15m]) > 0
+        # The second term covers a failure that precedes the node's first scrape.
+        expr: >
+          increase(genlock_store_disk_failures_total[15m]) > 0
+          or (genlock_store_disk_failures_total > 0
+            unless last_over_time(genlock_store_disk_failures_total[5m] offset 15m))
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} was full or damaged"}
       - alert: GenlockMemoryLow
@@ -42,7 +46,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.source }} is behind"}
       - alert: GenlockRecordsRejected
-        expr: max by (source) (delta(genlock_source_rejected_records[15m])) > 0
+        # The second term covers records that a new source rejected before its first scrape.
+        expr: >
+          max by (source) (delta(genlock_source_rejected_records[15m])) > 0
+          or (max by (source) (genlock_source_rejected_records) > 0
+            unless max by (source) (last_over_time(genlock_source_rejected_records[1h] offset 15m)))
         labels: {severity: warning}
         annotations: {summary: "A writer of {{ $labels.source }} cannot decode some records"}
       - alert: GenlockRollbackUnavailable

@@ -91,7 +91,8 @@ public final class ClusterCommand {
           resolveCount(storeNodeCount, defaults.storeNodeCount(), existing.isPresent()),
           Objects.requireNonNullElse(jvmOptions, defaults.jvmOptions()),
           defaults.cpusByRole(),
-          Objects.requireNonNullElse(secure, defaults.secure()));
+          Objects.requireNonNullElse(secure, defaults.secure()),
+          null);
     }
 
     private static int resolveCount(

@@ -4,6 +4,7 @@ import dev.genlock.core.error.GenlockException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The size of a local cluster and how its processes are launched.
@@ -12,6 +13,8 @@ import java.util.Map;
  * @param jvmOptions appended to every node's computed JVM options, which they override
  * @param cpusByRole the CPUs to which {@code taskset} pins each role; an absent role is not pinned
  * @param secure whether nodes use TLS and tokens, from the cluster's credentials directory
+ * @param tableMemoryBytes the limit of each store node's tables, or null for its share of the
+ *     machine
  */
 public record ClusterOptions(
     int basePort,
@@ -19,13 +22,14 @@ public record ClusterOptions(
     int storeNodeCount,
     List<String> jvmOptions,
     Map<NodeRole, List<Integer>> cpusByRole,
-    boolean secure) {
+    boolean secure,
+    @Nullable Long tableMemoryBytes) {
   public static final int PORT_COUNT = 350;
   public static final int DEFAULT_BASE_PORT = 7700;
   public static final int MAX_STORE_NODE_COUNT = 100;
 
   public static final ClusterOptions DEFAULT =
-      new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of(), false);
+      new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of(), false, null);
 
   public ClusterOptions {
     checkRange("base port", basePort, 1024, 65536 - PORT_COUNT);
@@ -45,7 +49,7 @@ public record ClusterOptions(
 
   public ClusterOptions withBasePort(int port) {
     return new ClusterOptions(
-        port, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure);
+        port, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure, tableMemoryBytes);
   }
 
   /** Selects a port range that is unused now. */
@@ -54,21 +58,34 @@ public record ClusterOptions(
   }
 
   public ClusterOptions withRegistryNodeCount(int count) {
-    return new ClusterOptions(basePort, count, storeNodeCount, jvmOptions, cpusByRole, secure);
+    return new ClusterOptions(
+        basePort, count, storeNodeCount, jvmOptions, cpusByRole, secure, tableMemoryBytes);
   }
 
   public ClusterOptions withStoreNodeCount(int count) {
-    return new ClusterOptions(basePort, registryNodeCount, count, jvmOptions, cpusByRole, secure);
+    return new ClusterOptions(
+        basePort, registryNodeCount, count, jvmOptions, cpusByRole, secure, tableMemoryBytes);
   }
 
   public ClusterOptions withJvmOptions(List<String> options) {
     return new ClusterOptions(
-        basePort, registryNodeCount, storeNodeCount, options, cpusByRole, secure);
+        basePort, registryNodeCount, storeNodeCount, options, cpusByRole, secure, tableMemoryBytes);
   }
 
   public ClusterOptions withSecure(boolean enabled) {
     return new ClusterOptions(
-        basePort, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, enabled);
+        basePort,
+        registryNodeCount,
+        storeNodeCount,
+        jvmOptions,
+        cpusByRole,
+        enabled,
+        tableMemoryBytes);
+  }
+
+  public ClusterOptions withTableMemoryBytes(long byteCount) {
+    return new ClusterOptions(
+        basePort, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure, byteCount);
   }
 
   /** Pins all nodes of {@code role} to {@code cpus}, which they share. Needs {@code taskset}. */
@@ -76,7 +93,7 @@ public record ClusterOptions(
     Map<NodeRole, List<Integer>> updated = new HashMap<>(cpusByRole);
     updated.put(role, List.copyOf(cpus));
     return new ClusterOptions(
-        basePort, registryNodeCount, storeNodeCount, jvmOptions, updated, secure);
+        basePort, registryNodeCount, storeNodeCount, jvmOptions, updated, secure, tableMemoryBytes);
   }
 
   private static void checkRange(String name, int value, int minimum, int maximum) {

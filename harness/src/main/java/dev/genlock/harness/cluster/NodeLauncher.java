@@ -99,7 +99,9 @@ final class NodeLauncher {
     command.add("--port=" + node.getAddress().port());
     command.add("--memory=" + resources.memoryBytes());
     int initialStoreCount = listAddresses(NodeRole.STORE).size();
-    if (node.role() == NodeRole.STORE && initialStoreCount < options.storeNodeCount()) {
+    if (node.role() == NodeRole.STORE && options.tableMemoryBytes() != null) {
+      command.add("--table-memory=" + options.tableMemoryBytes());
+    } else if (node.role() == NodeRole.STORE && initialStoreCount < options.storeNodeCount()) {
       // The first nodes hold all rows until the others are added.
       NodeResources initialShare =
           NodeResources.computeShare(
