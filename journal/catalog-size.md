@@ -16,6 +16,9 @@ stopped each registry leader in turn. Status replies, backfill reports, route up
 
 A node gets no lease while it fetches, because a lease on an older epoch would outlive the fence.
 
+Simulator seeds with parts of 512 bytes, so that most deltas need a transfer, found a livelock in 4 of 60. After a lost grant the leader kept offering deltas from the epoch that it had sent,
+because only a grant reset that epoch.
+
 Ratis takes snapshots on the thread that applies entries, so moving the encoding off the event loop alone would still have stopped leases. `takeSnapshot` now starts a thread and returns no index until that
 has finished; Ratis calls it again after each batch.
 

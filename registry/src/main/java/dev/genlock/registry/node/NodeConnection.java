@@ -81,6 +81,8 @@ final class NodeConnection {
     if (knownEpoch < sentEpoch && nowMicros < resendMicros) {
       return sentEpoch;
     }
+    // An image offer may follow instead of a grant, and the lost deltas must not count as sent.
+    sentEpoch = knownEpoch;
     resendMicros = nowMicros + RESEND_DELAY_MICROS;
     return knownEpoch;
   }

@@ -128,6 +128,17 @@ class LeaseTest {
   }
 
   @Test
+  void lostGrantIsNotAssumedToBeInTransitAgain() {
+    NodeConnection connection = new NodeConnection(store, 0);
+    connection.selectBaseEpoch(5, 0);
+    connection.sendGrant(9, GrantFrame.tryEncode(9, List.of()).getFrame(0, 0));
+
+    assertThat(connection.selectBaseEpoch(5, 250_000)).isEqualTo(9);
+    assertThat(connection.selectBaseEpoch(5, 2_000_000)).isEqualTo(5);
+    assertThat(connection.selectBaseEpoch(5, 2_250_000)).isEqualTo(5);
+  }
+
+  @Test
   void sharedFrameCarriesAnyRequestIdAndTime() {
     GrantFrame frame = GrantFrame.tryEncode(7, List.of());
     for (long value : new long[] {0, 1, -1, 255, Long.MIN_VALUE, Long.MAX_VALUE}) {
