@@ -413,6 +413,23 @@ class ContinuityTest extends CatalogFixture {
   }
 
   @Test
+  void onlyAGenerationWithAnInitialLoadMayHoldKeysThatTheOlderNeverHad() {
+    deploy("never", "never");
+    push(1);
+    long newestMicros = host.getClusterTimeMicros();
+    advanceTime(MINUTE);
+    apply(formatSource("initial_load: none, max_lag: never, revision: v2"));
+    apply(formatSource("max_lag: never, revision: v3"));
+
+    getStatus();
+
+    assertThat(host.lastStatusRequest.comparisons())
+        .filteredOn(comparison -> comparison.olderId() == findSource(1).id())
+        .extracting(SourceComparison::historyMicros)
+        .containsExactly(Long.MIN_VALUE, newestMicros);
+  }
+
+  @Test
   void pushAfterALagBehindAGenerationWithOtherKeysLeavesAGap() {
     deploy("never", "never");
     apply(formatSource("initial_load: none, max_lag: never").replace("int64", "string"));

@@ -61,6 +61,7 @@ final class FakeHost implements CatalogHost {
   final List<byte[]> log = new ArrayList<>();
   final ArrayDeque<Runnable> heldCommits = new ArrayDeque<>();
   final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
+  RegistryMessage.StatusRequest lastStatusRequest;
   int statusRequestCount;
   boolean holdCommits;
   boolean holdBackgroundTasks;
@@ -189,6 +190,7 @@ final class FakeHost implements CatalogHost {
   public void requestStatus(
       String nodeId, RegistryMessage.StatusRequest request, Consumer<NodeStatus> onReply) {
     statusRequestCount++;
+    lastStatusRequest = request;
     if (silentNodeIds.contains(nodeId)) {
       loop.schedule(2_000_000_000L, () -> onReply.accept(null));
     } else {

@@ -30,11 +30,17 @@ public final class SuccessorMonitor {
                   Math.max(
                       editor.getProgress(older.id()).replacedMicros(),
                       older.getRetentionFloorMicros(editor.nowMicros)),
-                  editor.getProgress(newer.id()).historyMicros()));
+                  getHistoryMicros(editor, newer)));
         }
       }
     }
     return comparisons;
+  }
+
+  /** Release 0.1.0 saved no such time, so the snapshot of the generation's load stands in. */
+  private static long getHistoryMicros(CatalogEditor editor, SourceGeneration source) {
+    SourceProgress progress = editor.getProgress(source.id());
+    return progress.historyMicros() == 0 ? progress.snapshotMicros() : progress.historyMicros();
   }
 
   /** Returns {@link SourceProgress#historyMicros} for a generation that is being created. */
