@@ -213,6 +213,29 @@ def test_older_row_is_reported_as_superseded_unless_it_overwrites(client, reader
     assert reader.get_vectors(older_rows).to_numpy()[:, 0].tolist() == [2, 2]
 
 
+def test_rollback_restores_the_rows_before_a_replace_load(cluster, client, tmp_path):
+    cluster.apply(
+        sources=[define_source("stock_rows", [], {"level": "int32"})],
+        views=[define_view("stock", "stock_rows", {"level": "int32"})],
+    )
+    client.write_rows("stock_rows@1", {"event_time": [NOW], "level": [5]})
+    reader = client.open_reader("stock_model", cluster.promote("stock_model", "stock@1:*"))
+    snapshot = tmp_path / "snapshot.csv"
+    snapshot.write_text(f"event_time,level\n{NOW.isoformat()},-1\n")
+    cluster.run("load", "stock_rows@1", str(snapshot), "--mode=replace")
+
+    served, archived = client.list_data_versions("stock_rows@1")
+    assert (served.state, served.row_count, served.as_of) == ("SERVED", 1, NOW)
+    assert (archived.version, archived.time) == (0, None)
+    assert client.roll_back_source("stock_rows@1", dry_run=True).versions == {"stock_rows@1": 0}
+    assert reader.get_vectors({}).to_numpy().tolist() == [[-1]]
+
+    assert client.roll_back_source("stock_rows@1").versions == {"stock_rows@1": 0}
+    assert reader.get_vectors({}).to_numpy().tolist() == [[5]]
+    with pytest.raises(genlock.GenlockError, match=r"CONFLICT: .*no replace load to undo"):
+        client.roll_back_source("stock_rows@1")
+
+
 def test_reader_is_confined_to_its_manifest(client, manifest):
     narrow = client.open_reader("shop_model", manifest, features=["shops:ratio", "shops:open"])
     assert narrow.get_vectors({"shop_id": [BIG_KEY]}).to_numpy().tolist() == [[3, 1]]

@@ -35,7 +35,7 @@ def test_each_token_permits_only_its_role(secure_cluster, manifest):
         assert client.write_rows("levels@1", ROWS) == 1
         with pytest.raises(genlock.GenlockError, match="PERMISSION_DENIED"):
             client.open_reader("model", manifest)
-        with pytest.raises(genlock.GenlockError, match="PERMISSION_DENIED.*admin"):
+        with pytest.raises(genlock.GenlockError, match=r"PERMISSION_DENIED.*admin"):
             client.erase_keys({"shop": [1]})
     with connect(secure_cluster, secure_cluster.issue_token("reader:model")) as client:
         assert client.open_reader("model", manifest).get_vectors({}).to_numpy().tolist() == [[5]]

@@ -10,6 +10,13 @@ import pandas as pd
 from genlock._batch import BatchLayout, FeatureBatch
 from genlock._columns import pack_column
 from genlock._connection import Connection
+from genlock._data_versions import (
+    DEFAULT_ROLLBACK_TIMEOUT,
+    DataVersion,
+    SourceRollback,
+    list_data_versions,
+    roll_back_source,
+)
 from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity, erase_keys
 from genlock._errors import GenlockError, create_argument_error
 from genlock._inputs import Columns, convert_columns
@@ -112,6 +119,24 @@ class AsyncClient:
         timeout: float = DEFAULT_ERASE_TIMEOUT,
     ) -> Erasure:
         return await erase_keys(self._connection, keys, wait, dry_run, idempotency_key, timeout)
+
+    async def list_data_versions(
+        self, source: str, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> list[DataVersion]:
+        return await list_data_versions(self._connection, source, timeout)
+
+    async def roll_back_source(
+        self,
+        source: str,
+        *,
+        to: int | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_ROLLBACK_TIMEOUT,
+    ) -> SourceRollback:
+        return await roll_back_source(
+            self._connection, source, to, dry_run, idempotency_key, timeout
+        )
 
     async def cancel_reshard(self, keyspace_id: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
         if not isinstance(keyspace_id, int) or not 0 <= keyspace_id < 2**31:

@@ -12,6 +12,7 @@ from genlock._async_client import (
 )
 from genlock._batch import FeatureBatch
 from genlock._connection import Connection
+from genlock._data_versions import DEFAULT_ROLLBACK_TIMEOUT, DataVersion, SourceRollback
 from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity
 from genlock._inputs import Columns
 from genlock._manifest import Manifest
@@ -132,6 +133,36 @@ class Client:
         return _run_coroutine(
             self._client.erase_keys(
                 keys, wait=wait, dry_run=dry_run, idempotency_key=idempotency_key, timeout=timeout
+            )
+        )
+
+    def list_data_versions(
+        self, source: str, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> list[DataVersion]:
+        """Returns the data versions of a source generation, the newest first."""
+        return _run_coroutine(self._client.list_data_versions(source, timeout=timeout))
+
+    def roll_back_source(
+        self,
+        source: str,
+        *,
+        to: int | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_ROLLBACK_TIMEOUT,
+    ) -> SourceRollback:
+        """Restores an archived data version, and returns once every read sees it.
+
+        Args:
+            source: A source generation, as in ``restaurant_stats@1``.
+            to: Default: the version that the served one replaced.
+            dry_run: Runs every check and changes nothing.
+            idempotency_key: A repeated call with the same key rolls back once. Default: random.
+            timeout: In seconds. A rollback that has begun finishes without its caller.
+        """
+        return _run_coroutine(
+            self._client.roll_back_source(
+                source, to=to, dry_run=dry_run, idempotency_key=idempotency_key, timeout=timeout
             )
         )
 

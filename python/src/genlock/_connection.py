@@ -58,7 +58,15 @@ class Connection:
                 getattr(messages, f"{name}Request").SerializeToString,
                 getattr(messages, f"{name}Response").FromString,
             )
-            for name in ("DescribeReader", "GetVectors", "WriteRows", "EraseKeys", "CancelReshard")
+            for name in (
+                "DescribeReader",
+                "GetVectors",
+                "WriteRows",
+                "EraseKeys",
+                "CancelReshard",
+                "ListDataVersions",
+                "RollBackSource",
+            )
         }
 
     def _create_metadata(self) -> tuple[tuple[str, str], ...]:

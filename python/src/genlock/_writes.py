@@ -33,6 +33,13 @@ class WriteResult(int):
         return int(self)
 
 
+def parse_source(source: str) -> tuple[str, int]:
+    name = re.fullmatch(r"([^@]+)@([0-9]{1,9})", source)
+    if name is None:
+        raise create_argument_error(f"source is {source!r}; expected name@number")
+    return name[1], int(name[2])
+
+
 async def write_rows(
     connection: Connection,
     source: str,
@@ -41,11 +48,9 @@ async def write_rows(
     overwrite: bool,
     timeout: float,
 ) -> WriteResult:
-    name = re.fullmatch(r"([^@]+)@([0-9]{1,9})", source)
-    if name is None:
-        raise create_argument_error(f"source is {source!r}; expected name@number")
+    name, generation = parse_source(source)
     template = messages.WriteRowsRequest(
-        source=name[1], generation=int(name[2]), revision=revision, overwrite=overwrite
+        source=name, generation=generation, revision=revision, overwrite=overwrite
     )
     table = pa.table(convert_columns(rows))
     parts = list(_split_rows(table))

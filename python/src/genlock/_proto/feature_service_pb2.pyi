@@ -184,6 +184,70 @@ class EraseKeysResponse(_message.Message):
     pending_work: str
     def __init__(self, epoch: _Optional[int] = ..., time_micros: _Optional[int] = ..., key_counts: _Optional[_Mapping[str, int]] = ..., pending_work: _Optional[str] = ...) -> None: ...
 
+class ListDataVersionsRequest(_message.Message):
+    __slots__ = ("source", "generation")
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    source: str
+    generation: int
+    def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ...) -> None: ...
+
+class ListDataVersionsResponse(_message.Message):
+    __slots__ = ("versions",)
+    class Version(_message.Message):
+        __slots__ = ("version", "state", "time_micros", "caller", "files", "row_count", "as_of_micros", "expires_at_micros")
+        VERSION_FIELD_NUMBER: _ClassVar[int]
+        STATE_FIELD_NUMBER: _ClassVar[int]
+        TIME_MICROS_FIELD_NUMBER: _ClassVar[int]
+        CALLER_FIELD_NUMBER: _ClassVar[int]
+        FILES_FIELD_NUMBER: _ClassVar[int]
+        ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+        AS_OF_MICROS_FIELD_NUMBER: _ClassVar[int]
+        EXPIRES_AT_MICROS_FIELD_NUMBER: _ClassVar[int]
+        version: int
+        state: str
+        time_micros: int
+        caller: str
+        files: _containers.RepeatedScalarFieldContainer[str]
+        row_count: int
+        as_of_micros: int
+        expires_at_micros: int
+        def __init__(self, version: _Optional[int] = ..., state: _Optional[str] = ..., time_micros: _Optional[int] = ..., caller: _Optional[str] = ..., files: _Optional[_Iterable[str]] = ..., row_count: _Optional[int] = ..., as_of_micros: _Optional[int] = ..., expires_at_micros: _Optional[int] = ...) -> None: ...
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    versions: _containers.RepeatedCompositeFieldContainer[ListDataVersionsResponse.Version]
+    def __init__(self, versions: _Optional[_Iterable[_Union[ListDataVersionsResponse.Version, _Mapping]]] = ...) -> None: ...
+
+class RollBackSourceRequest(_message.Message):
+    __slots__ = ("source", "generation", "to", "dry_run", "idempotency_key")
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    TO_FIELD_NUMBER: _ClassVar[int]
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    source: str
+    generation: int
+    to: int
+    dry_run: bool
+    idempotency_key: str
+    def __init__(self, source: _Optional[str] = ..., generation: _Optional[int] = ..., to: _Optional[int] = ..., dry_run: bool = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+
+class RollBackSourceResponse(_message.Message):
+    __slots__ = ("versions", "served", "warnings")
+    class VersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    SERVED_FIELD_NUMBER: _ClassVar[int]
+    WARNINGS_FIELD_NUMBER: _ClassVar[int]
+    versions: _containers.ScalarMap[str, int]
+    served: bool
+    warnings: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, versions: _Optional[_Mapping[str, int]] = ..., served: bool = ..., warnings: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class CancelReshardRequest(_message.Message):
     __slots__ = ("keyspace_id",)
     KEYSPACE_ID_FIELD_NUMBER: _ClassVar[int]

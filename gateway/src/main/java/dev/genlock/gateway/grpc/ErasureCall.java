@@ -24,11 +24,7 @@ final class ErasureCall {
     Map<String, List<String>> keys = new HashMap<>();
     request.getKeysMap().forEach((entity, list) -> keys.put(entity, list.getKeysList()));
     AdminOptions options =
-        new AdminOptions(
-            request.getIdempotencyKey().isEmpty() ? null : request.getIdempotencyKey(),
-            call.principal().resolveCaller(AdminOptions.DEFAULT.caller()),
-            request.getDryRun(),
-            null);
+        call.createAdminOptions(request.getIdempotencyKey(), request.getDryRun());
     ErasureReply recorded = client.callAdmin(new AdminRequest.Erase(keys), options);
     ErasureReply.State expectedState =
         request.getWait() ? ErasureReply.State.PURGED : ErasureReply.State.EXECUTED;

@@ -30,7 +30,11 @@ import dev.genlock.gateway.v1.EraseKeysResponse;
 import dev.genlock.gateway.v1.FeatureServiceGrpc;
 import dev.genlock.gateway.v1.GetVectorsRequest;
 import dev.genlock.gateway.v1.GetVectorsResponse;
+import dev.genlock.gateway.v1.ListDataVersionsRequest;
+import dev.genlock.gateway.v1.ListDataVersionsResponse;
 import dev.genlock.gateway.v1.ReaderId;
+import dev.genlock.gateway.v1.RollBackSourceRequest;
+import dev.genlock.gateway.v1.RollBackSourceResponse;
 import dev.genlock.gateway.v1.WriteRowsRequest;
 import dev.genlock.gateway.v1.WriteRowsResponse;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -88,15 +92,25 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   }
 
   @Override
+  public void listDataVersions(
+      ListDataVersionsRequest request, StreamObserver<ListDataVersionsResponse> observer) {
+    calls.run(observer, call -> DataVersionCalls.listVersions(client, call, request));
+  }
+
+  @Override
+  public void rollBackSource(
+      RollBackSourceRequest request, StreamObserver<RollBackSourceResponse> observer) {
+    calls.run(observer, call -> DataVersionCalls.rollBackSource(client, call, request));
+  }
+
+  @Override
   public void cancelReshard(
       CancelReshardRequest request, StreamObserver<CancelReshardResponse> observer) {
     calls.run(
         observer,
         call -> {
           call.principal().checkAdmin();
-          AdminOptions options =
-              AdminOptions.DEFAULT.withCaller(
-                  call.principal().resolveCaller(AdminOptions.DEFAULT.caller()));
+          AdminOptions options = call.createAdminOptions();
           long epoch =
               client
                   .callAdmin(new AdminRequest.CancelReshard(request.getKeyspaceId()), options)
@@ -200,10 +214,10 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       writer.validate(rows);
       return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
     }
-    String caller = call.principal().resolveCaller(AdminOptions.DEFAULT.caller());
+
     WriteResult result =
         request.getOverwrite()
-            ? writer.overwrite(rows, AdminOptions.DEFAULT.withCaller(caller))
+            ? writer.overwrite(rows, call.createAdminOptions())
             : writer.write(rows);
     return response.setSupersededRowCount((int) result.supersededRowCount()).build();
   }

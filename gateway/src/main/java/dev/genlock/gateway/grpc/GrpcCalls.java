@@ -10,6 +10,7 @@ import dev.genlock.gateway.http.GrpcErrors;
 import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.PreparedRead;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.security.Principal;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -39,7 +40,20 @@ public final class GrpcCalls {
    *
    * @param arrivalNanos a monotonic time that is later than the caller's send time
    */
-  public record Call(Principal principal, MemoryBudget.Reservation memory, long arrivalNanos) {}
+  public record Call(Principal principal, MemoryBudget.Reservation memory, long arrivalNanos) {
+    /** Returns the options that name the caller in the history. */
+    AdminOptions createAdminOptions() {
+      return AdminOptions.DEFAULT.withCaller(
+          principal.resolveCaller(AdminOptions.DEFAULT.caller()));
+    }
+
+    /** An empty {@code idempotencyKey} is an unset field. */
+    AdminOptions createAdminOptions(String idempotencyKey, boolean dryRun) {
+      return createAdminOptions()
+          .withIdempotencyKey(idempotencyKey.isEmpty() ? null : idempotencyKey)
+          .withDryRun(dryRun);
+    }
+  }
 
   private record TimerKey(String path, Status.Code status) {}
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import java.time.Instant;
@@ -95,6 +96,28 @@ class DataVersionContinuityTest extends DataVersionFixture {
     assertGateOpen();
     rollBackSource(1, 0);
     assertGateClosed("gap");
+  }
+
+  @Test
+  void lagBehindANewerGenerationEndsWithAReplaceAndReturnsWithItsRollback() {
+    applySource(SETTINGS);
+    push(1);
+    apply(formatSource(SETTINGS + ", revision: v2"));
+    advanceTime(MINUTE);
+    push(2);
+    advanceTime(MINUTE);
+    assertGateClosed("newer generation");
+
+    DataChangeReply load = stageReplace(1, getNow());
+    reportAllShards();
+    saveRow(1, getNow());
+    assertThat(finishChange(load).warnings()).isEmpty();
+    assertGateOpen();
+
+    host.sourceRows.get(findSource(1).id()).newestEventMicros =
+        Timestamps.toMicros(getNow().minus(MINUTE.multipliedBy(2)));
+    rollBackSource(1, null);
+    assertGateClosed("newer generation");
   }
 
   @Test

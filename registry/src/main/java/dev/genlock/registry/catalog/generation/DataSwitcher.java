@@ -69,7 +69,7 @@ public final class DataSwitcher {
     if (staged.state() == DataVersion.State.MERGING) {
       sealChange(editor, change, reports, evidence);
     } else {
-      finishChange(editor, change, reports.source());
+      finishChange(editor, change, reports.source(), evidence);
     }
   }
 
@@ -138,9 +138,10 @@ public final class DataSwitcher {
     editor.dataHistories = editor.dataHistories.plus(reports.source(), history);
   }
 
-  private static void finishChange(CatalogEditor editor, DataChange change, String sourceName) {
+  private static void finishChange(
+      CatalogEditor editor, DataChange change, String sourceName, Evidence evidence) {
     for (DataChange.Part part : change.parts()) {
-      updateProgress(editor, editor.getSource(part.sourceId()), change.load());
+      updateProgress(editor, editor.getSource(part.sourceId()), change.load(), evidence);
       int number = part.summary().version();
       long epoch = editor.image.getNextEpoch();
       DataChangeManager.editVersions(
@@ -170,7 +171,10 @@ public final class DataSwitcher {
 
   /** Makes the progress of {@code source} that of its staged version. */
   private static void updateProgress(
-      CatalogEditor editor, SourceGeneration source, DataChange.@Nullable Load load) {
+      CatalogEditor editor,
+      SourceGeneration source,
+      DataChange.@Nullable Load load,
+      Evidence evidence) {
     DataVersion staged = Objects.requireNonNull(source.findStagedVersion());
     if (load == null) {
       LoadProofs proofs = DataVersionManager.getArchive(editor, source, staged).proofs();
@@ -193,6 +197,7 @@ public final class DataSwitcher {
             load.newestEventTime(),
             true);
     editor.editProgress(source.id(), progress -> progress.addReplaceLoad(seal));
+    SuccessorMonitor.compareWithSuccessors(editor, evidence.getSource(source.id()));
   }
 
   private static void recordInHistory(CatalogEditor editor, DataChange change) {
