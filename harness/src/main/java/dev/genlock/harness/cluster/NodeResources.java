@@ -8,8 +8,9 @@ import java.util.List;
 /**
  * The memory and processors that one node may use, and the JVM options that follow from them.
  *
- * <p>A store node gives a quarter of its memory to the heap and half to its off-heap tables. The
- * remainder covers network buffers and the JVM itself.
+ * <p>A store node gives a quarter of its memory to the heap, or from 8 GiB on the greater of 2 GiB
+ * and an eighth. As much again covers network buffers and the JVM itself, and the off-heap tables
+ * get the remainder.
  */
 public record NodeResources(NodeRole role, long memoryBytes, int processorCount) {
   private static final long MIB = 1 << 20;
@@ -30,7 +31,12 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
           "dev.genlock.store.disk.RecordFileWriter::*",
           "dev.genlock.store.lease.Registry*::*",
           "dev.genlock.store.materialization.*::*Backfill*",
-          "dev.genlock.store.materialization.ShardWriter::addTableCommands",
+          "dev.genlock.store.materialization.Backfill*::*",
+          "dev.genlock.store.materialization.Background*::*",
+          "dev.genlock.store.materialization.EntryProducer::*",
+          "dev.genlock.store.materialization.GenerationIndex::create*",
+          "dev.genlock.store.materialization.TableReconciler::*",
+          "dev.genlock.store.materialization.WorkReporter::*",
           "dev.genlock.store.materialization.ShardWriter::appendEntry",
           "dev.genlock.store.materialization.Materializer::runRound",
           "dev.genlock.store.materialization.RoundScheduler*::run*",
@@ -91,7 +97,10 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   }
 
   public long getHeapBytes() {
-    long share = role == NodeRole.STORE ? memoryBytes / 4 : memoryBytes / 5 * 3;
+    long share =
+        role == NodeRole.STORE
+            ? Math.clamp(2 * GIB, memoryBytes / 8, memoryBytes / 4)
+            : memoryBytes / 5 * 3;
     return Math.clamp(share, 128 * MIB, 8 * GIB);
   }
 
