@@ -287,16 +287,16 @@ public final class ClientService {
             << Integer.SIZE;
     ClientRequest.ScanCursor cursor = scan.cursor();
     long position = cursor == null ? 0 : cursor.position() ^ versionBits;
+    if (cursor != null && !RowTable.isScanCursor((int) position)) {
+      throw GenlockException.invalidArgument(
+          "cursor position " + cursor.position() + " did not come from a scan");
+    }
     if (cursor != null && (cursor.term() != replica.getTerm() || position >>> Integer.SIZE != 0)) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
           "the primary or the data version of shard "
               + scan.shardId()
               + " changed during the scan");
-    }
-    if (cursor != null && !RowTable.isScanCursor(position)) {
-      throw GenlockException.invalidArgument(
-          "cursor position " + cursor.position() + " did not come from a scan");
     }
     RowBlockWriter rows = new RowBlockWriter();
     long nextPosition =
