@@ -30,7 +30,8 @@ final class VersionMerge extends BackgroundTask {
   private long deletedFreshRowCount;
   private long deletedRowCount;
   private long keptRowCount;
-  private boolean isCommitted;
+  private boolean isScanCommitted;
+  private long erasureEpoch;
 
   /** The rows of {@code scan} that are ordered after {@code afterMicros} are copied. */
   private record Input(VersionScan scan, DataVersion version, long afterMicros) {}
@@ -55,11 +56,18 @@ final class VersionMerge extends BackgroundTask {
 
   /** Notes that the shard has no uncommitted entry. */
   void handleIdleShard() {
-    isCommitted = isFinished();
+    if (!isScanCommitted) {
+      isScanCommitted = isFinished();
+      erasureEpoch = shard.node().erasures.getNewestEpoch();
+    }
   }
 
+  /**
+   * The merge skips erased rows, which leaves the older rows of their keys in the staged version.
+   * So it ends only when the erasures that it has met have removed those.
+   */
   boolean isCommitted() {
-    return isCommitted;
+    return isScanCommitted && shard.state().getErasedEpoch() >= erasureEpoch;
   }
 
   /** Requires {@link #isCommitted}. */

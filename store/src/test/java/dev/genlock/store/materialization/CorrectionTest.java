@@ -56,6 +56,14 @@ class CorrectionTest {
   }
 
   @Test
+  void delayedCorrectionLosesToALaterOne() {
+    long earlierEpoch = shard.changeImage(_ -> {});
+    shard.overwrite(new Row(1, 800, 2.0));
+    shard.write(Write.Kind.CORRECTION, earlierEpoch, new Row(1, 900, 1.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @Test
   void correctionAppliesBelowTheFloorAndIsNoProgress() {
     shard.replace(900, new Row(1, 900, -1.0));
     shard.overwrite(new Row(1, 800, 1.0));

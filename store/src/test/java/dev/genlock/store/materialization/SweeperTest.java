@@ -4,6 +4,7 @@ import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
@@ -103,6 +104,22 @@ class SweeperTest {
     assertThat(ShardFixture.listRows(shard.cache))
         .hasSize(2)
         .allMatch(row -> row.startsWith("key 2 "));
+  }
+
+  /** The merge skips an erased row, so the older one in the staged version must be gone too. */
+  @Test
+  void mergeEndsOnlyAfterTheErasuresThatFilteredIt() {
+    shard.limits = new BatchLimits(1000, 100, 1000, 1000);
+    shard.push(new Row(1, 40, 2.0));
+    Row[] rows = IntStream.range(0, 500).mapToObj(key -> new Row(key, 30, 1.0)).toArray(Row[]::new);
+    shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(30), rows);
+    shard.addErasure(1);
+    shard.setStagedState(DataVersion.State.MERGING);
+    do {
+      shard.runStep();
+    } while (shard.producer.background.getMerges().stream().noneMatch(VersionMerge::isCommitted));
+
+    assertThat(shard.producer.hasExecutedImage()).isTrue();
   }
 
   @Test
