@@ -1,0 +1,265 @@
+"""Data versions, corrections, retention and erasure."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "purge-all-replicas",
+        [("Purger", "roundEpoch = Math.min(roundEpoch, replica.getState().getErasedEpoch());",
+          "")],
+        "store", "PurgerTest",
+    ),
+    Mutation(
+        "purge-after-old-entry",
+        [("replication/ShardLog", "context.purger.recordWrite(state.getErasedEpoch());",
+          "")],
+        "store", "PurgerTest",
+    ),
+    Mutation(
+        "purge-after-old-snapshot",
+        [("SnapshotReceiver", "context.purger.recordWrite(header.erasedEpoch());",
+          "")],
+        "store", "PurgerTest",
+    ),
+    Mutation(
+        "purge-during-old-write",
+        [("Purger", "roundEpoch = Math.min(roundEpoch, epoch);",
+          "")],
+        "store", "PurgerTest",
+    ),
+    Mutation(
+        "purge-archives",
+        [("FileArchive", "store.recordRemoval(this);",
+          "")],
+        "store", "PurgerTest",
+    ),
+    Mutation(
+        "purge-spares",
+        [("DiskStorage", "spares.deleteSurplus(0);",
+          "")],
+        "store", "DiskPurgeTest",
+    ),
+    Mutation(
+        "purge-reused-segment",
+        [("DiskStorage", "startSegment(); log.notifyWhenDurable(onFinished);",
+          "log.notifyWhenDurable(onFinished);")],
+        "store", "DiskPurgeTest",
+    ),
+    Mutation(
+        "purge-quarantine",
+        [("DiskStorage", "deleteQuarantinedData(); runCallback",
+          "runCallback")],
+        "store", "DiskPurgeTest",
+    ),
+    Mutation(
+        "seal-delete-fraction",
+        [("DataSwitcher", "> load.maxDeleteFraction()",
+          "> 1")],
+        "registry", "DataVersionTest#loadThatDeletesTooMuchOfAnyFedGenerationLeavesNoTrace",
+    ),
+    Mutation(
+        "seal-during-reshard-switch",
+        [("DataSwitcher", "&& !isReshardSwitching(keyspace)", "")],
+        "registry", "DataVersionTest#sealWaitsForAReshardsSwitchAndForItsNewShards",
+    ),
+    Mutation(
+        "switching-is-final",
+        [("DataChangeManager", "|| getState(editor, change) == DataVersion.State.SWITCHING",
+          "")],
+        "registry", "DataVersionTest#failureOfAShardEndsAChangeUnlessItIsSwitching",
+    ),
+    Mutation(
+        "recovery-ends-replace",
+        [("SourceManager", "DataChangeManager.failPendingChange(editor, source, gap.reason());",
+          "")],
+        "registry", "DataVersionTest#recoveryThatMayLoseItsRowsEndsALoad",
+    ),
+    Mutation(
+        "archive-pinned-while-staged",
+        [("DataVersionManager", "editor.getDataHistory(sourceName).pending() != null",
+          "false")],
+        "registry", "DataVersionTest#archivesExpireInTheOrderOfArchiving*",
+    ),
+    Mutation(
+        "rollback-reopens-gaps",
+        [("ProgressEditor", "snapshotMicros = proofs.snapshotMicros();",
+          "")],
+        "registry", "DataVersionContinuityTest#rollbackReopensAReportedGap",
+    ),
+    Mutation(
+        "rollback-takes-back-progress",
+        [("ProgressEditor", "writtenCovered = written;",
+          "")],
+        "registry", "DataVersionContinuityTest#sourceLagsOnceTheLoads*",
+    ),
+    Mutation(
+        "rollback-needs-initial-load",
+        [("RollbackTargets",
+          "!DataVersionManager.getArchive(editor, source, target).proofs().complete()",
+          "false")],
+        "registry", "DataVersionContinuityTest#firstReplaceIsTheInitialLoad*",
+    ),
+    Mutation(
+        "switching-source-gate",
+        [("Gates", "staged.state() == DataVersion.State.SWITCHING",
+          "false")],
+        "registry", "DataVersionContinuityTest#gateWaitsWhileTheShardsSwitch",
+    ),
+    Mutation(
+        "retention-covers-staleness",
+        [("DefinitionManager", "RetentionRules.checkViews(editor);",
+          "")],
+        "registry", "RetentionTest",
+    ),
+    Mutation(
+        "retention-floor-stays",
+        [("RetentionRules", "redefined.getRetentionFloorMicros(fenceMicros) >= floorMicros",
+          "true")],
+        "registry", "RetentionTest",
+    ),
+    Mutation(
+        "switch-pending",
+        [("PendingKeys", "switchedTableIds.set(command.tableId());", "")],
+    ),
+    Mutation(
+        "staged-write",
+        [("RowMerger", "staged != null && orderMicros > staged.asOfMicros()", "false")],
+    ),
+    Mutation(
+        "staged-as-of",
+        [("RowMerger", "&& orderMicros > staged.asOfMicros()", "")],
+    ),
+    Mutation(
+        "staged-backfill",
+        [("Backfill", "&& view.getStagedRowCount() == source.getStagedRowCount()", "")],
+    ),
+    Mutation(
+        "merge-new-as-of",
+        [("VersionMerge", "Math.max(version.asOfMicros(), staged.asOfMicros())",
+          "version.asOfMicros()")],
+    ),
+    Mutation(
+        "merge-old-as-of",
+        [("VersionMerge", "Math.max(version.asOfMicros(), staged.asOfMicros())",
+          "staged.asOfMicros()")],
+    ),
+    Mutation(
+        "merge-archives",
+        [("VersionMerge", "staged.asOfMicros() < source.served().asOfMicros()", "false")],
+    ),
+    Mutation("as-of-floor", [("RowMerger", "!isLate || isCorrection", "true")]),
+    Mutation(
+        "as-of-archive",
+        [("RowMerger", "isLate ? source.findArchiveFor(orderMicros) : null", "null")],
+    ),
+    Mutation(
+        "load-fence",
+        [("WriteValidator", "IndexedSource source = generations.findSourceOfVersion((int) token);",
+          "IndexedSource source = generations.findSourceOfVersion((int) token);"
+          " if (source == null) { for (IndexedSource other : generations.getSources()) {"
+          " if (other.staged() != null) { return other; } } }")],
+    ),
+    Mutation(
+        "load-seal-token",
+        [("DataChangeManager", "getChange(editor, request, request.changeId()).state()"
+          " == DataChangeReply.State.LOADING",
+          "editor.getDataHistory(request.source()).pending() instanceof DataChange newest"
+          " && getState(editor, newest) == DataVersion.State.LOADING")],
+    ),
+    Mutation(
+        "seal-all-shards",
+        [("DataChangeTracker", "!reportsByShard.keySet().containsAll(shardIds)",
+          "staged.get(i).state() == DataVersion.State.SWITCHING"
+          " && !reportsByShard.keySet().containsAll(shardIds)"),
+         ("DataChangeTracker", "shardIds.stream().map(reportsByShard::get).toList()",
+          "List.copyOf(reportsByShard.values())")],
+    ),
+    Mutation(
+        "switch-all-shards",
+        [("DataChangeTracker", "!reportsByShard.keySet().containsAll(shardIds)",
+          "staged.get(i).state() == DataVersion.State.MERGING"
+          " && !reportsByShard.keySet().containsAll(shardIds)"),
+         ("DataChangeTracker", "shardIds.stream().map(reportsByShard::get).toList()",
+          "List.copyOf(reportsByShard.values())")],
+    ),
+    Mutation(
+        "reshard-staged-rows",
+        [("ShardExporter", "scans.addAll(VersionScan.listAll(state));",
+          "scans.addAll(VersionScan.listAll(state));"
+          " scans.removeIf(scan -> TableIds.isStaged(scan.getTableId()));")],
+    ),
+    Mutation(
+        "reshard-archived-rows",
+        [("ShardExporter", "scans.addAll(VersionScan.listAll(state));",
+          "scans.addAll(VersionScan.listAll(state));"
+          " scans.removeIf(scan -> TableIds.isArchive(scan.getTableId()));")],
+    ),
+    Mutation(
+        "reshard-forward-archived",
+        [("ShardExporter", "!TableIds.isArchiveRemoval(tableId)", "!TableIds.isArchive(tableId)")],
+    ),
+    Mutation(
+        "correction-position",
+        [("RowMerger", "addTrailer(epoch, barrierMicros, nowMicros);",
+          "addTrailer(epoch, RowHeader.getEventTimeMicros(row, offset), nowMicros);")],
+    ),
+    Mutation(
+        "correction-replay",
+        [("RowMerger", "eventTimeMicros == barrierMicros"
+          " || eventTimeMicros <= Math.min(barrierMicros, correctionMicros)", "false")],
+    ),
+    Mutation("correction-order", [("RowMerger", "currentEpoch > epoch", "false")],
+             "store", "CorrectionTest#delayedCorrectionLosesToALaterOne"),
+    Mutation("correction-repetition", [("RowMerger", "currentEpoch == epoch", "false")],
+             "store", "CorrectionTest#repeatedCorrectionDoesNotReplaceALaterWrite"),
+    Mutation(
+        "retention-floor",
+        [("RowMerger", "!isRetained(generation.getRetentionFloorMicros(nowMicros))",
+          "!isRetained(Long.MIN_VALUE)")],
+    ),
+    Mutation(
+        "retention-earlier-floor",
+        [("RowMerger", "&& !isRetained(expiredBeforeMicros)", "&& false")],
+    ),
+    Mutation(
+        "retention-archive-floor",
+        [("VersionMerge", "&& !hasExpiredEarlier(input.version, orderMicros)", "")],
+    ),
+    Mutation(
+        "retention-staged-sweep",
+        [("Sweeper", "removeStagedRow(source, row, erasure, floorMicros);", "")],
+    ),
+    Mutation(
+        "retention-reshard-pause",
+        [("BackgroundWork", "role == ShardRole.STABLE ? tables.sources : List.of()",
+          "tables.sources")],
+    ),
+    Mutation(
+        "erasure-write-filter",
+        [("RowMerger", "&& (erasure == null || !ErasureIndex.isErased(erasure, row, offset, length))",
+          "")],
+    ),
+    Mutation(
+        "erasure-sweep",
+        [("Sweeper", "erasureScans.add(scan);", "")],
+    ),
+    Mutation(
+        "erasure-archive-sweep",
+        [("Sweeper", "erasureScans.add(scan);",
+          "if (!TableIds.isArchive(scan.getTableId())) { erasureScans.add(scan); }")],
+    ),
+    Mutation(
+        "erasure-before-switch",
+        [("VersionMerge", "&& shard.state().getErasedEpoch() >= erasureEpoch", "")],
+        "store", "SweeperTest#mergeEndsOnlyAfterTheErasuresThatFilteredIt",
+    ),
+    Mutation(
+        "erasure-later-write",
+        [("RowMerger", "addTrailer(erasure.epoch(), Long.MIN_VALUE, Long.MIN_VALUE);", "")],
+    ),
+    Mutation(
+        "erasure-reshard-wait",
+        [("ErasureManager", "checkNoReshardIsSwitching(editor, countKeysByEntity(records).keySet());",
+          "")],
+    ),
+]
