@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  * {@link KeyState}. Where the result depends on a node's clock, every possible one is allowed.
  */
 final class KeyModel {
+  /** How long a failed correction may wait for the expiry of a newer one, and then take effect. */
+  private static final long MAX_CORRECTION_DELAY_NANOS = 60_000_000_000L;
+
   private final History history;
   private final ValueOracle oracle;
   private final RetentionTimeline retention;
   private final List<Operation> erasures = new ArrayList<>();
   private final Map<Long, Operation> correctionsByNumber = new HashMap<>();
+  private final Map<Integer, Integer> lastChangeIdsByVersion = new HashMap<>();
   private final List<Action<KeyState>> actions = new ArrayList<>();
 
   /** Whether a written row can be counted as superseded, and whether it can be left uncounted. */
@@ -52,7 +58,7 @@ final class KeyModel {
   void addErasure(Operation operation) {
     erasures.add(operation);
     int count = erasures.size();
-    addAction(operation, false, state -> List.of(state.erase(count)));
+    addAction(operation, null, (state, _) -> List.of(state.erase(count)));
   }
 
   /** Corrections are added before the writes. */
@@ -68,8 +74,8 @@ final class KeyModel {
     long highestFloorMicros = retention.getHighestFloorMicros(operation.completeNanos());
     addAction(
         operation,
-        false,
-        state -> {
+        operation.succeeded() ? null : operation.completeNanos() + MAX_CORRECTION_DELAY_NANOS,
+        (state, _) -> {
           if (state.correctionNumber() >= correction.number() || isErased(state, row)) {
             return List.of(state);
           }
@@ -83,14 +89,17 @@ final class KeyModel {
 
   /** The result is complete after {@link #findMismatch}. */
   WriteOutcomes addWrite(Operation operation, RowWrite row) {
-    WriteOutcomes outcomes = new WriteOutcomes();
+    WriteOutcomes reportedOutcomes = new WriteOutcomes();
     boolean mayBeErased = mayBeErased(operation, row);
     long lowestFloorMicros = retention.getLowestFloorMicros(operation.invokeNanos());
     long highestFloorMicros = retention.getHighestFloorMicros(operation.completeNanos());
     addAction(
         operation,
-        canCopyReappear(operation, row),
-        state -> {
+        findObsoleteNanos(operation, row),
+        (state, nowNanos) -> {
+          // What a delayed copy meets is not reported to the writer.
+          WriteOutcomes outcomes =
+              nowNanos <= getDeadlineNanos(operation) ? reportedOutcomes : new WriteOutcomes();
           List<KeyState> results = new ArrayList<>();
           for (StoredRow stored : listPositions(state, row)) {
             boolean mustIgnore =
@@ -109,7 +118,7 @@ final class KeyModel {
           }
           return results;
         });
-    return outcomes;
+    return reportedOutcomes;
   }
 
   /**
@@ -141,18 +150,21 @@ final class KeyModel {
     Operation operation = change.operation();
     Operation load = change.load();
     Version version = change.version();
+    lastChangeIdsByVersion.merge(version.number(), version.changeId(), Math::max);
+    IntPredicate isRestoredLater =
+        number -> lastChangeIdsByVersion.getOrDefault(number, 0) > version.changeId();
     addAction(
         operation,
-        false,
-        state -> {
+        null,
+        (state, _) -> {
           if (state.version().changeId() >= version.changeId()) {
             return List.of(state);
           }
-          KeyState withoutRow = state.switchVersion(version, null);
+          KeyState withoutRow = state.switchVersion(version, null, isRestoredLater);
           if (load == null || fileRow == null || isErased(state, fileRow)) {
             return List.of(withoutRow);
           }
-          KeyState withRow = state.switchVersion(version, fileRow);
+          KeyState withRow = state.switchVersion(version, fileRow, isRestoredLater);
           if (state.erasureCount() == 0) {
             return List.of(withRow);
           }
@@ -168,15 +180,15 @@ final class KeyModel {
   }
 
   void addLookup(Operation operation, RowRead row) {
-    addAction(operation, false, state -> isReturned(row, state) ? List.of(state) : List.of());
+    addAction(operation, null, (state, _) -> isReturned(row, state) ? List.of(state) : List.of());
   }
 
   /** A scan must also return the tombstone that supersedes later replays. */
   void addScan(Operation operation, RowRead row) {
     addAction(
         operation,
-        false,
-        state -> {
+        null,
+        (state, _) -> {
           StoredRow served = state.served();
           boolean sameTime =
               served == null || served.row().eventTimeMicros() == row.eventTimeMicros();
@@ -229,26 +241,28 @@ final class KeyModel {
   }
 
   /**
-   * Returns whether a retry that the network delayed past the acknowledgement could be stored. Only
-   * an erasure or a correction makes room for it, and only if the row is dated after that.
+   * Returns the time from which a superseded copy of a write stays superseded, or null if that is
+   * its acknowledgement. The network can delay a retry, and an erasure or a correction makes room
+   * for it if the row is dated after that.
    */
-  private boolean canCopyReappear(Operation write, RowWrite row) {
+  private @Nullable Long findObsoleteNanos(Operation write, RowWrite row) {
     long latestNanos = (row.eventTimeMicros() + history.getClusterTimeErrorMicros()) * 1000;
-    return Stream.concat(erasures.stream(), correctionsByNumber.values().stream())
-        .anyMatch(
-            removal ->
-                removal.invokeNanos() < latestNanos
-                    && getDeadlineNanos(removal) >= getStartNanos(write));
+    OptionalLong lastRemovalNanos =
+        Stream.concat(erasures.stream(), correctionsByNumber.values().stream())
+            .filter(removal -> removal.invokeNanos() < latestNanos)
+            .mapToLong(Operation::completeNanos)
+            .filter(completeNanos -> !history.isBefore(completeNanos, write.invokeNanos()))
+            .max();
+    return write.succeeded() && lastRemovalNanos.isEmpty()
+        ? null
+        : Math.max(write.completeNanos(), lastRemovalNanos.orElse(0))
+            + 2 * history.clockUncertaintyNanos();
   }
 
-  private void addAction(Operation operation, boolean outlivesDeadline, Step<KeyState> step) {
+  private void addAction(Operation operation, @Nullable Long obsoleteNanos, Step<KeyState> step) {
     actions.add(
         new Action<>(
-            operation,
-            getStartNanos(operation),
-            getDeadlineNanos(operation),
-            outlivesDeadline,
-            step));
+            operation, getStartNanos(operation), getDeadlineNanos(operation), obsoleteNanos, step));
   }
 
   private long getStartNanos(Operation operation) {

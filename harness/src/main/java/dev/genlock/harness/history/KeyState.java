@@ -4,6 +4,7 @@ import dev.genlock.harness.history.Operation.RowWrite;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,21 +79,20 @@ record KeyState(
         expiredThroughMicros);
   }
 
-  /** Returns the state in which {@code next} is served, whose load gave the key {@code fileRow}. */
-  KeyState switchVersion(Version next, @Nullable RowWrite fileRow) {
+  /**
+   * Returns the state in which {@code next} is served, whose load gave the key {@code fileRow}. It
+   * forgets the versions that no later switch restores, which would multiply the possible states.
+   */
+  KeyState switchVersion(Version next, @Nullable RowWrite fileRow, IntPredicate isRestoredLater) {
+    Map<Integer, StoredRow> corrected = new HashMap<>(correctedRowsByVersion);
+    corrected.keySet().removeIf(number -> !isRestoredLater.test(number));
     StoredRow row =
         written != null && written.orderMicros > next.asOfMicros
             ? written
             : correctedRowsByVersion.getOrDefault(
                 next.number, fileRow == null ? null : new StoredRow(fileRow));
     return new KeyState(
-        next,
-        row,
-        written,
-        correctedRowsByVersion,
-        correctionNumber,
-        erasureCount,
-        expiredThroughMicros);
+        next, row, written, corrected, correctionNumber, erasureCount, expiredThroughMicros);
   }
 
   KeyState erase(int newErasureCount) {

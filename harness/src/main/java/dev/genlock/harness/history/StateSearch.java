@@ -24,20 +24,21 @@ import org.jspecify.annotations.Nullable;
 final class StateSearch<S> {
   /** The effect of a call on a state: its possible successors, or none if it cannot occur there. */
   interface Step<S> {
-    List<S> apply(S state);
+    List<S> apply(S state, long nowNanos);
   }
 
   /**
    * One call's part in the object.
    *
    * @param deadlineNanos the time by which it has taken effect, or {@code Long.MAX_VALUE}
-   * @param outlivesDeadline whether a delayed copy can still take effect afterwards
+   * @param obsoleteNanos null if it has no effect after its deadline. Otherwise a delayed copy can
+   *     take effect later, and from this time on it never does again once it changes no state.
    */
   record Action<S>(
       Operation operation,
       long startNanos,
       long deadlineNanos,
-      boolean outlivesDeadline,
+      @Nullable Long obsoleteNanos,
       Step<S> step) {}
 
   /** An action that fits none of the {@code states} that were possible at its deadline. */
@@ -73,10 +74,10 @@ final class StateSearch<S> {
         return new Mismatch<>(ending, appliedSlotsByState.keySet());
       }
       appliedSlotsByState.values().removeIf(applied -> !applied.get(slot));
-      if (!ending.outlivesDeadline) {
-        runningActions.set(slot, null);
-        appliedSlotsByState.values().forEach(applied -> applied.clear(slot));
+      if (ending.obsoleteNanos == null) {
+        freeSlot(slot);
       }
+      dropObsoleteActions(ending.deadlineNanos);
     }
     return null;
   }
@@ -91,6 +92,25 @@ final class StateSearch<S> {
     slots.put(action, slot);
   }
 
+  private void dropObsoleteActions(long nowNanos) {
+    for (int slot = 0; slot < runningActions.size(); slot++) {
+      Action<S> action = runningActions.get(slot);
+      if (action != null
+          && action.obsoleteNanos != null
+          && action.obsoleteNanos < nowNanos
+          && appliedSlotsByState.keySet().stream()
+              .allMatch(
+                  state -> action.step.apply(state, nowNanos).stream().allMatch(state::equals))) {
+        freeSlot(slot);
+      }
+    }
+  }
+
+  private void freeSlot(int slot) {
+    runningActions.set(slot, null);
+    appliedSlotsByState.values().forEach(applied -> applied.clear(slot));
+  }
+
   private void addReachableStates(long nowNanos) {
     ArrayDeque<S> changedStates = new ArrayDeque<>(appliedSlotsByState.keySet());
     for (S state = changedStates.poll(); state != null; state = changedStates.poll()) {
@@ -98,7 +118,7 @@ final class StateSearch<S> {
       List<Map.Entry<S, Integer>> successors = new ArrayList<>();
       for (int slot = 0; slot < runningActions.size(); slot++) {
         Action<S> action = runningActions.get(slot);
-        for (S next : action == null ? List.<S>of() : action.step.apply(state)) {
+        for (S next : action == null ? List.<S>of() : action.step.apply(state, nowNanos)) {
           if (next.equals(state)) {
             applied.set(slot);
           } else {

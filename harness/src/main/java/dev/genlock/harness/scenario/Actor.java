@@ -10,4 +10,9 @@ interface Actor {
 
   /** Makes the calls that must succeed in the quiet period. */
   CompletableFuture<Void> runFinalCalls();
+
+  /** Waits, after all final calls, for work that the cluster may take minutes to do. */
+  default CompletableFuture<Void> awaitBackgroundWork() {
+    return CompletableFuture.completedFuture(null);
+  }
 }

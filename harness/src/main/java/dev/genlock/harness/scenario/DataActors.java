@@ -63,15 +63,19 @@ final class DataActors implements Actor {
 
   /**
    * Reads what the faults have left. Then it makes a load that shows every written row, also those
-   * that an as-of time has hidden, rolls it back, waits until the expiring rows are freed, and
-   * erases keys.
+   * that an as-of time has hidden, rolls it back, and waits until the expiring rows are freed.
    */
   @Override
   public CompletableFuture<Void> runFinalCalls() {
+    return Scenario.awaitAll(views.stream().map(this::checkView));
+  }
+
+  /** Waits until the erased rows are purged, and then does so for one more erasure. */
+  @Override
+  public CompletableFuture<Void> awaitBackgroundWork() {
     List<Supplier<CompletableFuture<Void>>> steps =
         List.of(
             first.writer::awaitPurge,
-            () -> Scenario.awaitAll(views.stream().map(this::checkView)),
             () -> first.writer.eraseRandomKeys(views.getFirst()),
             first.writer::awaitPurge,
             () -> readAllRows(views.getFirst()));

@@ -24,6 +24,7 @@ public final class Scenario {
   private final ScenarioSettings settings;
   private final List<Member> members = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final CompletableFuture<Void> finalCalls = new CompletableFuture<>();
   private volatile boolean stopped;
 
   private record Member(Caller caller, Actor actor, CompletableFuture<Void> run) {}
@@ -96,6 +97,11 @@ public final class Scenario {
     stopped = true;
   }
 
+  /** Completes when only the purge of erased rows is left of {@link #finish}. */
+  public CompletableFuture<Void> getFinalCalls() {
+    return finalCalls;
+  }
+
   /** Completes after {@link #finish}, or as soon as an actor fails. */
   public CompletableFuture<Void> getCompletion() {
     return completion;
@@ -113,6 +119,12 @@ public final class Scenario {
     awaitAll(members.stream().map(Member::run))
         .thenCompose(_ -> runFinalCalls(actor -> !(actor instanceof Reader)))
         .thenCompose(_ -> runFinalCalls(actor -> actor instanceof Reader))
+        .thenRun(() -> finalCalls.complete(null))
+        .thenCompose(
+            _ ->
+                awaitAll(
+                    members.stream()
+                        .map(each -> each.caller.runOnLoop(each.actor::awaitBackgroundWork))))
         .thenRunAsync(
             () -> first.recordCall(startNanos, new QuietPeriod(), null), first.loop()::execute)
         .thenRun(() -> completion.complete(null))

@@ -106,9 +106,10 @@ final class ReplicaProbe {
   }
 
   private void readChangedRow(ViewGeneration view, RowRead row) {
-    SourceGeneration source =
-        Objects.requireNonNull(cluster.getImage().sources().get(view.sourceId()));
-    Observation observation = new Observation(row, source.dataVersions().getLast().tableId());
+    // After a power loss, the restarted registry nodes have an empty image at first.
+    SourceGeneration source = cluster.getImage().sources().get(view.sourceId());
+    Observation observation =
+        new Observation(row, source == null ? 0 : source.dataVersions().getLast().tableId());
     Request request =
         row.key() < HOT_KEY_COUNT && observedRows.add(observation)
             ? createRequest(row.key())

@@ -41,6 +41,9 @@ public final class Simulation {
   /** The limit on the setup without faults, and on the final calls. */
   private static final long PHASE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
 
+  /** The limit on the two last purges together. The promise is 10 minutes for each. */
+  private static final long PURGE_TIMEOUT_NANOS = 120 * SECOND_NANOS;
+
   /** With more keys, a poll too rarely meets a write of its key. */
   private static final int MAX_POLLED_KEY_COUNT = 16;
 
@@ -126,7 +129,7 @@ public final class Simulation {
       hasExhaustedMemory = injector::hasExhaustedMemory;
       new RosterObserver(cluster, injector::handleRosterChange).poll();
       if (random.nextInt(10) > 0) {
-        runUntilDone(setup, "the setup");
+        runUntilDone(setup, "the setup", PHASE_TIMEOUT_NANOS);
       }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
@@ -139,7 +142,9 @@ public final class Simulation {
       }
       scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
       scheduler.trace("simulator", () -> "the quiet period begins");
-      runUntilDone(scenario.finish(), "the final calls");
+      CompletableFuture<Void> completion = scenario.finish();
+      runUntilDone(scenario.getFinalCalls(), "the final calls", PHASE_TIMEOUT_NANOS);
+      runUntilDone(completion, "the purges", PURGE_TIMEOUT_NANOS);
     }
   }
 
@@ -184,12 +189,14 @@ public final class Simulation {
     }
   }
 
-  private void runUntilDone(CompletableFuture<Void> phase, String name) {
-    long deadlineNanos = scheduler.getNowNanos() + PHASE_TIMEOUT_NANOS;
+  private void runUntilDone(CompletableFuture<Void> phase, String name, long timeoutNanos) {
+    long deadlineNanos = scheduler.getNowNanos() + timeoutNanos;
     while (!phase.isDone() && scheduler.getFailure() == null) {
       scheduler.runUntil(scheduler.getNowNanos() + SECOND_NANOS / 10);
       if (scheduler.getNowNanos() > deadlineNanos) {
-        reportFailure(new IllegalStateException("LIVENESS: " + name + " did not end in 30 s"));
+        reportFailure(
+            new IllegalStateException(
+                "LIVENESS: %s did not end in %d s".formatted(name, timeoutNanos / SECOND_NANOS)));
       }
     }
   }
