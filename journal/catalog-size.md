@@ -46,5 +46,5 @@ The second probably includes the log entries that Ratis caches.
 
 ## Time on the registry's loop
 
-Applying 9,999 unchanged views of a source with 1,900 columns took 5.6 s of CPU on the loop, longer than a lease, because each view compared its source again. Each pair of sources is now compared once.
-A source with 7.7 MB of text still takes 0.5 s, and a restore decodes its whole catalog there.
+Applying 9,999 unchanged views of a source with 1,900 columns took 5.6 s of CPU on the loop, longer than a lease, because each view compared its source again. Comparing each pair of sources once takes 0.2 s.
+A source with 7.7 MB of text still takes 0.4 s, and a restore decodes its whole catalog there.
