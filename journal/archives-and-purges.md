@@ -31,4 +31,13 @@ after each start, which rewrites only the shards that have log entries.
 Polling the replicas' erased epochs would miss a joiner that replays old entries and catches up between two ticks. So every write to the disk lowers the purged
 epoch to that of the writing replica. The price is a purge for each new shard, whose first entry is written at epoch 0.
 
+On three store processes that shared three CPUs with their clients, each with 354 MiB of tables and 166 MB of archives, under 10,000 rows/s and about 600 reads/s:
+
+| | |
+|---|---|
+| `erase --wait` of one key | 60 s. Ten files held the key or its value before, and none afterwards. |
+| With one store down during an erasure and another killed before its purge had ended | 98 s after their restart, and no file held the keys |
+| Reads meanwhile | None failed; p99 per 10 s was 2.2 to 6.0 ms |
+| 50,000 new keys/s for 20 minutes, retention 30 s | Table memory 674 to 676 MiB. Disk 1,934 to 2,052 MB from the third minute, and 1,480 MB once idle, of which 800 MB were spares. |
+
 Spares are deleted, not zeroed: zeroing writes as much as the log holds, whereas without spares syncs are only slower until new ones exist.
