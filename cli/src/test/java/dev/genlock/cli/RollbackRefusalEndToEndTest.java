@@ -78,7 +78,11 @@ class RollbackRefusalEndToEndTest extends CheckedClusterTest {
       assertRefusedUnderEveryCommand("moved", old, "the newer generation 2 holds rows");
 
       for (String strayRow :
-          List.of(formatDelete(8), formatRow(9, Instant.now(), 1), formatDelete(7))) {
+          List.of(
+              formatDelete(8),
+              formatRow(9, Instant.now().minusSeconds(1), 1),
+              formatDelete(7),
+              formatDelete(9))) {
         cluster.runForJson("push", "moved_stats@1", strayRow);
         cluster
             .runCommand("rollback", "moved")
