@@ -11,8 +11,8 @@ interface Actor {
   /** Makes the calls that must succeed in the quiet period. */
   CompletableFuture<Void> runFinalCalls();
 
-  /** Waits, after all final calls, for work that the cluster may take minutes to do. */
-  default CompletableFuture<Void> awaitBackgroundWork() {
+  /** Waits until the nodes have purged the rows that this actor has erased. */
+  default CompletableFuture<Void> awaitPurge() {
     return CompletableFuture.completedFuture(null);
   }
 }

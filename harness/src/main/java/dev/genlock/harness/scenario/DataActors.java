@@ -63,23 +63,22 @@ final class DataActors implements Actor {
 
   /**
    * Reads what the faults have left. Then it makes a load that shows every written row, also those
-   * that an as-of time has hidden, rolls it back, and waits until the expiring rows are freed.
+   * that an as-of time has hidden, rolls it back, waits until the expiring rows are freed, and
+   * erases keys.
    */
   @Override
   public CompletableFuture<Void> runFinalCalls() {
-    return Scenario.awaitAll(views.stream().map(this::checkView));
-  }
-
-  /** Waits until the erased rows are purged, and then does so for one more erasure. */
-  @Override
-  public CompletableFuture<Void> awaitBackgroundWork() {
     List<Supplier<CompletableFuture<Void>>> steps =
         List.of(
-            first.writer::awaitPurge,
+            () -> Scenario.awaitAll(views.stream().map(this::checkView)),
             () -> first.writer.eraseRandomKeys(views.getFirst()),
-            first.writer::awaitPurge,
             () -> readAllRows(views.getFirst()));
     return first.caller.runInOrder(steps, Supplier::get);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitPurge() {
+    return first.writer.awaitPurge();
   }
 
   private CompletableFuture<Void> checkView(DataView view) {

@@ -24,7 +24,7 @@ public final class Scenario {
   private final ScenarioSettings settings;
   private final List<Member> members = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private final CompletableFuture<Void> finalCalls = new CompletableFuture<>();
+  private volatile boolean awaitingPurge;
   private volatile boolean stopped;
 
   private record Member(Caller caller, Actor actor, CompletableFuture<Void> run) {}
@@ -97,9 +97,9 @@ public final class Scenario {
     stopped = true;
   }
 
-  /** Completes when only the purge of erased rows is left of {@link #finish}. */
-  public CompletableFuture<Void> getFinalCalls() {
-    return finalCalls;
+  /** Returns whether {@link #finish} waits for a purge, which may take longer than any call. */
+  public boolean isAwaitingPurge() {
+    return awaitingPurge;
   }
 
   /** Completes after {@link #finish}, or as soon as an actor fails. */
@@ -117,14 +117,11 @@ public final class Scenario {
     long startNanos = first.clock().getAsLong();
     stopRandomCalls();
     awaitAll(members.stream().map(Member::run))
+        // This comes first, because a later write could restart a purge that has stalled.
+        .thenCompose(_ -> awaitPurges())
         .thenCompose(_ -> runFinalCalls(actor -> !(actor instanceof Reader)))
         .thenCompose(_ -> runFinalCalls(actor -> actor instanceof Reader))
-        .thenRun(() -> finalCalls.complete(null))
-        .thenCompose(
-            _ ->
-                awaitAll(
-                    members.stream()
-                        .map(each -> each.caller.runOnLoop(each.actor::awaitBackgroundWork))))
+        .thenCompose(_ -> awaitPurges())
         .thenRunAsync(
             () -> first.recordCall(startNanos, new QuietPeriod(), null), first.loop()::execute)
         .thenRun(() -> completion.complete(null))
@@ -136,6 +133,13 @@ public final class Scenario {
     CompletableFuture<Void> run = caller.runOnLoop(() -> actor.run(() -> stopped));
     run.exceptionally(this::reportFailure);
     members.add(new Member(caller, actor, run));
+  }
+
+  private CompletableFuture<Void> awaitPurges() {
+    awaitingPurge = true;
+    return awaitAll(
+            members.stream().map(member -> member.caller.runOnLoop(member.actor::awaitPurge)))
+        .thenRun(() -> awaitingPurge = false);
   }
 
   private CompletableFuture<Void> runFinalCalls(Predicate<Actor> isSelected) {

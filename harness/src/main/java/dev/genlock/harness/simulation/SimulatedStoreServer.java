@@ -2,6 +2,7 @@ package dev.genlock.harness.simulation;
 
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.harness.simulation.machine.SimulatedDisk;
@@ -29,6 +30,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ final class SimulatedStoreServer implements Server {
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
   private int diskCount;
+  private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
   private Collection<byte[]> archivedBlocks = List.of();
 
   SimulatedStoreServer(SimulatedCluster cluster, int number) {
@@ -141,6 +144,7 @@ final class SimulatedStoreServer implements Server {
           StoreNode node = new StoreNode(settings, environment);
           node.start();
           if (process.isRunning()) {
+            newestImage = node::getImage;
             sockets.listen(settings.peerAddress(), List.of(loop), node::acceptPeer);
             sockets.listen(settings.clientAddress(), readLoops, node::acceptClient);
           }
@@ -154,6 +158,11 @@ final class SimulatedStoreServer implements Server {
 
   Address getClientAddress() {
     return settings.clientAddress();
+  }
+
+  /** Returns the epoch of the newest process's image. */
+  long getEpoch() {
+    return newestImage.get().epoch();
   }
 
   SimulatedDisk getDisk() {

@@ -129,7 +129,7 @@ public final class Simulation {
       hasExhaustedMemory = injector::hasExhaustedMemory;
       new RosterObserver(cluster, injector::handleRosterChange).poll();
       if (random.nextInt(10) > 0) {
-        runUntilDone(setup, "the setup", PHASE_TIMEOUT_NANOS);
+        runUntilDone(scenario, setup, "the setup");
       }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
@@ -142,9 +142,9 @@ public final class Simulation {
       }
       scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
       scheduler.trace("simulator", () -> "the quiet period begins");
-      CompletableFuture<Void> completion = scenario.finish();
-      runUntilDone(scenario.getFinalCalls(), "the final calls", PHASE_TIMEOUT_NANOS);
-      runUntilDone(completion, "the purges", PURGE_TIMEOUT_NANOS);
+      long quietEpoch = cluster.getImage().epoch();
+      runUntilDone(scenario, scenario.finish(), "the final calls");
+      checkEpochs(cluster, quietEpoch);
     }
   }
 
@@ -176,6 +176,18 @@ public final class Simulation {
     }
   }
 
+  /** Clients avoid a node that has not rejoined, so no call would show it. */
+  private void checkEpochs(SimulatedCluster cluster, long expectedEpoch) {
+    for (SimulatedStoreServer server : cluster.storeServers) {
+      if (server.getEpoch() < expectedEpoch) {
+        reportFailure(
+            new IllegalStateException(
+                "LIVENESS: %s is at epoch %d, expected %d or later"
+                    .formatted(server.getHost().getName(), server.getEpoch(), expectedEpoch)));
+      }
+    }
+  }
+
   private void searchForErasedRows(SimulatedCluster cluster) {
     ErasedRowSearch search = new ErasedRowSearch(schema, operations);
     for (SimulatedStoreServer server : cluster.storeServers) {
@@ -189,14 +201,21 @@ public final class Simulation {
     }
   }
 
-  private void runUntilDone(CompletableFuture<Void> phase, String name, long timeoutNanos) {
-    long deadlineNanos = scheduler.getNowNanos() + timeoutNanos;
+  private void runUntilDone(Scenario scenario, CompletableFuture<Void> phase, String name) {
+    long callNanos = 0;
+    long purgeNanos = 0;
     while (!phase.isDone() && scheduler.getFailure() == null) {
-      scheduler.runUntil(scheduler.getNowNanos() + SECOND_NANOS / 10);
-      if (scheduler.getNowNanos() > deadlineNanos) {
-        reportFailure(
-            new IllegalStateException(
-                "LIVENESS: %s did not end in %d s".formatted(name, timeoutNanos / SECOND_NANOS)));
+      long startNanos = scheduler.getNowNanos();
+      scheduler.runUntil(startNanos + SECOND_NANOS / 10);
+      if (scenario.isAwaitingPurge()) {
+        purgeNanos += scheduler.getNowNanos() - startNanos;
+      } else {
+        callNanos += scheduler.getNowNanos() - startNanos;
+      }
+      if (callNanos > PHASE_TIMEOUT_NANOS) {
+        reportFailure(new IllegalStateException("LIVENESS: " + name + " did not end in 30 s"));
+      } else if (purgeNanos > PURGE_TIMEOUT_NANOS) {
+        reportFailure(new IllegalStateException("LIVENESS: the purges did not end in 120 s"));
       }
     }
   }
