@@ -28,6 +28,9 @@ row order. In the worst, a rollback preferred an archived correction to every la
 | An expired row returned at a reshard's switch, and stayed because the retention had been removed | 1 of 300 | Nothing expires during a reshard. |
 | The delayed first attempt of a checkpoint moved a writer's positions back | 1 of 300 | Checkpoints have a sequence number. |
 | A gate that waited for a row in flight opened when the shard's primary changed | 2 of 300 | See [generation-comparison.md](generation-comparison.md). |
+| A follower never applied the last entry of an idle shard, whose commit announcement was lost, so its purge never ended | 1 of 60 | It asks the primary after a second. |
+| A switch during an erasure served an older row of the key, because the merge had skipped the newer one | 1 of 1,500 | The merge ends after the erasures that it met. |
+| A node never received the deltas of a lost grant again, and stayed without a lease | 1 of 1,500 | They are offered again. Only its purge showed it, so a seed now checks every node's epoch. |
 
 For the reshard, forwarding the removals was rejected: a new primary restarts the export and would lose the unsent ones, and both sets of shards serve
 reads for a moment. The price of the suspension is that expired rows take memory until the reshard ends.
@@ -38,3 +41,7 @@ reads for a moment. The price of the suspension is that expired rows take memory
 - A longer retention ignores writes up to one fence time ahead of the old floor, because a primary with an older image still expires them. The model
   has two floors for that reason: one for removals, and a higher one for ignored writes.
 - Lowering the memory limit of every simulated node, to fill it quickly, made an overload test run out of memory. Only the seeds use the low limit.
+- Purges first counted towards the 30 s of the final calls, which three of 1,500 seeds exceeded with slow syncs and tiny chunks. Moving the wait behind the
+  final writes concealed the node without a lease. It now comes before and after them, with a limit of its own.
+- A seed lasts a minute, and hid that the states multiply in a five-minute history of `genlock verify`: the check did not end in 150 s. Each version kept every
+  correction that it may have had. Forgetting the versions that no later rollback restores, and the superseded writes, brought it to 8 s.

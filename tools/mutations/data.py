@@ -261,5 +261,6 @@ MUTATIONS = [
         "erasure-reshard-wait",
         [("ErasureManager", "checkNoReshardIsSwitching(editor, countKeysByEntity(records).keySet());",
           "")],
+        "registry", "ErasureTest#erasureWaitsWhileAReshardOfItsKeyspaceSwitches",
     ),
 ]
