@@ -32,6 +32,12 @@ The workload was `dense.yaml` with its 600 sources, but 50,000 customers, 3,000 
 No read failed. The sweep about doubles p99 on these shared cores. It hashes the key of every old row, so its time grows with the rows of the entity and not
 with the erased keys; the full `dense.yaml` was not measured. The benchmark's checker knows no erasures, and reported the reads of erased keys as wrong.
 
+## Under faults
+
+For 100 s, four callers wrote, erased, replayed and rewrote 120 keys at a time on 4 store and 3 registry nodes, during 4 kills of store nodes, 4 of registry nodes
+and 2 reshards. After each of 192 erasures the rows were unreadable, the replay was superseded, a newer row was served and other keys were intact. After a final `--wait`,
+a search of all directories found no erased key or value. The rows of a retired source, whose keyspace was collected, were gone after the next `--wait` too.
+
 ## Open
 
 - After `shard recover` from a replica that had not executed an erasure, the shard serves those rows until its sweep ends.

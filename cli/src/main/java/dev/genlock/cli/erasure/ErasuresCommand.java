@@ -5,6 +5,7 @@ import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureChangeReply;
@@ -67,12 +68,17 @@ public final class ErasuresCommand {
 
     @Override
     protected void execute() throws IOException {
+      Path directory = file.toAbsolutePath().getParent();
+      if (Files.isDirectory(file) || directory == null || !Files.isDirectory(directory)) {
+        throw GenlockException.invalidArgument(
+            "FILE is " + file + "; expected a file in an existing directory");
+      }
       List<Erasure> records;
       try (GenlockClient client = connectToStores()) {
         records = client.callAdmin(new AdminRequest.ExportErasures()).records();
       }
       // A temporary file is readable only by its owner, and a crash leaves the earlier export.
-      Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), "erasures", "");
+      Path temporaryFile = Files.createTempFile(directory, "erasures", "");
       try {
         Files.write(temporaryFile, ErasureFile.encode(records), StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

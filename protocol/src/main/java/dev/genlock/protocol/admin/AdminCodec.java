@@ -3,6 +3,7 @@ package dev.genlock.protocol.admin;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.transport.MessageCodec;
+import tools.jackson.core.exc.StreamWriteException;
 
 /** Converts administrative requests and replies to and from the bytes that store nodes relay. */
 public final class AdminCodec {
@@ -20,7 +21,12 @@ public final class AdminCodec {
   private AdminCodec() {}
 
   public static byte[] encodeRequest(AdminRequest<?> request, AdminOptions options) {
-    return MessageCodec.encodeVersioned(REQUEST_V1, new AdminEnvelope(request, options));
+    try {
+      return MessageCodec.encodeVersioned(REQUEST_V1, new AdminEnvelope(request, options));
+    } catch (StreamWriteException e) {
+      throw GenlockException.invalidArgument(
+          "the request has invalid text: " + e.getOriginalMessage());
+    }
   }
 
   /** Refuses an encoded request that is too long to relay. */

@@ -48,6 +48,7 @@ class ErasureTest extends CatalogFixture {
 
     assertRefused(ErrorCode.INVALID_ARGUMENT, createErase("1", "abc"))
         .contains("entity restaurant", "abc");
+    assertRefused(ErrorCode.INVALID_ARGUMENT, createErase("\uD800")).contains("surrogate");
     assertRefused(ErrorCode.INVALID_ARGUMENT, createErase()).contains("keys is empty");
     assertRefused(ErrorCode.NOT_FOUND, new AdminRequest.Erase(Map.of("shop", List.of("1"))))
         .contains("shop", "restaurant");
