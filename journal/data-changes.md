@@ -45,3 +45,10 @@ programs still compile and run.
 A backup exports the catalog first, so that writer positions never claim a missing row, and a source can switch versions before its rows are scanned.
 Failing the backup then would fail nearly every long backup of a cluster with hourly loads. Instead the backup records the version that it scanned, scans a
 source again if a switch overlapped, and the restore installs that version. If it undoes a load that the catalog had counted, the source gets a gap.
+
+## Faults under load
+
+One run on four shared CPUs, with 3 registry nodes, 4 stores and snapshots of 540,000 rows, while two clients read 150 keys in a loop and one wrote new keys.
+It made 13 replace loads and 7 rollbacks. In 18 of them it killed the command, the registry leader, a store, the gateway or all nodes in a chosen state, or
+started a reshard. None of 5,956 reads had a value of a third version or went back to the old one, and all 87,740 acknowledged rows were served afterwards. Reads
+failed only while the gateway was down. The commands outlasted restarts of the whole cluster, in up to 39 s.

@@ -234,6 +234,10 @@ class KafkaEndToEndTest extends KafkaFixture {
     ingesters.add(KafkaIngester.start(client, createSettings("replay", null), meters));
 
     waitUntil(() -> assertThat(meters.get("genlock.ingest.rows").counter().count()).isEqualTo(10));
+    waitUntil(
+        () ->
+            assertThat(meters.get("genlock.ingest.superseded.rows").counter().count())
+                .isEqualTo(5));
     assertThat(readValue(1)).isEqualTo(2.0);
   }
 

@@ -265,6 +265,9 @@ class FeastApiTest {
     push("revised/1", row).expectError(409, "SOURCE_REVISION_MISMATCH", "job-7");
     push("revised/1/job-6", row).expectError(409, "SOURCE_REVISION_MISMATCH", "job-6");
     assertEquals(1, push("revised/1/job-7", row).expectSuccess().path("row_count").asInt());
+    String olderRow = row.replace("2020-01-02", "2020-01-01");
+    assertEquals(
+        1, push("revised/1/job-7", olderRow).expectSuccess().path("superseded_row_count").asInt());
   }
 
   @Test
