@@ -1,5 +1,6 @@
 """Scenarios with extreme rows, expressions, reads and loads."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from definitions import (
@@ -126,7 +127,12 @@ def correct_and_expire(episode: Episode) -> None:
     tombstone = {"event_time": format_now(), "_delete": True}
     tombstones = [{**source.create_key(index), **tombstone} for index in range(0, row_count, 2)]
     episode.gateway.post(f"{source.get_path()}/rows", {"rows": tombstones})
+    # A retention may not be shorter than a view's max_staleness.
+    episode.gateway.post(f"{get_view_path(view)}/retire", {"force": True})
     source.retention = "1s"
-    episode.apply(source, [])
+    definition = {**create_view(episode.prefix, source, []), "max_staleness": "1s"}
+    [view] = episode.apply(source, [definition])
+    episode.wait_for_backfill(view)
     for _ in episode.repeat(20, seconds=10):
         episode.check_read(source, view, row_count, is_complete=False)
+        time.sleep(0.5)

@@ -96,7 +96,7 @@ class Episode:
         reply = self.gateway.try_post(f"{get_view_path(view)}/vectors", {"entities": entities})
         if reply is None:
             return
-        allowed_statuses = {"TRANSFORM_ERROR"} if is_complete else {"TRANSFORM_ERROR", "NOT_FOUND"}
+        allowed_statuses = {"TRANSFORM_ERROR"} | (set() if is_complete else {"NOT_FOUND", "STALE"})
         for index, vector in zip(indexes, reply["vectors"], strict=True):
             value, status = vector["values"][0], vector["statuses"][0]
             if value != index and status not in allowed_statuses:

@@ -1,6 +1,7 @@
 package dev.genlock.client;
 
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.NumberDecoder;
 import dev.genlock.core.row.RowLayout;
 import java.util.List;
@@ -58,6 +59,21 @@ public final class FeatureBatch {
   /** Returns the number, in this cluster, of the generation that the feature was read from. */
   public int getGeneration(int featureIndex) {
     return plan.featureDecoders[featureIndex].name.number();
+  }
+
+  /** Returns the encoded size of all vectors' rows, counting a repeated key each time. */
+  public long computeRowBytes() {
+    long byteCount = 0;
+    for (KeyLookup lookup : lookupsByVector) {
+      byte[] reply = Objects.requireNonNull(lookup.reply);
+      for (int i = 0; i < plan.decoders[lookup.groupIndex].length; i++) {
+        int offset = rowOffsets[lookup.firstRowIndex + i];
+        if (offset != ReadCall.NO_ROW) {
+          byteCount += LittleEndian.getInt(reply, offset - Integer.BYTES);
+        }
+      }
+    }
+    return byteCount;
   }
 
   public FeatureVector getVector(int vectorIndex) {

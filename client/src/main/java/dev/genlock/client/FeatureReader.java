@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,9 +93,14 @@ public final class FeatureReader implements AutoCloseable {
   }
 
   public FeatureBatch getVectors(KeyBatch keys) {
+    return getVectors(keys, byteCount -> {});
+  }
+
+  /** {@code replyListener} acts as {@link ReadCallback#onRowsReceived}. */
+  public FeatureBatch getVectors(KeyBatch keys, LongConsumer replyListener) {
     long deadlineNanos = context.loop.getNanoTime() + context.options.readTimeout().toNanos();
     while (true) {
-      FeatureBatch batch = context.await(() -> getVectorsAsync(keys));
+      FeatureBatch batch = context.await(() -> getVectorsAsync(keys, replyListener));
       // This thread may have been paused since the loop checked the lease.
       long nowNanos = context.loop.getNanoTime();
       if (nowNanos - batch.leaseEndNanos < 0) {
@@ -119,6 +125,12 @@ public final class FeatureReader implements AutoCloseable {
     return startRead(() -> keys, batch -> batch);
   }
 
+  /** {@code replyListener} acts as {@link ReadCallback#onRowsReceived}. */
+  public CompletableFuture<FeatureBatch> getVectorsAsync(
+      KeyBatch keys, LongConsumer replyListener) {
+    return startRead(() -> keys, batch -> batch, replyListener);
+  }
+
   /** The cheapest form of a read. On the client's loop it sends without a thread hand-off. */
   public void read(KeyBatch keys, ReadCallback callback) {
     try {
@@ -134,6 +146,13 @@ public final class FeatureReader implements AutoCloseable {
 
   private <T> CompletableFuture<T> startRead(
       Supplier<KeyBatch> createKeys, Function<FeatureBatch, T> convertResult) {
+    return startRead(createKeys, convertResult, byteCount -> {});
+  }
+
+  private <T> CompletableFuture<T> startRead(
+      Supplier<KeyBatch> createKeys,
+      Function<FeatureBatch, T> convertResult,
+      LongConsumer replyListener) {
     CompletableFuture<T> future = new CompletableFuture<>();
     try {
       submitCall(
@@ -147,6 +166,11 @@ public final class FeatureReader implements AutoCloseable {
             @Override
             public void onFailure(GenlockException error) {
               future.completeExceptionally(error);
+            }
+
+            @Override
+            public void onRowsReceived(long byteCount) {
+              replyListener.accept(byteCount);
             }
           });
     } catch (GenlockException e) {

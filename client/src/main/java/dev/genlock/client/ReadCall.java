@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadCall {
   static final int NO_ROW = -1;
 
+  private static final long MAX_REPLY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private static final AtomicIntegerFieldUpdater<ReadCall> CALLBACK_CLAIMED =
       AtomicIntegerFieldUpdater.newUpdater(ReadCall.class, "callbackClaimed");
 
@@ -39,7 +41,7 @@ final class ReadCall {
   long deadlineNanos;
   long minimumEpoch;
   int round;
-  long replyBytes;
+  private long replyBytes;
   boolean finished;
 
   /** Whether the call counts against the limit of {@link ReadAdmission}. */
@@ -155,6 +157,18 @@ final class ReadCall {
         return existing;
       }
     }
+  }
+
+  /** Counts a reply of {@code byteCount} bytes, or throws if the call may not keep it. */
+  void recordReply(int byteCount) {
+    replyBytes += byteCount;
+    if (replyBytes > MAX_REPLY_BYTES) {
+      throw GenlockException.limitExceeded(
+          "the rows of one read exceed "
+              + MAX_REPLY_BYTES
+              + " bytes, an eighth of the heap; read fewer keys");
+    }
+    callback.onRowsReceived(byteCount);
   }
 
   /** Returns true to the one thread that may report the result. Thread-safe. */

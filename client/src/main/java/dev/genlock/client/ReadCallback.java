@@ -10,4 +10,10 @@ public interface ReadCallback {
   void onSuccess(FeatureBatch batch);
 
   void onFailure(GenlockException error);
+
+  /**
+   * Reports each reply whose {@code byteCount} bytes the read keeps. A {@link GenlockException}
+   * from it fails the read, by which a relay can bound the memory of all its reads.
+   */
+  default void onRowsReceived(long byteCount) {}
 }

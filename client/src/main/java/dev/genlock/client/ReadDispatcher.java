@@ -29,8 +29,6 @@ final class ReadDispatcher {
   /** Bounds a reply's size and the time for which one frame occupies a node's loop. */
   private static final int MAX_ROWS_PER_FRAME = 2048;
 
-  private static final long MAX_REPLY_BYTES_PER_CALL = Runtime.getRuntime().maxMemory() / 8;
-
   private static final long SCAN_INTERVAL_NANOS_PER_ATTEMPT = 2_000L;
   private static final long MIN_BACKOFF_NANOS = 2_000_000L;
   private static final long MAX_BACKOFF_NANOS = 200_000_000L;
@@ -229,14 +227,10 @@ final class ReadDispatcher {
     if (acceptedCount == 0) {
       return;
     }
-    call.replyBytes += length;
-    if (call.replyBytes > MAX_REPLY_BYTES_PER_CALL) {
-      completer.fail(
-          call,
-          GenlockException.limitExceeded(
-              "the rows of one read exceed "
-                  + MAX_REPLY_BYTES_PER_CALL
-                  + " bytes, an eighth of the heap; read fewer keys"));
+    try {
+      call.recordReply(length);
+    } catch (GenlockException e) {
+      completer.fail(call, e);
       return;
     }
     long roundTripNanos = arrivalNanos - attempt.sentNanos;

@@ -26,9 +26,6 @@ import java.util.concurrent.CompletableFuture;
  * bounds their memory and enforces their deadline. Loop only, except where noted.
  */
 final class WriteDispatcher {
-  /** The unacknowledged bytes above which writes are refused or blocked. */
-  static final long MAX_BUFFERED_BYTES = 64 << 20;
-
   private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
   private static final long STALL_NANOS = 500_000_000L;
 
@@ -101,8 +98,7 @@ final class WriteDispatcher {
   private final List<WriteLane> unflushedLanes = new ArrayList<>();
   private final Set<LaneKey> overloadedLanes = new HashSet<>();
   private final BitSet costlySourceIds = new BitSet();
-  private final Object bufferLock = new Object();
-  private long bufferedBytes;
+  private final WriteBuffer buffer = new WriteBuffer();
   private boolean sweepScheduled;
   private long nextFlushNanos;
 
@@ -128,7 +124,11 @@ final class WriteDispatcher {
     if (rowCount == 0) {
       return CompletableFuture.completedFuture(new WriteResult(0, 0));
     }
-    reserveSpace(block.length, waitForSpace);
+    // A block with rows of several sources counts for that of its first row.
+    RowBlockReader firstRow = new RowBlockReader(block);
+    firstRow.next();
+    int sourceId = firstRow.getTableId();
+    buffer.reserveSpace(sourceId, block.length, waitForSpace);
     CompletableFuture<WriteResult> saved =
         context.submit(
             ErrorCode.OUTCOME_UNKNOWN,
@@ -153,7 +153,7 @@ final class WriteDispatcher {
             });
     // The space is free before the caller learns the result, so that its next write finds it.
     int byteCount = block.length;
-    return ClientContext.runFirst(saved, error -> releaseSpace(byteCount));
+    return ClientContext.runFirst(saved, error -> buffer.releaseSpace(sourceId, byteCount));
   }
 
   /**
@@ -201,34 +201,6 @@ final class WriteDispatcher {
                 + shardId
                 + " saves fewer rows than are written to it");
       }
-    }
-  }
-
-  private void reserveSpace(int byteCount, boolean waitForSpace) {
-    synchronized (bufferLock) {
-      // Every buffered call is saved or times out, so the wait is bounded.
-      while (bufferedBytes > 0 && bufferedBytes + byteCount > MAX_BUFFERED_BYTES) {
-        if (!waitForSpace) {
-          throw new GenlockException(
-              ErrorCode.OVERLOADED,
-              "the client holds %d bytes of unacknowledged writes; the limit is %d"
-                  .formatted(bufferedBytes, MAX_BUFFERED_BYTES));
-        }
-        try {
-          bufferLock.wait();
-        } catch (InterruptedException e) {
-          Thread.currentThread().interrupt();
-          throw new GenlockException(ErrorCode.UNAVAILABLE, "interrupted before the write", e);
-        }
-      }
-      bufferedBytes += byteCount;
-    }
-  }
-
-  private void releaseSpace(int byteCount) {
-    synchronized (bufferLock) {
-      bufferedBytes -= byteCount;
-      bufferLock.notifyAll();
     }
   }
 

@@ -311,7 +311,7 @@ class WriteTest extends ClientFixture {
     getNode("a").silent = true;
     byte[] block = writer.encodeRows(createRows(25_000));
     List<CompletableFuture<Void>> writes = new ArrayList<>();
-    for (long total = 0; total <= WriteDispatcher.MAX_BUFFERED_BYTES; total += block.length) {
+    for (long total = 0; total <= WriteBuffer.MAX_BYTES; total += block.length) {
       writes.add(
           client.writeBlockAsync(
               FakeCluster.INT64_KEYSPACE, block, ClientRequest.WriteKind.LOAD, null));

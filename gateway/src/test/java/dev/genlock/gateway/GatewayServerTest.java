@@ -10,12 +10,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.client.KeyBatch;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.gateway.GatewayFixture.Reply;
+import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -115,7 +117,7 @@ class GatewayServerTest {
           client.openReader("paused", client.callAdmin(new AdminRequest.GetManifest(id)));
       PreparedRead<byte[]> read =
           new PreparedRead<>(
-              reader, reader.convertKeys(List.of(Map.of("shop_id", 7))), _ -> new byte[0]);
+              reader, reader.convertKeys(List.of(Map.of("shop_id", 7))), _ -> {}, _ -> new byte[0]);
       assertArrayEquals(new byte[0], read.executeAsync(Runnable::run, Runnable::run).join());
       BlockingQueue<Runnable> eventLoop = new LinkedBlockingQueue<>();
       CompletableFuture<byte[]> reply = read.executeAsync(eventLoop::add, Runnable::run);
@@ -128,6 +130,27 @@ class GatewayServerTest {
 
       Throwable failure = assertThrows(CompletionException.class, reply::join).getCause();
       assertEquals(ErrorCode.MANIFEST_NOT_ADMITTED, ((GenlockException) failure).getCode());
+    }
+  }
+
+  @Test
+  void largeRowsAreReservedAsTheyArriveAndEncodedOffTheEventLoop() {
+    apply("long", DEFINITIONS.replace("float64", "string"));
+    String row = "{'shop_id':7,'at':'%s','seconds':'%s'}".formatted(TIME, "x".repeat(500_000));
+    gateway.post("/v1/sources/long/generations/1/rows", "{'rows':[" + row + "]}").expectSuccess();
+    String id = promote("long", "long@1:time");
+    try (GenlockClient client = gateway.connectClient()) {
+      FeatureReader reader =
+          client.openReader("long", client.callAdmin(new AdminRequest.GetManifest(id)));
+      KeyBatch keys = reader.convertKeys(Collections.nCopies(3, Map.of("shop_id", 7)));
+      MemoryBudget.Reservation reservation = new MemoryBudget(1 << 20, 800_000).createReservation();
+      PreparedRead<Boolean> read =
+          new PreparedRead<>(
+              reader, keys, reservation::addBytes, _ -> Thread.currentThread().isVirtual());
+
+      assertTrue(read.executeAsync(Runnable::run, Thread::startVirtualThread).join());
+      assertEquals(
+          ErrorCode.LIMIT_EXCEEDED, assertThrows(GenlockException.class, read::execute).getCode());
     }
   }
 

@@ -11,6 +11,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.gateway.read.JsonOutput;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Writes a {@link FeatureBatch} as the reply of /v1/vectors. Thread-safe. */
 final class VectorJson {
@@ -47,11 +48,12 @@ final class VectorJson {
     return json.writeFragment(GENERATION).toByteArray();
   }
 
-  byte[] encode(FeatureBatch batch) {
+  byte[] encode(FeatureBatch batch, LongConsumer addMemory) {
     JsonOutput json =
         new JsonOutput(
             JsonOutput.Dialect.GENLOCK,
-            (batch.getVectorCount() + 1) * batch.getFeatureCount() * ESTIMATED_VALUE_SIZE);
+            (batch.getVectorCount() + 1) * batch.getFeatureCount() * ESTIMATED_VALUE_SIZE,
+            addMemory);
     json.writeFragment(EPOCH).writeLong(batch.getEpoch()).writeFragment(FEATURES);
     byte[][] features = descriptions.get(batch.getFeatures());
     for (int i = 0; i < features.length; i++) {

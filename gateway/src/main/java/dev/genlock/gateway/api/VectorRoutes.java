@@ -86,6 +86,10 @@ public final class VectorRoutes {
       ApiRequest request, FeatureReader reader, List<Map<String, Object>> entities) {
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(entities.size(), reader.getFeatures().size()));
-    return new PreparedRead<>(reader, reader.convertKeys(entities), json::encode);
+    return new PreparedRead<>(
+        reader,
+        reader.convertKeys(entities),
+        request::addMemory,
+        batch -> json.encode(batch, request::addMemory));
   }
 }

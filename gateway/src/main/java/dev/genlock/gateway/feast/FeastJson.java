@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /** Writes the response of /get-online-features. */
 final class FeastJson {
@@ -45,12 +46,17 @@ final class FeastJson {
   }
 
   static byte[] encode(
-      FeastRead read, FeatureBatch batch, boolean includeVersions, JsonOutput.Dialect dialect) {
+      FeastRead read,
+      FeatureBatch batch,
+      boolean includeVersions,
+      JsonOutput.Dialect dialect,
+      LongConsumer addMemory) {
     int columnCount = read.getEchoedKeys().size() + batch.getFeatureCount();
     JsonOutput json =
         new JsonOutput(
             dialect,
-            columnCount * (ESTIMATED_COLUMN_SIZE + batch.getVectorCount() * ESTIMATED_VALUE_SIZE));
+            columnCount * (ESTIMATED_COLUMN_SIZE + batch.getVectorCount() * ESTIMATED_VALUE_SIZE),
+            addMemory);
     json.writeFragment(EPOCH).writeLong(batch.getEpoch()).writeFragment(NAMES);
     read.getEchoedKeys().keySet().forEach(name -> json.writeString(name).writeSymbol(','));
     json.writeFragment(read.getSelection().encodedNames());

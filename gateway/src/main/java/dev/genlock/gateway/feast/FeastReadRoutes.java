@@ -78,7 +78,8 @@ public final class FeastReadRoutes {
     return new PreparedRead<>(
         read.getReader(),
         read.getKeys(),
-        batch -> FeastJson.encode(read, batch, includeVersions, dialect));
+        request::addMemory,
+        batch -> FeastJson.encode(read, batch, includeVersions, dialect, request::addMemory));
   }
 
   /**

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@code feast.serving.ServingService}, bound to a manifest by metadata or token. */
@@ -105,8 +106,9 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
     return new PreparedRead<>(
         read.getReader(),
         read.getKeys(),
+        call.memory()::addBytes,
         batch ->
-            addColumns(read, batch)
+            addColumns(read, batch, call.memory()::addBytes)
                 .setMetadata(createMetadata(read, batch, includeVersions))
                 .build());
   }
@@ -127,7 +129,8 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
     return metadata.build();
   }
 
-  private static GetOnlineFeaturesResponse.Builder addColumns(FeastRead read, FeatureBatch batch) {
+  private static GetOnlineFeaturesResponse.Builder addColumns(
+      FeastRead read, FeatureBatch batch, LongConsumer addMemory) {
     var response = GetOnlineFeaturesResponse.newBuilder();
     for (List<?> keys : read.getEchoedKeys().values()) {
       var column = response.addResultsBuilder();
@@ -148,6 +151,10 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
         Value value = FeastValues.encode(type, vector.getValue(feature));
         valueBytes += value.getSerializedSize();
         ReadLimits.checkReplySize(valueBytes);
+        if (!type.isFixedWidth()) {
+          // An integer of one byte on the wire takes eight in a list.
+          addMemory.accept((type.isList() ? 10L : 3L) * value.getSerializedSize());
+        }
         column
             .addValues(value)
             .addStatuses(FeastRead.convertStatus(vector.getStatus(feature)))

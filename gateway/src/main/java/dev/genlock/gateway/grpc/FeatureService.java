@@ -168,11 +168,16 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     return new PreparedRead<>(
         reader,
         convertKeys(reader, request),
+        call.memory()::addBytes,
         batch -> {
           // The request arrived after it was sent, so the caller's lease ends no later than this
           // one.
           long leaseMicros = Math.max(0, batch.getLeaseEndNanos() - call.arrivalNanos()) / 1000;
-          return packers.get(reader).pack(batch).setLeaseMicros(leaseMicros).build();
+          return packers
+              .get(reader)
+              .pack(batch, call.memory()::addBytes)
+              .setLeaseMicros(leaseMicros)
+              .build();
         });
   }
 

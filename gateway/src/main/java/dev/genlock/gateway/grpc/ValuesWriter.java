@@ -11,17 +11,20 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link Values} of a variable-length type: strings, bytes or lists. */
 final class ValuesWriter {
   private final ValueType type;
+  private final LongConsumer addMemory;
   private final Buffer data = new Buffer();
   private final Buffer dataOffsets = new Buffer();
   private final Buffer listOffsets = new Buffer();
   private int scalarCount;
 
-  ValuesWriter(ValueType type) {
+  ValuesWriter(ValueType type, LongConsumer addMemory) {
+    this.addMemory = addMemory;
     this.type = type;
     if (type.isList()) {
       listOffsets.reserve(Integer.BYTES).putInt(0);
@@ -81,16 +84,16 @@ final class ValuesWriter {
         .build();
   }
 
-  private static final class Buffer {
+  private final class Buffer {
     private ByteBuffer bytes = ByteBuffer.allocate(64).order(ByteOrder.LITTLE_ENDIAN);
 
     /** Returns the buffer with room for {@code byteCount} more bytes. */
     ByteBuffer reserve(int byteCount) {
       if (bytes.remaining() < byteCount) {
-        bytes =
-            ByteBuffer.allocate(2 * bytes.position() + byteCount)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .put(bytes.flip());
+        int capacity = 2 * bytes.position() + byteCount;
+        // The buffer exists twice while it is copied or serialized.
+        addMemory.accept(2L * (capacity - bytes.capacity()));
+        bytes = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(bytes.flip());
       }
       return bytes;
     }

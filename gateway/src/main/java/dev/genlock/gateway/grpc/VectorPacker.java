@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * The layout of one reader's responses. Features of one type share a buffer, so that the cost of
@@ -53,7 +54,8 @@ final class VectorPacker {
     return descriptions;
   }
 
-  GetVectorsResponse.Builder pack(FeatureBatch batch) {
+  /** {@code addMemory} reserves heap for strings, bytes and lists, or throws. */
+  GetVectorsResponse.Builder pack(FeatureBatch batch, LongConsumer addMemory) {
     GetVectorsResponse.Builder response =
         GetVectorsResponse.newBuilder().setEpoch(batch.getEpoch());
     int vectorCount = batch.getVectorCount();
@@ -75,7 +77,7 @@ final class VectorPacker {
                         .setType(type.getTypeName())
                         .setData(UnsafeByteOperations.unsafeWrap(data))
                         .build()
-                    : packVariableLength(batch, type, getFeatureIndexes(type))));
+                    : packVariableLength(batch, type, getFeatureIndexes(type), addMemory)));
     // The wire numbers start at 1, so that a zero byte is never PRESENT.
     for (int index = 0; index < statuses.length; index++) {
       statuses[index]++;
@@ -128,8 +130,8 @@ final class VectorPacker {
   }
 
   private static Values packVariableLength(
-      FeatureBatch batch, ValueType type, List<Integer> features) {
-    ValuesWriter writer = new ValuesWriter(type);
+      FeatureBatch batch, ValueType type, List<Integer> features, LongConsumer addMemory) {
+    ValuesWriter writer = new ValuesWriter(type, addMemory);
     for (int feature : features) {
       for (int index = 0; index < batch.getVectorCount(); index++) {
         FeatureVector vector = batch.getVector(index);

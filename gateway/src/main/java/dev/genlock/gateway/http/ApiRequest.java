@@ -111,6 +111,11 @@ public final class ApiRequest {
     reservation.growTo(Router.estimateHeapBytes(request.content().length()) + replyBytes);
   }
 
+  /** Reserves {@code byteCount} bytes beyond the estimate, or throws OVERLOADED. */
+  public void addMemory(long byteCount) {
+    reservation.addBytes(byteCount);
+  }
+
   public String getUserAgent() {
     return request.headers().get("User-Agent", "");
   }

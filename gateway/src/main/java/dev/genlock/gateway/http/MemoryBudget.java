@@ -4,13 +4,18 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import java.util.concurrent.Semaphore;
 
-/** Bounds the estimated heap use of the requests in progress. Thread-safe. */
+/**
+ * Bounds the estimated heap use of the requests in progress. Large requests leave an eighth of the
+ * capacity to the small ones, so they cannot make the gateway refuse those. Thread-safe.
+ */
 public final class MemoryBudget {
   private static final int UNIT_BYTES = 1024;
 
-  private final int capacityUnits;
+  private final int maxSmallUnits;
+  private final int maxLargeUnits;
   private final long maxRequestBytes;
   private final Semaphore availableUnits;
+  private final Semaphore availableLargeUnits;
 
   MemoryBudget(long capacityBytes) {
     this(capacityBytes, Long.MAX_VALUE);
@@ -19,36 +24,71 @@ public final class MemoryBudget {
   /** {@code maxRequestBytes} is the estimate above which a request cannot run even alone. */
   public MemoryBudget(long capacityBytes, long maxRequestBytes) {
     this.maxRequestBytes = maxRequestBytes;
-    capacityUnits = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
+    int capacityUnits = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
+    maxSmallUnits = capacityUnits / 128;
+    maxLargeUnits = capacityUnits - capacityUnits / 8;
     availableUnits = new Semaphore(capacityUnits);
+    availableLargeUnits = new Semaphore(maxLargeUnits);
   }
 
   /** One request's share. It is used by one thread at a time. */
   public final class Reservation {
+    private long estimatedBytes;
+    private long addedBytes;
     private int units;
 
     /**
-     * Raises the share to {@code byteCount}, or throws OVERLOADED. A share is capped at the whole
-     * budget, so that any request within maxRequestBytes succeeds on an idle gateway.
+     * Raises the estimate to {@code byteCount}, or throws OVERLOADED. A share is capped at the part
+     * for large requests, so that any request within maxRequestBytes succeeds on an idle gateway.
      */
     public void growTo(long byteCount) {
+      estimatedBytes = Math.max(estimatedBytes, byteCount);
+      acquireUnits();
+    }
+
+    /** Like {@link #growTo}, for {@code byteCount} bytes that the estimate does not cover. */
+    public void addBytes(long byteCount) {
+      addedBytes += byteCount;
+      acquireUnits();
+    }
+
+    private void acquireUnits() {
+      long byteCount = estimatedBytes + addedBytes;
       if (byteCount > maxRequestBytes) {
         throw GenlockException.limitExceeded(
             "the request needs about %d MiB of memory, but this gateway allows %d MiB; split it, or raise --memory"
-                .formatted(byteCount >> 20, maxRequestBytes >> 20));
+                .formatted(Math.ceilDiv(byteCount, 1 << 20), maxRequestBytes >> 20));
       }
-      int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, capacityUnits);
-      if (!availableUnits.tryAcquire(requiredUnits - units)) {
-        throw new GenlockException(
-            ErrorCode.OVERLOADED, "the gateway's memory for requests in progress is in use; retry");
+      int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, maxLargeUnits);
+      int addedLargeUnits = getLargeUnits(requiredUnits) - getLargeUnits(units);
+      if (addedLargeUnits > 0 && !availableLargeUnits.tryAcquire(addedLargeUnits)) {
+        throw createOverloadError();
+      }
+      if (requiredUnits > units && !availableUnits.tryAcquire(requiredUnits - units)) {
+        availableLargeUnits.release(addedLargeUnits);
+        throw createOverloadError();
       }
       units = requiredUnits;
     }
 
     public void release() {
       availableUnits.release(units);
+      if (units > maxSmallUnits) {
+        availableLargeUnits.release(units);
+      }
       units = 0;
+      estimatedBytes = 0;
+      addedBytes = 0;
     }
+  }
+
+  private int getLargeUnits(int units) {
+    return units > maxSmallUnits ? units : 0;
+  }
+
+  private static GenlockException createOverloadError() {
+    return new GenlockException(
+        ErrorCode.OVERLOADED, "the gateway's memory for requests in progress is in use; retry");
   }
 
   public Reservation createReservation() {

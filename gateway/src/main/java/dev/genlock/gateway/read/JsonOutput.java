@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.io.NumberOutput;
@@ -38,10 +39,19 @@ public final class JsonOutput {
   }
 
   private final Dialect dialect;
+  private final LongConsumer addMemory;
   private byte[] buffer;
   private int size;
 
   public JsonOutput(Dialect dialect, int initialCapacity) {
+    this(dialect, initialCapacity, _ -> {});
+  }
+
+  /**
+   * {@code addMemory} reserves heap, or throws, before the buffer outgrows its initial capacity.
+   */
+  public JsonOutput(Dialect dialect, int initialCapacity, LongConsumer addMemory) {
+    this.addMemory = addMemory;
     this.dialect = dialect;
     buffer = new byte[initialCapacity];
   }
@@ -168,9 +178,10 @@ public final class JsonOutput {
     if (byteCount > buffer.length - size) {
       long requiredSize = (long) size + byteCount;
       ReadLimits.checkReplySize(requiredSize);
-      buffer =
-          Arrays.copyOf(
-              buffer, Math.clamp(2L * size, (int) requiredSize, ReadLimits.MAX_REPLY_SIZE));
+      int capacity = Math.clamp(2L * size, (int) requiredSize, ReadLimits.MAX_REPLY_SIZE);
+      // The buffer exists twice while it is copied.
+      addMemory.accept(2L * Math.max(0, capacity - buffer.length));
+      buffer = Arrays.copyOf(buffer, capacity);
     }
   }
 }

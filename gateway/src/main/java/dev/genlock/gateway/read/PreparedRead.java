@@ -8,15 +8,26 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A read that is parsed and authorized, and the function that encodes its result as a reply. */
+/**
+ * A read that is parsed and authorized, and the function that encodes its result as a reply.
+ *
+ * @param addMemory reserves heap for the rows as they arrive, or throws
+ */
 public record PreparedRead<R>(
-    FeatureReader reader, KeyBatch keys, Function<FeatureBatch, R> encoder) {
+    FeatureReader reader,
+    KeyBatch keys,
+    LongConsumer addMemory,
+    Function<FeatureBatch, R> encoder) {
   private static final int MAX_EVENT_LOOP_REQUEST_SIZE = 16 << 10;
 
   /** Bounds the time for which encoding delays the other connections of an event loop. */
   private static final int MAX_EVENT_LOOP_VALUE_COUNT = 2000;
+
+  /** The number of values does not bound their lengths. */
+  private static final int MAX_EVENT_LOOP_ROW_BYTES = 1 << 20;
 
   private static final int ASSUMED_LIST_LENGTH = 100;
 
@@ -42,7 +53,7 @@ public record PreparedRead<R>(
 
   /** Waits for the result, and returns the reply. */
   public R execute() {
-    return encoder.apply(reader.getVectors(keys));
+    return encoder.apply(reader.getVectors(keys, addMemory));
   }
 
   /** Encodes a small result on {@code eventLoop}, and a large one on {@code blockingExecutor}. */
@@ -51,14 +62,19 @@ public record PreparedRead<R>(
       return CompletableFuture.supplyAsync(this::execute, blockingExecutor);
     }
     return reader
-        .getVectorsAsync(keys)
+        .getVectorsAsync(keys, addMemory)
         .thenComposeAsync(
-            // The event loop may have been paused since the client checked the lease.
             batch ->
-                System.nanoTime() - batch.getLeaseEndNanos() < 0
+                isLeased(batch) && batch.computeRowBytes() <= MAX_EVENT_LOOP_ROW_BYTES
                     ? CompletableFuture.completedFuture(encoder.apply(batch))
-                    : CompletableFuture.supplyAsync(this::execute, blockingExecutor),
+                    : CompletableFuture.supplyAsync(
+                        () -> isLeased(batch) ? encoder.apply(batch) : execute(), blockingExecutor),
             eventLoop);
+  }
+
+  /** This thread may have been paused since the client checked the lease. */
+  private static boolean isLeased(FeatureBatch batch) {
+    return System.nanoTime() - batch.getLeaseEndNanos() < 0;
   }
 
   private long estimateValueCount() {

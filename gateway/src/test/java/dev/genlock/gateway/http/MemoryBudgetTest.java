@@ -7,22 +7,52 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class MemoryBudgetTest {
+  private static final int CAPACITY_BYTES = 1 << 20;
+
+  private final MemoryBudget budget = new MemoryBudget(CAPACITY_BYTES, 1 << 30);
+
   @Test
-  void oversizedRequestIsRejectedOnlyWhileOthersAreInProgress() {
-    MemoryBudget budget = new MemoryBudget(1 << 20);
-    MemoryBudget.Reservation small = budget.createReservation();
+  void oversizedRequestIsRejectedOnlyWhileOtherLargeOnesAreInProgress() {
+    MemoryBudget.Reservation other = budget.createReservation();
     MemoryBudget.Reservation large = budget.createReservation();
-    small.growTo(1);
+    budget.createReservation().growTo(1);
+    other.growTo(1 << 16);
     large.growTo(1 << 19);
 
-    GenlockException error = assertThrows(GenlockException.class, () -> large.growTo(1 << 30));
-    assertEquals(ErrorCode.OVERLOADED, error.getCode());
-    small.release();
+    assertRefused(ErrorCode.OVERLOADED, () -> large.growTo(1 << 30));
+    other.release();
     assertDoesNotThrow(() -> large.growTo(1 << 30));
-    assertThrows(GenlockException.class, () -> small.growTo(1));
+    assertRefused(ErrorCode.OVERLOADED, () -> other.growTo(1 << 16));
     large.release();
-    assertDoesNotThrow(() -> small.growTo(1 << 20));
+    assertDoesNotThrow(() -> other.growTo(CAPACITY_BYTES));
+  }
+
+  @Test
+  void largeRequestLeavesAnEighthToTheSmallOnes() {
+    budget.createReservation().growTo(1 << 30);
+
+    for (int total = 0; total < CAPACITY_BYTES / 8; total += 1024) {
+      budget.createReservation().growTo(1024);
+    }
+    assertRefused(ErrorCode.OVERLOADED, () -> budget.createReservation().growTo(1));
+  }
+
+  @Test
+  void addedBytesCountBeyondTheEstimateUntilTheRelease() {
+    MemoryBudget.Reservation reply = budget.createReservation();
+    reply.growTo(1 << 18);
+    reply.addBytes(1 << 18);
+
+    assertRefused(ErrorCode.OVERLOADED, () -> budget.createReservation().growTo(1 << 19));
+    assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> reply.addBytes(1 << 30));
+    reply.release();
+    assertDoesNotThrow(() -> budget.createReservation().growTo(CAPACITY_BYTES));
+  }
+
+  private static void assertRefused(ErrorCode expectedCode, Executable reservation) {
+    assertEquals(expectedCode, assertThrows(GenlockException.class, reservation).getCode());
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.gateway.read;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -8,9 +9,20 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class JsonOutputTest {
+  @Test
+  void reservesMemoryBeforeItsBufferGrows() {
+    AtomicLong reservedBytes = new AtomicLong();
+    JsonOutput json = new JsonOutput(JsonOutput.Dialect.GENLOCK, 0, reservedBytes::addAndGet);
+    for (int i = 0; i < 100; i++) {
+      json.writeString("x".repeat(1000));
+      assertThat(reservedBytes.get()).isBetween(2L * json.getSize(), 4L * json.getSize());
+    }
+  }
+
   @Test
   void numbersAndStringsParseBackExactlyAtEveryBufferBoundary() {
     Random random = new Random(7);
