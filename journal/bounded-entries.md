@@ -1,0 +1,36 @@
+# Bounding entries, and evaluating expressions off the protocol loop
+
+## Problem
+
+Entries were bounded by their input. A view of 1,000 features turned 512 KiB into 81 MB, which fits in no frame, and five regular expressions held the lease's thread until nodes were evicted.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A time limit per entry alone | One row may take 2.7 s, which is longer than the reader lease. |
+| All expressions on workers | A thread hop and a round's wait for every write, although most views are copies and arithmetic. Not built. |
+| **Cheap views inline under a byte and time budget, the others on workers** | Chosen. |
+
+View rows are a pure function of the source row, so they can be computed before the row is compared with the stored one. Both paths share one expansion, and the merge never evaluates. Superseded rows
+now cost their expressions; a repeated write skips its leading rows that are already stored, without which a write slower than its timeout would never finish.
+
+| Reproduction, one run each on a busy machine | Before | After |
+|---|---|---|
+| 1,000 features over 60,000 rows | Stores crashed repeatedly | `READY` after 12 s; longest bystander gap 0.4 s |
+| Five keyword patterns over 20,000 texts | 29 evictions; writes stalled for 25 s | `READY` within 30 s; no eviction; longest gap 0.5 s |
+
+## The client's queue
+
+A worker per source was not enough: the client puts all sources of a shard into one message and one window, so a gateway's bystander would wait for the slow rows. Measuring which sources are slow, and
+separating only those, keeps small string expressions batched, but the first slow row then delays the bystander once in each shard. The store instead refuses a costly source in a shared queue at once, and the client gives it its own.
+The price is a message per call for such sources when one client writes many of them.
+
+## Entries that 0.1.0 logged
+
+An entry that fits in no frame exists on one node only, so that node may change it without breaking log matching. Dropping it could lose acknowledged rows at one replica. It keeps its source rows instead, and drops the views
+that it wrote, which are then backfilled.
+
+## Memory
+
+Background work stops at 90% of the table memory, on any replica, and the registry ends it. At 100% a write is still accepted if it takes no more memory, which covers deletes and most streams.

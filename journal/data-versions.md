@@ -1,0 +1,60 @@
+# Data versions in the shards
+
+## Problem
+
+A `replace` load wrote into the served tables and then deleted the absent keys from outside. It was visible while half done, lost to the rows that it should replace,
+collided with other loads, and could not be undone. No key could be removed. This entry covers the store's side; `data-changes.md` has the registry's, `row-removal.md`
+and `archives-and-purges.md` the storage, and `data-checker.md` the checks.
+
+## Naming the tables of a version
+
+Log entries are physical, and a checkpoint is fuzzy and repaired by replay, so a switch must be safe to replay over a copy that is partly newer. These options were compared on paper.
+
+| Option | Result |
+|---|---|
+| A table id for every (view, version), from the registry | Every read needs a second mapping, and the image grows with views times versions. |
+| Two slots per table, and a bit that says which is served | The bit must be known to build pending keys, also for entries after an uncommitted switch. |
+| **The plain id always names the served rows, a high bit the staged rows, and the switch renames** | Chosen. The read path, status and samplers are unchanged. |
+
+A rename is safe under a fuzzy scan only if the scan follows table objects, and labels each with the id that it had at the header's index. A source table that is archived during
+the scan is the exception: it is drained and dropped, so the scan restarts on the archive and labels the rows as the archive's. The first idea, to keep the old label, was wrong:
+late rows in the archive would have overwritten newer ones in the restored table.
+
+A switch makes every key of its views pending for one entry. Switching by epoch was never an option, because two readers would disagree for up to a lease.
+
+## Which written rows a version gets
+
+The design said "the files' rows plus the rows dated after the as-of time". Taken literally, reloading last week's good snapshot keeps this week's bad one, whose rows are dated later.
+A version's rows up to its own as-of time are loaded and the others are written, so no flag per row is needed to tell them apart. A merge copies only the written ones.
+
+A rollback also needs the writes that the bad version's floor ignored.
+
+| Option | Result |
+|---|---|
+| Keep each replaced version in memory, and keep writing to it | A daily load and a 7-day window cost 7 more copies in memory. |
+| A table of all written rows beside the versions | Doubles every streamed source. |
+| **Append an ignored write to the newest archive that accepts its time** | Chosen. It costs no memory, and that archive outlives every other that could need the row. |
+
+The price is that a replay of old rows grows an archive until it expires, because an archive has no index.
+
+## Corrections
+
+The first rule ordered rows by correction epoch before event time, with later writes inheriting the epoch. It commutes within one table and fails between two: after a load, a stream write
+has epoch 0, and a rollback preferred an old correction to it. Two reviews found this independently, before any code ran. A correction now takes the *position* of the row that it replaced,
+so later writes win in any table without a trailer, and expiry and as-of floors treat it as they would have treated the replaced row.
+
+That alone blocks a key's stream for up to 5 minutes after a row from the future is corrected. Writes dated between the correction and that barrier therefore inherit the trailer, unless they have exactly the
+replaced row's time. What remains: of two bad rows from the future, only the later one's replay is recognized.
+
+## Erasure and future rows
+
+An erasure must take rows that were dated up to 5 minutes ahead, and must accept a new row dated one second after it. Ignoring everything for 5 minutes was simpler and surprising. Instead a row
+that is written within that margin after an erasure carries the erasure's epoch in its trailer, and an erased row that no sweep has reached counts as absent.
+
+## Retention
+
+A floor stored per source was replaced by the shard's newest entry time, which already is replicated, and a floor in the image for retentions that were lengthened. The simulator then found two things that the
+design had missed: expired rows returned from the staged table at a switch, and from the new shards of a reshard, which swept independently. Both tables are now swept together, and expiry pauses during a reshard.
+
+With 50,000 new keys a second and a retention of 30 s on three stores, tables stayed at 777 to 779 MiB from the second minute to the 21st, and disks between 1,153 and 1,828 MiB. No call failed, and no read was wrong.
+The machine was shared, at a load average of 30 to 50.
