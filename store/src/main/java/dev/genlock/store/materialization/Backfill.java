@@ -18,12 +18,16 @@ final class Backfill extends BackgroundTask {
   private final ShardTable.View view;
   private final int versionId;
   private final VersionScan scan;
+  private final TransformPlan plan;
 
   Backfill(ShardContext shard, ShardTable.View view, int versionId) {
     super(shard);
     this.view = view;
     this.versionId = versionId;
     scan = new VersionScan(shard.state(), view.getSourceId(), versionId);
+    plan =
+        Objects.requireNonNull(shard.node().generations.findPlan(view.getSourceId()))
+            .selectViews(candidate -> candidate.id() == view.getId());
   }
 
   /** Returns whether the view has a row for every row of its source, in both data versions. */
@@ -39,6 +43,11 @@ final class Backfill extends BackgroundTask {
 
   int getVersionId() {
     return versionId;
+  }
+
+  @Override
+  boolean isCostly() {
+    return plan.isCostly();
   }
 
   @Override
@@ -62,9 +71,6 @@ final class Backfill extends BackgroundTask {
     if (missingRows.size() == 0) {
       return null;
     }
-    TransformPlan plan =
-        Objects.requireNonNull(node.generations.findPlan(view.getSourceId()))
-            .selectViews(candidate -> candidate.id() == view.getId());
     return new Write(missingRows.toByteArray(), Write.Kind.BACKFILL, 0, _ -> plan, 0, callback);
   }
 

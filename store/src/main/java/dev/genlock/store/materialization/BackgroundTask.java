@@ -2,6 +2,7 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowBlockWriter;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +10,25 @@ import org.jspecify.annotations.Nullable;
  * primary repeats it from the start. An error stops the task and nothing else.
  */
 abstract class BackgroundTask {
+  static final int MAX_PAGES_PER_ENTRY = 8;
+
+  private static final int MAX_COSTLY_TASK_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (32 << 20), 2, 16);
+
   final ShardContext shard;
+  private final int maxEntryBytes;
   private final WriteQueue queue;
   private @Nullable GenlockException failure;
   private boolean lacksMemory;
 
   BackgroundTask(ShardContext shard) {
     this.shard = shard;
-    queue = new WriteQueue(shard);
+    maxEntryBytes = MAX_PAGES_PER_ENTRY * shard.node().limits.backfillBytes();
+    queue = new WriteQueue(shard, maxEntryBytes);
   }
+
+  /** Returns whether its rows are expanded on a worker. */
+  abstract boolean isCostly();
 
   /** Returns whether no page is left to read. */
   abstract boolean hasReadAllPages();
@@ -39,14 +50,17 @@ abstract class BackgroundTask {
 
   /** Returns whether {@link #runStep} can make progress now. */
   final boolean isReady() {
-    if (failure != null) {
-      return false;
-    }
-    if (queue.isEmpty()) {
-      return !hasReadAllPages();
-    }
-    lacksMemory = !shard.node().memory.allowsBackgroundWork();
-    return queue.isReady() && !lacksMemory;
+    return failure == null && (canAddRows() || canReadPage());
+  }
+
+  /** Returns whether it has read rows that it still has to add. */
+  final boolean holdsRows() {
+    return failure == null && !queue.isEmpty();
+  }
+
+  /** Lets another costly task begin. */
+  final void close() {
+    shard.node().costlyTasks.remove(this);
   }
 
   /** Returns why the task cannot continue, if it cannot. */
@@ -56,16 +70,38 @@ abstract class BackgroundTask {
 
   /** Handles at most one page. Requires {@link #isReady}. */
   final void runStep(int pageBytes, WorkBudget budget, long nowMicros) {
-    if (queue.isEmpty()) {
+    if (!canAddRows()) {
+      if (isCostly()) {
+        shard.node().costlyTasks.add(this);
+      }
       Write write = readPage(pageBytes, nowMicros, (_, error) -> failure = error);
       if (write == null) {
         budget.spend(pageBytes, 0);
-        return;
+      } else {
+        queue.add(write);
       }
-      queue.add(write);
     }
-    if (isReady()) {
+    if (canAddRows()) {
       queue.addSlice(budget, (write, expandedRows) -> addRows(write, expandedRows, nowMicros));
     }
+    if (failure != null || isFinished()) {
+      close();
+    }
+  }
+
+  private boolean canAddRows() {
+    lacksMemory = !queue.isEmpty() && !shard.node().memory.allowsBackgroundWork();
+    return queue.isReady() && !lacksMemory;
+  }
+
+  /** While a worker expands one entry's pages, the task reads those of the next. */
+  private boolean canReadPage() {
+    Set<BackgroundTask> costlyTasks = shard.node().costlyTasks;
+    return !hasReadAllPages()
+        && !lacksMemory
+        && queue.getByteCount() < 2L * maxEntryBytes
+        && (costlyTasks.size() < MAX_COSTLY_TASK_COUNT
+            || costlyTasks.contains(this)
+            || !isCostly());
   }
 }

@@ -9,12 +9,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The backfills, merges and sweeps of one shard while this node is its primary. */
 final class BackgroundWork {
-  private static final int MAX_PAGES_PER_ENTRY = 8;
-
   final Sweeper sweeper;
   private final ShardContext shard;
   private final NodeContext node;
@@ -31,6 +30,7 @@ final class BackgroundWork {
 
   /** Starts and ends tasks, once the tables match the image. Running ones keep their progress. */
   void updateTasks(TableReconciler tables, ShardRole role, long nowNanos) {
+    close();
     incompleteViews.clear();
     incompleteViews.addAll(tables.incompleteViews);
     Map<Long, Backfill> running = new HashMap<>();
@@ -67,7 +67,16 @@ final class BackgroundWork {
                 .orElseGet(() -> new VersionMerge(shard, source, staged)));
       }
     }
+    Stream.concat(backfills.stream(), merges.stream())
+        .filter(BackgroundTask::holdsRows)
+        .forEach(node.costlyTasks::add);
     sweeper.updateSources(role == ShardRole.STABLE ? tables.sources : List.of(), nowNanos);
+  }
+
+  /** Lets other shards' costly tasks begin. */
+  void close() {
+    backfills.forEach(BackgroundTask::close);
+    merges.forEach(BackgroundTask::close);
   }
 
   boolean hasIncompleteViews() {
@@ -110,6 +119,7 @@ final class BackgroundWork {
         node.entry.addCommand(
             new TableCommand(
                 TableCommand.Kind.COMPLETE_VIEW, view.getId(), view.getBackfillEpoch()));
+        backfills.stream().filter(backfill -> backfill.getView() == view).forEach(Backfill::close);
         backfills.removeIf(backfill -> backfill.getView() == view);
         views.remove();
         hasCompletions = true;
@@ -154,7 +164,8 @@ final class BackgroundWork {
   }
 
   private WorkBudget createBudget(int pageBytes, long maxNanos) {
-    return new WorkBudget(MAX_PAGES_PER_ENTRY * pageBytes, node.loop.getNanoTime() + maxNanos);
+    return new WorkBudget(
+        BackgroundTask.MAX_PAGES_PER_ENTRY * pageBytes, node.loop.getNanoTime() + maxNanos);
   }
 
   /** Cheap tasks thus run one after the other, and costly ones beside them on their workers. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryProducer {
   /** The time that one kind of work may take for one entry. */
-  static final long MAX_STEP_NANOS = 5_000_000;
+  static final long MAX_STEP_NANOS = 16_000_000;
 
   final WaitingWrites waiting;
   final BackgroundWork background;
@@ -93,9 +93,11 @@ final class EntryProducer {
     return hasCompletedBackfill;
   }
 
-  void failWrites(GenlockException failure) {
+  /** Fails the writes and ends the background work. */
+  void close(GenlockException failure) {
     completeAppendedWrites(failure);
     waiting.failAll(failure);
+    background.close();
   }
 
   private void reconcileTables(ShardRole role) {

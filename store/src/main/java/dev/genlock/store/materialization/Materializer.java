@@ -302,7 +302,7 @@ public final class Materializer {
     for (ShardWriter writer : List.copyOf(scheduled)) {
       long nowNanos = loop.getNanoTime();
       if (inputBytes >= limits.writeBytes()
-          || (entryCount > 0 && nowNanos - startNanos > EntryProducer.MAX_STEP_NANOS)) {
+          || (entryCount > 0 && nowNanos - startNanos > RoundScheduler.MAX_INTERVAL_NANOS)) {
         rounds.requestImmediateRound();
         break;
       }

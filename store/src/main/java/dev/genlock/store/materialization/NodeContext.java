@@ -3,6 +3,8 @@ package dev.genlock.store.materialization;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.state.BatchLimits;
+import java.util.HashSet;
+import java.util.Set;
 
 /** What the shard writers of one node share. Only the protocol loop uses it. */
 final class NodeContext {
@@ -23,6 +25,9 @@ final class NodeContext {
   /** A rollback waits for its merge while bad data is served, so it gets the largest share. */
   final BackfillPacer mergePacer;
 
+  /** The costly tasks that have begun and not ended. Each holds a few MiB of rows. */
+  final Set<BackgroundTask> costlyTasks = new HashSet<>();
+
   private RowBlockWriter expandedRows = new RowBlockWriter();
   private RowBlockWriter scannedRows = new RowBlockWriter();
 
@@ -42,7 +47,7 @@ final class NodeContext {
     long nowNanos = loop.getNanoTime();
     backfillPacer = new BackfillPacer(nowNanos);
     sweepPacer = new BackfillPacer(nowNanos);
-    mergePacer = new BackfillPacer(nowNanos, 1 / 4.0, 2 / 5.0);
+    mergePacer = new BackfillPacer(nowNanos, 1 / 3.0, 1 / 2.0);
   }
 
   /** Returns an empty block for the expansion of one slice. */

@@ -87,7 +87,7 @@ final class ShardWriter implements Primary.Listener {
 
   @Override
   public void onClosed() {
-    producer.failWrites(
+    producer.close(
         new GenlockException(
             ErrorCode.NOT_PRIMARY, "the primary of shard " + getShardId() + " changed"));
     materializer.remove(this);

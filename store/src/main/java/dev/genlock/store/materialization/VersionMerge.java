@@ -85,6 +85,12 @@ final class VersionMerge extends BackgroundTask {
   }
 
   @Override
+  boolean isCostly() {
+    TransformPlan plan = shard.node().generations.findCopyPlan(staged.tableId());
+    return plan != null && plan.isCostly();
+  }
+
+  @Override
   boolean hasReadAllPages() {
     return inputs.isEmpty();
   }

@@ -25,7 +25,10 @@ final class WaitingWrites {
   }
 
   void add(int costlySourceId, Write write) {
-    queues.computeIfAbsent(costlySourceId, _ -> new WriteQueue(shard)).add(write);
+    queues
+        .computeIfAbsent(
+            costlySourceId, _ -> new WriteQueue(shard, shard.node().limits.writeBytes()))
+        .add(write);
   }
 
   boolean isEmpty() {

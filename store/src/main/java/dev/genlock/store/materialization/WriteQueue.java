@@ -22,6 +22,7 @@ final class WriteQueue {
   private static final long JOB_NANOS = 20_000_000;
 
   private final ShardContext shard;
+  private final int maxJobBytes;
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
   private final ArrayDeque<Slice> expandedSlices = new ArrayDeque<>();
   private boolean isExpanding;
@@ -50,7 +51,9 @@ final class WriteQueue {
     }
   }
 
-  WriteQueue(ShardContext shard) {
+  /** A worker expands up to {@code maxJobBytes} of rows while the previous entry commits. */
+  WriteQueue(ShardContext shard, int maxJobBytes) {
+    this.maxJobBytes = maxJobBytes;
     this.shard = shard;
   }
 
@@ -81,8 +84,9 @@ final class WriteQueue {
    */
   @Nullable Write addSlice(WorkBudget budget, Sink sink) {
     Write write = writes.getFirst();
+    boolean isExpanded = !expandedSlices.isEmpty();
     try {
-      if (!expandedSlices.isEmpty()) {
+      if (isExpanded) {
         addExpandedSlice(expandedSlices.removeFirst(), budget, sink);
       } else if (!tryStartJob(write)) {
         RowBlockWriter rows = shard.node().clearExpandedRows();
@@ -96,7 +100,11 @@ final class WriteQueue {
       removeFirst().complete(failure);
       return null;
     }
-    return write.offset == write.rows.length && !isExpanding ? removeFirst() : null;
+    Write ended = write.offset == write.rows.length && !isExpanding ? removeFirst() : null;
+    if (isExpanded && expandedSlices.isEmpty() && !writes.isEmpty()) {
+      tryStartJob(writes.getFirst());
+    }
+    return ended;
   }
 
   /** Fails the first writes, if they arrived before {@code nanos} and have not begun. */
@@ -146,8 +154,7 @@ final class WriteQueue {
       return false;
     }
     shard.node().merger.skipSavedRows(shard.state(), first);
-    int maxBytes = shard.node().limits.writeBytes();
-    List<Slice> slices = planSlices(maxBytes);
+    List<Slice> slices = planSlices(maxJobBytes);
     LongSupplier clock = shard.node().loop::getNanoTime;
     isExpanding = true;
     shard
@@ -155,7 +162,7 @@ final class WriteQueue {
         .workers
         .submit(
             sourceId,
-            () -> expandSlices(slices, maxBytes, clock),
+            () -> expandSlices(slices, maxJobBytes, clock),
             () -> {
               isExpanding = false;
               if (!writes.isEmpty()) {
