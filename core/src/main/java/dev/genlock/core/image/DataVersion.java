@@ -13,9 +13,27 @@ package dev.genlock.core.image;
  * @param asOfMicros writes dated up to this time do not change the version
  * @param stateEpoch the epoch at which {@code state} began
  * @param freshAfterMicros while MERGING, the event time after which a served row counts as fresh
+ * @param expiredBeforeMicros the archived rows that are dated before this are not restored: the
+ *     writes that superseded them may have expired under a retention that has since been lengthened
  */
 public record DataVersion(
-    int number, int tableId, long asOfMicros, State state, long stateEpoch, long freshAfterMicros) {
+    int number,
+    int tableId,
+    long asOfMicros,
+    State state,
+    long stateEpoch,
+    long freshAfterMicros,
+    long expiredBeforeMicros) {
+
+  public DataVersion(
+      int number,
+      int tableId,
+      long asOfMicros,
+      State state,
+      long stateEpoch,
+      long freshAfterMicros) {
+    this(number, tableId, asOfMicros, state, stateEpoch, freshAfterMicros, Long.MIN_VALUE);
+  }
 
   /**
    * The states in the order of their transitions. A rollback begins as MERGING. Removing a LOADING
@@ -44,6 +62,24 @@ public record DataVersion(
   }
 
   public DataVersion withState(State newState, long newStateEpoch) {
-    return new DataVersion(number, tableId, asOfMicros, newState, newStateEpoch, freshAfterMicros);
+    return new DataVersion(
+        number,
+        tableId,
+        asOfMicros,
+        newState,
+        newStateEpoch,
+        freshAfterMicros,
+        expiredBeforeMicros);
+  }
+
+  DataVersion withRowsExpiredBefore(long floorMicros) {
+    return new DataVersion(
+        number,
+        tableId,
+        asOfMicros,
+        state,
+        stateEpoch,
+        freshAfterMicros,
+        Math.max(expiredBeforeMicros, floorMicros));
   }
 }

@@ -145,7 +145,19 @@ public record SourceGeneration(
         expiredBeforeMicros);
   }
 
-  public SourceGeneration withExpiredBeforeMicros(long newExpiredBeforeMicros) {
+  /** Raises its floor, and that of each data version which a shard may have archived. */
+  public SourceGeneration withExpiredBeforeMicros(long floorMicros) {
+    DataVersion staged = findStagedVersion();
+    boolean isSwitching = staged != null && staged.state() == DataVersion.State.SWITCHING;
+    List<DataVersion> versions =
+        dataVersions.stream()
+            .map(
+                version ->
+                    version.state() == DataVersion.State.ARCHIVED
+                            || (isSwitching && version.state() == DataVersion.State.SERVED)
+                        ? version.withRowsExpiredBefore(floorMicros)
+                        : version)
+            .toList();
     return new SourceGeneration(
         id,
         number,
@@ -154,7 +166,7 @@ public record SourceGeneration(
         keyspaceId,
         projectionIds,
         writerTokens,
-        dataVersions,
-        newExpiredBeforeMicros);
+        versions,
+        expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros));
   }
 }

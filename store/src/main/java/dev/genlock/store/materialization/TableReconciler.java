@@ -48,8 +48,10 @@ final class TableReconciler {
     int servedId = table == null ? source.getId() : table.getVersionId();
     int stagedId = table == null ? 0 : table.getStagedVersionId();
     if (servedId != source.served().tableId()) {
-      if (stagedId != source.served().tableId()) {
-        // Only a new shard of a reshard lacks a sealed version. Its rows are imported later.
+      // Only a new shard of a reshard can miss a switch. It archives the rows that it has staged,
+      // which are not exported again, and catches up in the next entry.
+      if (generations.findSourceOfVersion(stagedId) == null
+          || stagedId == source.getStagedVersionId()) {
         addCommand(Kind.STAGE_VERSION, source.getId(), source.served().tableId());
       }
       addCommand(Kind.SWITCH_VERSION, source.getId(), 0);

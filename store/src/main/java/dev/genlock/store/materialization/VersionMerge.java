@@ -107,10 +107,11 @@ final class VersionMerge extends BackgroundTask {
     if (input.scan.getVersionId() == source.served().tableId()) {
       countServedRows(page, input.afterMicros, nowMicros);
     }
+    long expiredBeforeMicros = getExpiredBeforeMicros(input.version);
     RowBlockWriter copiedRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
       long orderMicros = getOrderMicros(row);
-      if (orderMicros > input.afterMicros && !hasExpiredEarlier(input.version, orderMicros)) {
+      if (orderMicros > input.afterMicros && orderMicros >= expiredBeforeMicros) {
         copiedRows.append(row.getTableId(), row);
       }
     }
@@ -126,16 +127,17 @@ final class VersionMerge extends BackgroundTask {
   }
 
   /**
-   * Returns whether an archive's written row is below the floor of an earlier, shorter retention.
-   * The tombstone that superseded it may have expired, so copying it could restore a deleted key.
+   * Returns the floor that an earlier, shorter retention has left in {@code version}, which may
+   * have risen since the merge began.
    */
-  private boolean hasExpiredEarlier(DataVersion version, long orderMicros) {
+  private long getExpiredBeforeMicros(DataVersion version) {
     IndexedSource current = shard.node().generations.findSource(source.getId());
-    Long floorMicros = current == null ? null : current.generation().expiredBeforeMicros();
-    return floorMicros != null
-        && orderMicros < floorMicros
-        && orderMicros > version.asOfMicros()
-        && version.state() == DataVersion.State.ARCHIVED;
+    return (current == null ? source : current)
+        .archived().stream()
+            .filter(archived -> archived.tableId() == version.tableId())
+            .mapToLong(DataVersion::expiredBeforeMicros)
+            .findFirst()
+            .orElse(Long.MIN_VALUE);
   }
 
   private void addWrittenRows(DataVersion version) {

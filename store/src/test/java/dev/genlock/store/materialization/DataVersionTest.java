@@ -117,6 +117,22 @@ class DataVersionTest {
     assertThat(shard.readFeature(shard.cache, 9, 2)).isEqualTo(2.0);
   }
 
+  /** The registry does not wait for the new shards of a reshard before it seals a version. */
+  @Test
+  void idleShardThatMissesASwitchArchivesTheRowsOfThatVersion() {
+    shard.role = ShardRole.IDLE;
+    shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(10), new Row(1, 10, 1.0));
+    shard.finishSwitch();
+    shard.beginLoad(20);
+    shard.finishSwitch();
+    shard.runUntilIdle();
+    assertThat(shard.read(1)).isNull();
+
+    shard.role = ShardRole.STABLE;
+    shard.rollBack(1);
+    assertValues(1.0);
+  }
+
   @Test
   void archiveThatLeavesTheImageIsDropped() {
     shard.push(new Row(1, 10, 1.0));

@@ -16,13 +16,16 @@ import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
+import dev.genlock.store.state.TableCommand;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,11 @@ class EntryProducerTest {
         .isPositive()
         .isEqualTo(shard.state.findRows(VIEW_ID).getByteCount());
     assertThat(shard.state.getSourceByteCount())
+        .isEqualTo(shard.state.findRows(SOURCE_ID).getByteCount());
+    shard.state.apply(createDropEntry(VIEW_ID));
+    assertThat(shard.state.getViewByteCount()).isZero();
+    assertThat(shard.state.getSourceByteCount())
+        .isPositive()
         .isEqualTo(shard.state.findRows(SOURCE_ID).getByteCount());
     shard.state.clear();
     assertThat(shard.state.getViewByteCount()).isZero();
@@ -201,6 +209,24 @@ class EntryProducerTest {
     assertThat(shard.producer.hasAllViews()).isTrue();
   }
 
+  @Test
+  void fuzzyScanWithAWriteAfterEachChunkFollowedByReplayEqualsTheOriginal() {
+    shard.push(createRows(200, 1));
+    int scanIndex = shard.log.size();
+    StateScan scan = new StateScan(shard.state, scanIndex, 1, true);
+    ShardState copy = shard.createState(true);
+    copy.restore(CheckpointHeader.decode(scan.getHeader().encode()));
+    Random random = new Random(1);
+    for (int time = 2; !scan.isFinished(); time++) {
+      copy.loadChunk(scan.readChunk(200));
+      shard.push(new Row(random.nextInt(400), time, (double) time));
+    }
+    assertThat(shard.log.size()).isGreaterThan(scanIndex + 10);
+
+    shard.log.subList(scanIndex, shard.log.size()).forEach(copy::apply);
+    assertThat(ShardFixture.listRows(copy)).isEqualTo(ShardFixture.listRows(shard.state));
+  }
+
   /** Each step of a load, a rollback and an erasure happens at every point of some scan. */
   @Test
   void fuzzyScanFollowedByReplayEqualsTheOriginal() {
@@ -243,6 +269,12 @@ class EntryProducerTest {
       assertThat(ShardFixture.listRows(copies.get(i)))
           .isEqualTo(ShardFixture.listRows(shard.state));
     }
+  }
+
+  private static LogEntry createDropEntry(int tableId) {
+    EntryBuilder entry = new EntryBuilder();
+    entry.addCommand(new TableCommand(TableCommand.Kind.DROP_TABLE, tableId, 0));
+    return LogEntry.create(1, 1, 1, 0, entry.finish(0));
   }
 
   private static Row[] createRows(int count, long seconds) {

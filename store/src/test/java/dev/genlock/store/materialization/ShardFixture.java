@@ -215,16 +215,21 @@ final class ShardFixture implements AutoCloseable {
     NodeMessage.DataVersionReady report = merge.createReport();
     setStagedState(State.SWITCHING);
     runUntilIdle();
-    int number = merge.getVersion().number();
+    finishSwitch();
+    runUntilIdle();
+    return report;
+  }
+
+  /** Makes the image serve the staged version, without producing entries. */
+  void finishSwitch() {
+    int number = image.sources().get(SOURCE_ID).findStagedVersion().number();
     changeVersions(
         version ->
             switch (version.state()) {
-              case SWITCHING -> version.withState(State.SERVED, image.epoch() + 1);
+              case ARCHIVED -> version.number() == number ? null : version;
               case SERVED -> version.withState(State.ARCHIVED, image.epoch() + 1);
-              default -> version.number() == number ? null : version;
+              default -> version.withState(State.SERVED, image.epoch() + 1);
             });
-    runUntilIdle();
-    return report;
   }
 
   /** Replaces each version by the result of {@code change}, or removes it if that is null. */

@@ -71,6 +71,31 @@ class SweeperTest {
   }
 
   @Test
+  void rollbackAfterALongerRetentionRestoresNoLoadedRowWhoseTombstoneExpired() {
+    shard.replace(800, new Row(1, 800, 1.0));
+    shard.replace(810, new Row(1, 810, 2.0));
+    shard.push(new Row(1, 820, null));
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.sweepExpiredRows();
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(900_000_000));
+
+    shard.rollBack(1);
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  void rollbackRestoresOldRowsThatWereLoadedAfterTheRetentionEnded() {
+    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.replace(800, new Row(1, 800, 1.0));
+    shard.replace(950);
+
+    shard.rollBack(1);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
   void rowsExpireOnlyOnceAReshardHasEnded() {
     shard.role = ShardRole.RESHARDING;
     shard.changeSource(

@@ -31,9 +31,7 @@ final class RetentionRules {
     if (redefined.getRetentionFloorMicros(fenceMicros) >= floorMicros) {
       return redefined;
     }
-    Long earlierMicros = source.expiredBeforeMicros();
-    return redefined.withExpiredBeforeMicros(
-        earlierMicros == null ? floorMicros : Math.max(earlierMicros, floorMicros));
+    return redefined.withExpiredBeforeMicros(floorMicros);
   }
 
   /** Refuses an unretired view generation that would serve rows which its source has removed. */
