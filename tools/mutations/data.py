@@ -222,8 +222,14 @@ MUTATIONS = [
         [("RowMerger", "&& !isRetained(expiredBeforeMicros)", "&& false")],
     ),
     Mutation(
+        "missed-switch-archive",
+        [("TableReconciler", "generations.findSourceOfVersion(stagedId) == null",
+          "stagedId != source.served().tableId()")],
+        "store", "DataVersionTest",
+    ),
+    Mutation(
         "retention-archive-floor",
-        [("VersionMerge", "&& !hasExpiredEarlier(input.version, orderMicros)", "")],
+        [("VersionMerge", "&& orderMicros >= expiredBeforeMicros", "")],
     ),
     Mutation(
         "retention-staged-sweep",
