@@ -39,7 +39,9 @@ run_python_checks() {
   fi
   "$python" -m ruff check
   "$python" -m ruff format --check
+  "$python" -m mypy --strict tools/extremes
   (cd python && "$python" -m mypy && "$python" -m pytest -q)
+  "$python" tools/extremes --seed 1 --duration 30 --workers 4
 }
 
 [[ $part == java ]] || check_python_tools

@@ -5,8 +5,10 @@ call is wrong, refused or slower than --max-latency.
 """
 
 import argparse
+import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -22,7 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--duration", type=float, default=60, help="seconds in which episodes start")
     add("--max-latency", type=float, help="seconds that a bystander's call may take")
-    add("--genlock", default=str(Path(__file__).resolve().parents[2] / "genlock"))
+    add("--genlock", help="the command; default: a build of this checkout")
     add("--directory", type=Path, help="the parent of the run's files, which a failed run keeps")
     add("--scenario", action="append", choices=SCENARIOS, help="repeatable; default: all")
     add("--workers", type=int, default=2, help="episodes that run at once")
@@ -31,6 +33,14 @@ def parse_arguments() -> argparse.Namespace:
     add("--registry-memory", default="512m")
     add("--gateway-memory", default="1g")
     return parser.parse_args()
+
+
+def build_command() -> str:
+    """Builds the checkout once, so that a later edit of its sources does not affect the run."""
+    launcher = Path(__file__).resolve().parents[2] / "genlock"
+    environment = {**os.environ, "GENLOCK_PRINT_DISTRIBUTION": "1"}
+    distribution = subprocess.check_output([launcher], env=environment, text=True).strip()
+    return f"{distribution}/bin/genlock"
 
 
 def print_outcomes(run: Run) -> None:
@@ -44,7 +54,7 @@ def main() -> int:
     if arguments.directory:
         arguments.directory.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix="extremes-", dir=arguments.directory))
-    cluster = Cluster(arguments.genlock, directory)
+    cluster = Cluster(arguments.genlock or build_command(), directory)
     memory = Memory(arguments.store_memory, arguments.registry_memory, arguments.gateway_memory)
     violations: list[str] = []
     try:

@@ -85,16 +85,17 @@ def push_and_read_concurrently(episode: Episode) -> None:
 
 
 def fill_table_memory(episode: Episode) -> None:
-    """Loads rows until the cluster refuses them."""
+    """Loads or pushes rows until the cluster refuses them."""
     source = draw_source(episode.random, episode.prefix, 8)
     text = [{"name": "text", "type": "string"}, {"name": "items", "type": "list<int64>"}]
     episode.apply(source, [create_view(episode.prefix, source, text)])
     payload_bytes = max(1000, draw_size(episode.random, MAX_ROW_BYTES))
     path, row_count = source.get_path(), 0
+    route = episode.random.choice(["load/rows", "rows"])
     episode.gateway.post(f"{path}/load/begin", {"row_count": 1})
     for _ in episode.repeat(1000, seconds=60):
         rows = episode.draw_batch(source, row_count, payload_bytes, MAX_BATCH_ROWS)
-        episode.gateway.post(f"{path}/load/rows", {"rows": rows})
+        episode.gateway.post(f"{path}/{route}", {"rows": rows})
         row_count += len(rows)
     counts = {"row_count": row_count, "expected_row_count": row_count}
     episode.gateway.post(f"{path}/load/seal", counts)

@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
@@ -104,13 +105,18 @@ class Episode:
 
     def clean_up(self) -> None:
         """Removes what the episode created, unless the run has ended."""
-        paths = [f"/v1/deployments/{name}/delete" for name in sorted(self.deployments)]
-        paths += [f"{path}/retire" for path in sorted(self.view_paths) + sorted(self.source_paths)]
-        for path in paths:
-            if time.monotonic() > self.end:
-                return
-            self.gateway.try_post(path, {"force": True})
+        for paths in (
+            [f"/v1/deployments/{name}/delete" for name in self.deployments],
+            [f"{path}/retire" for path in self.view_paths],
+            [f"{path}/retire" for path in self.source_paths],
+        ):
+            with ThreadPoolExecutor(16) as pool:
+                list(pool.map(self._force_removal, sorted(paths)))
         self.gateway.try_post("/v1/gc")
+
+    def _force_removal(self, path: str) -> None:
+        if time.monotonic() < self.end:
+            self.gateway.try_post(path, {"force": True})
 
 
 def halve_features(view: Json) -> Json:
