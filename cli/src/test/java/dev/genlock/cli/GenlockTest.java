@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.genlock.cli.command.Output;
+import dev.genlock.core.definition.DefinitionChange;
+import dev.genlock.core.image.GenerationState;
 import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.protocol.admin.DefinitionsReply;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,60 @@ class GenlockTest {
     replyBody = errorFormat.formatted(1);
     runCommand("push", "stats@1", first, second, urlOption)
         .assertFailure(1, "first.json, line 1, rows[1]: field x");
+  }
+
+  @Test
+  void promotionThatMovesNoRouteIsNotReportedAsDone() {
+    replyBody = "{\"epoch\": 7, \"deployments\": []}";
+
+    assertThat(runCommand("promote", "prep@2", urlOption).assertSuccess().stdout())
+        .startsWith("promote prep@2: no route changed.")
+        .doesNotContain("done");
+    assertThat(runCommand("promote", "prep@2", "--dry-run", urlOption).assertSuccess().stdout())
+        .startsWith("promote prep@2: no route would change.");
+  }
+
+  @Test
+  void planAndApplyWarnWhenAnOwnerChanges() throws IOException {
+    Path file = Files.writeString(directory.resolve("features.yaml"), "views: []");
+    replyBody =
+        Output.MAPPER.writeValueAsString(
+            new DefinitionsReply(
+                7,
+                List.of(
+                    new DefinitionsReply.Source(
+                        "stats", 1, "", true, createOwnerChange("data", null), List.of())),
+                List.of(createViewReply("taken", "pricing"), createViewReply("adopted", null)),
+                0,
+                0));
+
+    CommandResult plan = runCommand("plan", file, urlOption).assertSuccess();
+    assertThat(plan.stderr())
+        .contains("owner of view taken would change from pricing to search", "source stats")
+        .doesNotContain("adopted");
+    assertThat(plan.stdout()).contains("~ view taken@1: updated", "owner: pricing -> search");
+    assertThat(runCommand("apply", file, "--json", urlOption).assertSuccess().stderr())
+        .contains("owner of view taken changed from pricing to search");
+  }
+
+  private static DefinitionsReply.View createViewReply(
+      String name, @Nullable String previousOwner) {
+    return new DefinitionsReply.View(
+        name,
+        1,
+        "",
+        false,
+        GenerationState.READY,
+        "stats@1",
+        null,
+        createOwnerChange(previousOwner, "search"),
+        List.of(),
+        0);
+  }
+
+  private static List<DefinitionChange> createOwnerChange(
+      @Nullable String before, @Nullable String after) {
+    return List.of(new DefinitionChange("owner", before, after, false));
   }
 
   @Test

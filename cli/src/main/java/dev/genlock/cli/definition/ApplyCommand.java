@@ -27,6 +27,7 @@ public final class ApplyCommand extends ChangeCommand {
   protected void execute() throws IOException, InterruptedException {
     JsonNode json = sendChange("/v1/definitions", files.createRequestBody());
     DefinitionsReply reply = Output.MAPPER.treeToValue(json, DefinitionsReply.class);
+    DefinitionsReport.printOwnerWarnings(reply, !dryRun, output);
     String report = DefinitionsReport.format(reply, !dryRun);
     if (!waitForBackfill || dryRun) {
       output.printResult(json, () -> report);

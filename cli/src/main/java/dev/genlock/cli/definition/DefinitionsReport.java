@@ -15,20 +15,21 @@ final class DefinitionsReport {
     StringBuilder text = new StringBuilder();
     int newCount = 0;
     for (DefinitionsReply.Source source : reply.sources()) {
-      appendHeading(text, "source", source.name(), source.generation(), source.created());
+      appendHeading(
+          text, "source", source.name(), source.generation(), source.created(), source.changes());
       text.append('\n');
+      appendChanges(text, source.changes());
       if (source.created()) {
         newCount++;
-        appendChanges(text, source.changes());
         appendNames(text, "writers that must move to it", source.affectedWriters());
       }
     }
     for (DefinitionsReply.View view : reply.views()) {
-      appendHeading(text, "view", view.name(), view.generation(), view.created());
+      appendHeading(text, "view", view.name(), view.generation(), view.created(), view.changes());
       text.append(applied || !view.created() ? ", " + view.state() + "\n" : "\n");
+      appendChanges(text, view.changes());
       if (view.created()) {
         newCount++;
-        appendChanges(text, view.changes());
         appendNames(text, "deployments on other generations", view.affectedDeployments());
       }
       if (view.neededLoad() != null) {
@@ -47,11 +48,46 @@ final class DefinitionsReport {
                 ByteSizes.format(reply.availableBytes()));
   }
 
+  /** Warns of each definition whose name had another owner. */
+  static void printOwnerWarnings(DefinitionsReply reply, boolean applied, Output output) {
+    reply
+        .sources()
+        .forEach(
+            source ->
+                printOwnerWarning("source " + source.name(), source.changes(), applied, output));
+    reply
+        .views()
+        .forEach(view -> printOwnerWarning("view " + view.name(), view.changes(), applied, output));
+  }
+
+  private static void printOwnerWarning(
+      String subject, List<DefinitionChange> changes, boolean applied, Output output) {
+    for (DefinitionChange change : changes) {
+      if (change.field().equals("owner") && change.before() != null) {
+        output.printMessage(
+            "warning: the owner of %s %s from %s to %s. If this is another team's name, %s."
+                .formatted(
+                    subject,
+                    applied ? "changed" : "would change",
+                    change.before(),
+                    Objects.toString(change.after(), "(absent)"),
+                    applied
+                        ? "have that team apply its file again, and choose another"
+                        : "choose another"));
+      }
+    }
+  }
+
   private static void appendHeading(
-      StringBuilder text, String kind, String name, int generation, boolean created) {
+      StringBuilder text,
+      String kind,
+      String name,
+      int generation,
+      boolean created,
+      List<DefinitionChange> changes) {
+    String existingFormat = changes.isEmpty() ? "= %s: unchanged" : "~ %s: updated";
     text.append(
-        "%s %s %s@%d: %s"
-            .formatted(created ? "+" : "=", kind, name, generation, created ? "new" : "unchanged"));
+        (created ? "+ %s: new" : existingFormat).formatted(kind + " " + name + "@" + generation));
   }
 
   private static void appendChanges(StringBuilder text, List<DefinitionChange> changes) {

@@ -37,6 +37,12 @@ public final class PromoteCommand extends RolloutCommand {
   @Mixin private CoverageOption coverage;
 
   @Override
+  String describeEmptyChange() {
+    return "Each admitted manifest either is already served this generation or does not accept it."
+        + " 'genlock status' shows which; to move a deployment, promote a manifest that accepts it.";
+  }
+
+  @Override
   protected void execute() {
     if (targets.size() == 1 && targets.getFirst().matches("[^=]*@[^=]*")) {
       GenerationName view = GenerationName.parse(targets.getFirst());

@@ -39,6 +39,11 @@ abstract class RolloutCommand extends ChangeCommand {
   }
 
   private String formatRoutes(String description, RolloutReply reply) {
+    if (reply.deployments().isEmpty()) {
+      return "%s: no route %s. %s"
+          .formatted(description, dryRun ? "would change" : "changed", describeEmptyChange())
+          .strip();
+    }
     TextTable table = new TextTable("DEPLOYMENT", "MANIFEST", "STATE", "PROCESSES");
     for (RolloutReply.Deployment deployment : reply.deployments()) {
       for (RolloutReply.ManifestUse manifest : deployment.manifests()) {
@@ -48,5 +53,10 @@ abstract class RolloutCommand extends ChangeCommand {
       }
     }
     return formatOutcome(description, reply.epoch()) + (table.isEmpty() ? "" : "\n" + table);
+  }
+
+  /** Returns why the command can succeed without concerning any deployment. */
+  String describeEmptyChange() {
+    return "";
   }
 }
