@@ -4,6 +4,7 @@ import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
@@ -194,6 +195,32 @@ public final class GenlockClient implements AutoCloseable {
         ClientReply.View.class,
         ClientReply.View::epoch,
         reply -> engine.createViewReader(reply.view(), reply.epoch()));
+  }
+
+  /**
+   * Like {@link #openViewReader}, but throws GENERATION_NOT_READY or GENERATION_NOT_MAINTAINED
+   * unless the generation is READY.
+   */
+  public FeatureReader openReadyViewReader(String view, int generation) {
+    return context.await(
+        () ->
+            resolve(
+                new ClientRequest.ResolveView(view, generation),
+                ClientReply.View.class,
+                ClientReply.View::epoch,
+                reply -> engine.createViewReader(requireReady(reply.view()), reply.epoch())));
+  }
+
+  private static ViewGeneration requireReady(ViewGeneration view) {
+    GenerationState state = view.state();
+    if (state != GenerationState.READY) {
+      throw new GenlockException(
+          state.isMaintained()
+              ? ErrorCode.GENERATION_NOT_READY
+              : ErrorCode.GENERATION_NOT_MAINTAINED,
+          "%s@%d is %s".formatted(view.definition().name(), view.number(), state));
+    }
+    return view;
   }
 
   /**

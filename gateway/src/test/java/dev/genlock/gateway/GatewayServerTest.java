@@ -178,6 +178,22 @@ class GatewayServerTest {
   }
 
   @Test
+  void anotherClientsStopAndRetirementApplyToTheNextRequest() {
+    apply("retiring", DEFINITIONS);
+    push("retiring", "/rows", 1, "").expectSuccess();
+    assertEquals(1, readView("retiring"));
+
+    try (GenlockClient client = gateway.connectClient()) {
+      client.callAdmin(new AdminRequest.StopView("retiring", 1, true));
+      gateway
+          .post("/v1/views/retiring/generations/1/vectors", "{'entities':[{'shop_id':7}]}")
+          .expectError(409, "GENERATION_NOT_MAINTAINED", "retiring@1");
+      client.callAdmin(new AdminRequest.RetireSource("retiring", 1, true));
+      push("retiring", "/rows", 2, "").expectError(404, "NOT_FOUND", "retiring@1");
+    }
+  }
+
+  @Test
   void viewPromotionSwitchesAManifestThatAcceptsBothGenerations() {
     apply("switch", DEFINITIONS);
     apply("switch", DEFINITIONS.replace("expression: seconds", "expression: seconds + 1.0"));

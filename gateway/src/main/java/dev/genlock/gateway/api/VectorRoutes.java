@@ -5,15 +5,11 @@ import static dev.genlock.gateway.http.ApiRequest.requireField;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.image.GenerationState;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.gateway.read.ReaderCache;
-import dev.genlock.protocol.admin.AdminRequest;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -60,25 +56,8 @@ public final class VectorRoutes {
     GenerationName view = request.getGeneration();
     List<Map<String, Object>> entities =
         requireField("entities", request.parseBody(ViewVectorsBody.class).entities());
-    checkReady(view);
-    try (FeatureReader reader = client.openViewReader(view.name(), view.number())) {
+    try (FeatureReader reader = client.openReadyViewReader(view.name(), view.number())) {
       return prepareRead(request, reader, entities).execute();
-    }
-  }
-
-  /** Asks the registry, because a store node may not yet have heard that a backfill has ended. */
-  private void checkReady(GenerationName view) {
-    GenerationState state = client.getView(view.name(), view.number()).state();
-    if (state != GenerationState.READY) {
-      client.requireEpoch(client.callAdmin(new AdminRequest.GetNodes()).epoch());
-      state = client.getView(view.name(), view.number()).state();
-    }
-    if (state != GenerationState.READY) {
-      throw new GenlockException(
-          state.isMaintained()
-              ? ErrorCode.GENERATION_NOT_READY
-              : ErrorCode.GENERATION_NOT_MAINTAINED,
-          view + " is " + state);
     }
   }
 

@@ -40,6 +40,7 @@ public sealed interface NodeMessage {
    * @param suspects nodes whose missing acknowledgements have stalled this primary's commits
    * @param completedBackfills committed on shards that this node leads, for generations that its
    *     image shows as BACKFILLING; repeated about once a second until the image changes
+   * @param urgent whether a client's request waits for the grant
    */
   record LeaseRequest(
       long requestId,
@@ -48,7 +49,8 @@ public sealed interface NodeMessage {
       long knownEpoch,
       long memoryUsedBytes,
       List<String> suspects,
-      List<CompletedBackfill> completedBackfills)
+      List<CompletedBackfill> completedBackfills,
+      boolean urgent)
       implements NodeMessage {}
 
   /**

@@ -40,7 +40,8 @@ final class LeaseGranter {
   }
 
   void requestLease(NodeConnection connection, NodeMessage.LeaseRequest request) {
-    boolean urgent = request.knownEpoch() != state.getImage().epoch() || connection.isNew();
+    boolean urgent =
+        request.urgent() || request.knownEpoch() != state.getImage().epoch() || connection.isNew();
     // A failed barrier needs no reply, because the node repeats its request.
     proposer.runAfterBarrier(urgent, () -> grantLease(connection, request), _ -> {});
   }

@@ -42,6 +42,21 @@ class LeaseTest {
   }
 
   @Test
+  void onlyAnUrgentRequestSkipsTheIntervalBetweenRoutineBarriers() {
+    registry.stores.values().forEach(node -> node.silent = true);
+    registry.loop.runForMillis(200);
+    for (int index = 0; index < 5; index++) {
+      long requestId = store.requestLease(true);
+      registry.loop.runForMillis(10);
+      assertThat(getGrantedIds()).contains(requestId);
+    }
+
+    long routineRequestId = store.requestLease(false);
+    registry.loop.runForMillis(50);
+    assertThat(getGrantedIds()).doesNotContain(routineRequestId);
+  }
+
+  @Test
   void deltasInTransitAreRepeatedOnlyAfterADelay() {
     registry.createKeyspace(1);
     store.silent = true;
@@ -59,7 +74,7 @@ class LeaseTest {
     store.received.clear();
     store.sendMessage(
         new NodeMessage.LeaseRequest(
-            0, "n0", store.getIncarnation(), knownEpoch, 0, List.of(), List.of()));
+            0, "n0", store.getIncarnation(), knownEpoch, 0, List.of(), List.of(), false));
     registry.loop.runForMillis(20);
     return store.getReceived(RegistryMessage.LeaseGrant.class).getFirst().deltas();
   }

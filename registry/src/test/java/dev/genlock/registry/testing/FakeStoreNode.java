@@ -100,6 +100,10 @@ public final class FakeStoreNode implements Connection {
 
   /** Returns the id of the request. */
   public long requestLease() {
+    return requestLease(false);
+  }
+
+  public long requestLease(boolean urgent) {
     sendMessage(
         new NodeMessage.LeaseRequest(
             nextRequestId,
@@ -108,7 +112,8 @@ public final class FakeStoreNode implements Connection {
             image.epoch(),
             memoryUsedBytes,
             suspects,
-            List.of()));
+            List.of(),
+            urgent));
     return nextRequestId++;
   }
 

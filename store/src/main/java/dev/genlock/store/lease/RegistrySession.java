@@ -62,7 +62,7 @@ public final class RegistrySession {
 
     void onRejected(String reason);
 
-    NodeMessage.LeaseRequest createLeaseRequest(long requestId);
+    NodeMessage.LeaseRequest createLeaseRequest(long requestId, boolean urgent);
 
     void collectStatus(RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback);
   }
@@ -206,7 +206,7 @@ public final class RegistrySession {
       long requestId = nextRequestId++;
       sentNanosByRequestId.values().removeIf(sent -> now - sent > 10 * LeaseTimes.LEASE_NANOS);
       sentNanosByRequestId.put(requestId, now);
-      connections.sendHeartbeat(listener.createLeaseRequest(requestId));
+      connections.sendHeartbeat(listener.createLeaseRequest(requestId, !renewalWaiters.isEmpty()));
       askWitnessesIfLate(now);
     }
     releaseRenewalWaiters(waiter -> now - waiter.deadlineNanos >= 0, false);

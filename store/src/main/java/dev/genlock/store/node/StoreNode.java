@@ -268,7 +268,7 @@ public final class StoreNode {
     }
 
     @Override
-    public NodeMessage.LeaseRequest createLeaseRequest(long requestId) {
+    public NodeMessage.LeaseRequest createLeaseRequest(long requestId, boolean urgent) {
       return new NodeMessage.LeaseRequest(
           requestId,
           settings.nodeId(),
@@ -276,7 +276,8 @@ public final class StoreNode {
           session.getReceivedEpoch(),
           host.tables.getUsedBytes(),
           throttle.selectDueSuspects(replicas.getSuspects()),
-          backfillReports.takeBatch(materializer::collectCompletedBackfills));
+          backfillReports.takeBatch(materializer::collectCompletedBackfills),
+          urgent);
     }
 
     @Override

@@ -68,7 +68,7 @@ final class ReplicaFixture implements AutoCloseable {
                 (name, args) ->
                     name.equals("createLeaseRequest")
                         ? new NodeMessage.LeaseRequest(
-                            (long) args[0], nodeId, INCARNATION, 0, 0, List.of(), List.of())
+                            (long) args[0], nodeId, INCARNATION, 0, 0, List.of(), List.of(), false)
                         : null));
     session.start();
     runTasks();
