@@ -27,7 +27,7 @@ row order. In the worst, a rollback preferred an archived correction to every la
 | A row that expired during a load returned at the switch | 3 of 200 | The sweep removes the staged row in the same entry. |
 | An expired row returned at a reshard's switch, and stayed because the retention had been removed | 1 of 300 | Nothing expires during a reshard. |
 | The delayed first attempt of a checkpoint moved a writer's positions back | 1 of 300 | Checkpoints have a sequence number. |
-| A gate that waited for a row in flight opened when the shard's primary changed | 2 of 300 | See [generation-comparison.md](generation-comparison.md). |
+| A gate that waited for a row in flight opened when the shard's primary changed | 2 of 300 | A row that a new primary finds at once prolongs the wait. |
 | A follower never applied the last entry of an idle shard, whose commit announcement was lost, so its purge never ended | 1 of 60 | It asks the primary after a second. |
 | A switch during an erasure served an older row of the key, because the merge had skipped the newer one | 1 of 1,500 | The merge ends after the erasures that it met. |
 | A node never received the deltas of a lost grant again, and stayed without a lease | 1 of 1,500 | They are offered again. Only its purge showed it, so a seed now checks every node's epoch. |

@@ -192,6 +192,10 @@ MUTATIONS = [
         [("Gates", "if (state == GenerationState.READY) {",
           "if (state != GenerationState.BACKFILLING) {")],
     ),
+    Mutation(
+        "missed-row-gate",
+        [("SuccessorMonitor", "comparison.missedMicros() != SourceProgress.NONE", "false")],
+    ),
     Mutation("lagging-source-gate", [("Gates", "checkContinuity(view, refusals);", "")]),
     Mutation(
         "reshard-fence-wait",
