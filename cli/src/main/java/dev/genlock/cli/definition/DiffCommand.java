@@ -5,6 +5,7 @@ import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.protocol.admin.DiffReply;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Compares two generations field by field. */
@@ -16,12 +17,18 @@ public final class DiffCommand extends GatewayCommand {
   @Parameters(index = "1", paramLabel = "NAME@M", description = "The right side.")
   private String right;
 
+  @Option(names = "--source", description = "Compare sources, even if a view has the same name.")
+  private boolean comparesSources;
+
   @Override
   protected void execute() {
     String path =
         "/v1/diff?left=%s&right=%s"
             .formatted(GatewayClient.encode(left), GatewayClient.encode(right));
-    printReply(getGateway().get(path), DiffReply.class, DiffCommand::formatDifferences);
+    printReply(
+        getGateway().get(comparesSources ? path + "&kind=source" : path),
+        DiffReply.class,
+        DiffCommand::formatDifferences);
   }
 
   private static String formatDifferences(DiffReply reply) {

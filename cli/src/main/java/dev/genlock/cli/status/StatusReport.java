@@ -145,8 +145,15 @@ final class StatusReport {
     TextTable registries = new TextTable("REGISTRY", "STATE");
     cluster
         .registryNodes()
-        .forEach(node -> registries.addRow(node.address(), node.leader() ? "leader" : "voter"));
+        .forEach(node -> registries.addRow(node.address(), formatVoterState(node)));
     appendTable(registries);
+  }
+
+  private static String formatVoterState(NodesReply.RegistryNode node) {
+    if (node.leader()) {
+      return "leader";
+    }
+    return Boolean.FALSE.equals(node.reachable()) ? "unreachable" : "voter";
   }
 
   private static String abbreviate(List<String> names) {

@@ -98,12 +98,13 @@ public final class AdminRoutes {
     router.addChange(SOURCE_PATH + "/retire", changeGeneration(AdminRequest.RetireSource::new));
     router.addGet(
         "/v1/diff",
-        List.of("left", "right"),
+        List.of("left", "right", "kind"),
         call(
             request ->
                 new AdminRequest.Diff(
                     requireField("left", request.findParameter("left")),
-                    requireField("right", request.findParameter("right")))));
+                    requireField("right", request.findParameter("right")),
+                    request.findParameter("kind"))));
   }
 
   private void registerRollouts(Router router) {

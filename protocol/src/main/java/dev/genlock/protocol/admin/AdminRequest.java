@@ -251,8 +251,12 @@ public sealed interface AdminRequest<R> {
     }
   }
 
-  /** Compares two view generations or two source generations, each given as {@code name@N}. */
-  record Diff(String left, String right) implements Query<DiffReply> {
+  /**
+   * Compares two view generations or two source generations, each given as {@code name@N}.
+   *
+   * @param kind {@code source} or {@code view}; null prefers a view to a source of the same name
+   */
+  record Diff(String left, String right, @Nullable String kind) implements Query<DiffReply> {
     @Override
     public Class<DiffReply> getReplyType() {
       return DiffReply.class;

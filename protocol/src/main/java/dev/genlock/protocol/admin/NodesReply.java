@@ -1,6 +1,7 @@
 package dev.genlock.protocol.admin;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of the cluster and the health of its shards. */
 public record NodesReply(
@@ -11,8 +12,14 @@ public record NodesReply(
     List<StoreNode> storeNodes,
     ShardHealth shards) {
 
-  /** A registry voter. */
-  public record RegistryNode(String id, String address, boolean leader) {}
+  /**
+   * A registry voter.
+   *
+   * @param reachable whether it answers the leader; null if the leader was started without its
+   *     address
+   */
+  public record RegistryNode(
+      String id, String address, boolean leader, @Nullable Boolean reachable) {}
 
   /** A store node. The counts are of the shards in which it has each role. */
   public record StoreNode(

@@ -95,6 +95,7 @@ public record StatusReply(
    * A deployment.
    *
    * @param rollbackManifest the manifest that a rollback would make active, or null
+   * @param rollbackGenerations the {@code view@N} that it would then be served
    * @param rollbackRefusals empty if {@code canRollBack}
    */
   public record Deployment(
@@ -103,6 +104,7 @@ public record StatusReply(
       List<AdmittedManifest> manifests,
       boolean canRollBack,
       @Nullable String rollbackManifest,
+      List<String> rollbackGenerations,
       List<Refusal> rollbackRefusals) {}
 
   /** An admitted manifest. {@code generations} holds {@code view@N} for each served view. */

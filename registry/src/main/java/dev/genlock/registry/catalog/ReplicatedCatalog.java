@@ -61,6 +61,12 @@ public final class ReplicatedCatalog implements Catalog {
   }
 
   @Override
+  public void recordLivenessChange(
+      List<String> nodeIds, boolean live, long epoch, long clusterTimeMicros) {
+    stateMachine.recordLivenessChange(nodeIds, live, epoch, clusterTimeMicros);
+  }
+
+  @Override
   public Supplier<byte[]> captureSnapshot() {
     return stateMachine.captureSnapshot();
   }

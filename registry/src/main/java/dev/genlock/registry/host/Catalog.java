@@ -24,6 +24,9 @@ public interface Catalog {
    */
   byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros);
 
+  /** Adds to the history that store nodes failed or returned. Called like {@link #apply}. */
+  void recordLivenessChange(List<String> nodeIds, boolean live, long epoch, long clusterTimeMicros);
+
   /** Captures the replicated state that is not part of the image. Any thread may encode it. */
   Supplier<byte[]> captureSnapshot();
 

@@ -68,7 +68,10 @@ record NodeCatalogHost(
             .map(
                 address ->
                     new NodesReply.RegistryNode(
-                        address.toString(), address.toString(), address.equals(settings.address())))
+                        address.toString(),
+                        address.toString(),
+                        address.equals(settings.address()),
+                        voters.findReachability(address)))
             .toList();
     return new NodesReply(
         state.getClusterId(),

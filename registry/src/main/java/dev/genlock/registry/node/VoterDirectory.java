@@ -48,6 +48,13 @@ final class VoterDirectory {
     }
   }
 
+  /** Returns null for a voter that this node does not poll. */
+  @Nullable Boolean findReachability(Address address) {
+    return address.equals(settings.address()) || peers.containsKey(address)
+        ? findCapabilities(address) != null
+        : null;
+  }
+
   /** Returns null unless the voter has answered recently, on a connection that is still open. */
   @Nullable NodeCapabilities findCapabilities(Address address) {
     if (address.equals(settings.address())) {

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.transport.MessageCodec;
@@ -136,9 +137,24 @@ public final class RegistryState {
       return new Outcome(null, result, null);
     }
     ImageDelta delta = editor.toDelta();
+    recordLivenessChanges(delta, false, catalog);
+    recordLivenessChanges(delta, true, catalog);
     image = image.apply(delta);
     lastShardId = delta.rosters().removed().stream().reduce(lastShardId, Math::max);
     return new Outcome(delta, result, null);
+  }
+
+  /** Reports the known nodes whose liveness {@code delta} changes to {@code live}. */
+  private void recordLivenessChanges(ImageDelta delta, boolean live, Catalog catalog) {
+    List<String> nodeIds =
+        delta.nodes().updated().stream()
+            .filter(node -> node.live() == live)
+            .map(NodeInfo::id)
+            .filter(id -> image.nodes().containsKey(id) && image.isLive(id) != live)
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      catalog.recordLivenessChange(nodeIds, live, delta.epoch(), clusterTimeMicros);
+    }
   }
 
   private void initializeCluster(Command.Initialize command, ImageEditor editor) {

@@ -29,6 +29,8 @@ import dev.genlock.protocol.control.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -245,6 +247,37 @@ class CoordinatorTest extends CatalogFixture {
   }
 
   @Test
+  void historyOfADeploymentNamesItsPartOfABulkChange() {
+    Map<String, String> manifestIds = new TreeMap<>();
+    for (int index = 0; index < 9; index++) {
+      manifestIds.put("model_" + index, manifests.get(index % 3));
+    }
+    call(new AdminRequest.PromoteDeployments(manifestIds, null));
+    host.catalog.decodeSnapshot(host.catalog.captureSnapshot().get()).run();
+
+    manifestIds.forEach(
+        (name, id) ->
+            assertThat(call(new GetHistory(name, 0)).entries().getFirst().summary())
+                .contains(name + "=" + id));
+  }
+
+  @Test
+  void unstableNodeEvictsNoChangeFromTheHistory() {
+    List<HistoryReply.Entry> changes = call(new GetHistory(null, 0)).entries();
+
+    for (int index = 0; index < 11_000; index++) {
+      host.catalog.recordLivenessChange(List.of("n1"), index % 2 == 1, index, 0);
+    }
+
+    assertThat(call(new GetHistory(null, 20_000)).entries())
+        .hasSize(1000 + changes.size())
+        .containsAll(changes);
+    assertThat(call(new GetHistory("n1", 2)).entries())
+        .extracting(HistoryReply.Entry::action)
+        .containsExactly("node returned", "node failed");
+  }
+
+  @Test
   void historyNamesTheCallerOfEachChangeAndFiltersBySubject() {
     long epoch = call(createRollback("eta"), AdminOptions.DEFAULT.withCaller("on-call")).epoch();
 
@@ -270,6 +303,7 @@ class CoordinatorTest extends CatalogFixture {
     assertThat(status.views()).extracting(StatusReply.View::generation).containsExactly(2);
     assertThat(status.deployments()).hasSize(1);
     assertThat(status.deployments().getFirst().rollbackManifest()).isEqualTo(manifests.get(1));
+    assertThat(status.deployments().getFirst().rollbackGenerations()).containsExactly("prep@2");
     assertThat(status.deployments().getFirst().manifests())
         .extracting(StatusReply.AdmittedManifest::processCount)
         .containsExactly(0, 0, 7);

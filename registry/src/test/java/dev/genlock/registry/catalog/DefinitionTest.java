@@ -307,11 +307,26 @@ class DefinitionTest extends CatalogFixture {
     apply(formatPrep(1));
     apply(
         formatSource("initial_load: none, max_lag: never", "added") + formatView("prep", 1, "1h"));
-    assertThat(call(new Diff("prep@1", "prep@2")).differences())
+    assertThat(call(new Diff("prep@1", "prep@2", null)).differences())
         .extracting(DefinitionChange::field)
         .containsExactly("source.columns.added", "max_staleness");
-    assertThat(call(new Diff("stats@1", "stats@2")).differences())
+    assertThat(call(new Diff("stats@1", "stats@2", null)).differences())
         .extracting(DefinitionChange::field)
         .containsExactly("columns.added");
+  }
+
+  @Test
+  void diffKindSelectsBetweenASourceAndAViewOfOneName() {
+    String settings = "initial_load: none, max_lag: never";
+    apply(formatSource(settings) + formatView("stats", 1, "2h"));
+    apply(formatSource(settings, "added") + formatView("stats", 1, "1h"));
+
+    assertThat(call(new Diff("stats@1", "stats@2", "source")).differences())
+        .extracting(DefinitionChange::field)
+        .containsExactly("columns.added");
+    assertThat(call(new Diff("stats@1", "stats@2", "view")).differences())
+        .extracting(DefinitionChange::field)
+        .containsExactly("source.columns.added", "max_staleness");
+    assertRefused(INVALID_ARGUMENT, new Diff("stats@1", "stats@2", "table"));
   }
 }

@@ -161,6 +161,10 @@ public final class TestRegistry {
     }
     return new Catalog() {
       @Override
+      public void recordLivenessChange(
+          List<String> nodeIds, boolean live, long epoch, long clusterTimeMicros) {}
+
+      @Override
       public void onDataVersionReady(NodeMessage.DataVersionReady report) {}
 
       @Override

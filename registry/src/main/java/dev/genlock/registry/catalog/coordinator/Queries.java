@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.definition.DefinitionDiff;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DiffReply;
 import dev.genlock.protocol.admin.SourceReply;
@@ -9,6 +10,7 @@ import dev.genlock.protocol.admin.ViewReply;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.GenerationRecord;
+import java.util.List;
 
 /** Answers the queries that need only the replicated state. */
 final class Queries {
@@ -22,7 +24,8 @@ final class Queries {
         editor.image.sources.find(source.id()) == null,
         editor.findNeededLoad(source.id()) == null,
         source.fingerprint(),
-        editor.getSourceDefinition(source.id()));
+        editor.getSourceDefinition(source.id()),
+        listNumbers(editor.sources, request.source()));
   }
 
   static ViewReply describeView(CatalogEditor editor, AdminRequest.GetView request) {
@@ -34,16 +37,30 @@ final class Queries {
         view.fingerprint(),
         editor.getSourceName(view.sourceId()),
         editor.findNeededLoad(view.sourceId()),
-        editor.getViewDefinition(view.id()));
+        editor.getViewDefinition(view.id()),
+        listNumbers(editor.views, request.view()));
   }
 
-  /** Compares views, or sources if no view has the left name. */
+  private static List<Integer> listNumbers(GenerationIndex index, String name) {
+    return index.getAllIds(name).stream().map(id -> index.get(id).name().number()).toList();
+  }
+
+  /** Without a kind it compares views, or sources if no view has the left name. */
   static DiffReply compareGenerations(CatalogEditor editor, AdminRequest.Diff request) {
     GenerationName left = GenerationName.parse(request.left());
     GenerationName right = GenerationName.parse(request.right());
     boolean compareSources =
-        editor.views.getLastNumber(left.name()) == 0
-            && editor.sources.getLastNumber(left.name()) > 0;
+        switch (request.kind()) {
+          case null ->
+              editor.views.getLastNumber(left.name()) == 0
+                  && editor.sources.getLastNumber(left.name()) > 0;
+          case "source" -> true;
+          case "view" -> false;
+          default ->
+              throw GenlockException.invalidArgument(
+                  "kind is %s; expected source or view"
+                      .formatted(GenlockException.formatValue(request.kind())));
+        };
     GenerationIndex index = compareSources ? editor.sources : editor.views;
     int leftId = index.get(left.name(), left.number()).id();
     int rightId = index.get(right.name(), right.number()).id();

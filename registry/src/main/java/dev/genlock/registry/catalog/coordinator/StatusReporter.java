@@ -253,17 +253,15 @@ final class StatusReporter {
           new StatusReply.AdmittedManifest(
               route.manifestId(),
               route.manifestId().equals(deployment.activeManifestId()),
-              route.viewIds().stream()
-                  .map(id -> viewNames.computeIfAbsent(id, editor::getViewName))
-                  .toList(),
+              listGenerations(route),
               usage.getProcessCount(name, route.manifestId()),
               usage.findLastRead(name, route.manifestId())));
     }
-    String rollbackManifestId = null;
+    Route rollbackRoute = null;
     List<Refusal> refusals;
     try {
       RoutePlan plan = planRollback(editor, name);
-      rollbackManifestId = plan.getDeployments().getFirst().activeManifestId();
+      rollbackRoute = plan.getDeployments().getFirst().findActiveRoute();
       refusals = gates.checkPlan(plan);
     } catch (GenlockException e) {
       refusals = List.of(new Refusal(e.getCode(), e.getMessage()));
@@ -273,8 +271,15 @@ final class StatusReporter {
         deployment.activeManifestId(),
         manifests,
         refusals.isEmpty(),
-        rollbackManifestId,
+        rollbackRoute == null ? null : rollbackRoute.manifestId(),
+        rollbackRoute == null ? List.of() : listGenerations(rollbackRoute),
         refusals);
+  }
+
+  private List<String> listGenerations(Route route) {
+    return route.viewIds().stream()
+        .map(id -> viewNames.computeIfAbsent(id, editor::getViewName))
+        .toList();
   }
 
   private NodeStatus.Source getSourceReport(int id) {

@@ -65,6 +65,10 @@ public final class CatalogStateMachine {
     return auditLog.getEntries();
   }
 
+  public void recordLivenessChange(List<String> nodeIds, boolean live, long epoch, long nowMicros) {
+    auditLog.addLivenessChange(nodeIds, live, epoch, Timestamps.toInstant(nowMicros));
+  }
+
   /** Applies a committed command and returns the encoded reply. */
   public byte[] applyCommand(Command command, ImageEditor image, long nowMicros) {
     checkFirstAndTimely(command, nowMicros);
@@ -100,7 +104,8 @@ public final class CatalogStateMachine {
               command.options().caller(),
               change.action(),
               change.summary(),
-              change.subjects()));
+              change.subjects(),
+              change.manifestIndexes()));
     }
     return reply;
   }

@@ -13,8 +13,10 @@ import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Owns the deployments: it passes each plan through the gates and commits it in one epoch. */
@@ -75,6 +77,7 @@ public final class RolloutManager {
       CatalogEditor editor, AdminRequest.Rollout request, RoutePlan plan) {
     Set<String> subjects = new LinkedHashSet<>();
     List<String> items = new ArrayList<>();
+    Map<String, String> manifestIds = new HashMap<>();
     for (RoutePlan.Change change : plan.changes) {
       String name = change.deployment().name();
       String manifestId =
@@ -88,6 +91,7 @@ public final class RolloutManager {
       subjects.addAll(change.revokedManifestIds());
       if (manifestId != null) {
         subjects.add(manifestId);
+        manifestIds.put(name, manifestId);
       }
       items.add(manifestId == null ? name : name + "=" + manifestId);
     }
@@ -111,6 +115,13 @@ public final class RolloutManager {
     if (!generations.isEmpty()) {
       summary += " (" + Messages.formatList(generations) + ")";
     }
-    editor.recordChange(action, summary, subjects);
+    Map<String, Integer> indexes = new HashMap<>();
+    subjects.forEach(subject -> indexes.put(subject, indexes.size()));
+    List<Integer> manifestIndexes =
+        subjects.stream()
+            .map(subject -> indexes.getOrDefault(manifestIds.get(subject), -1))
+            .toList();
+    editor.recordChange(
+        new CatalogEditor.Change(action, summary, List.copyOf(subjects), manifestIndexes));
   }
 }

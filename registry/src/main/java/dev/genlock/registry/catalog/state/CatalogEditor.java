@@ -69,7 +69,11 @@ public final class CatalogEditor {
   private final List<Change> changes = new ArrayList<>();
 
   /** What the history records of a command. */
-  public record Change(String action, String summary, List<String> subjects) {}
+  public record Change(
+      String action,
+      String summary,
+      List<String> subjects,
+      @Nullable List<Integer> manifestIndexes) {}
 
   /** Creates a working copy. With {@code dryRun}, {@link #getEpoch} ignores the changes. */
   public CatalogEditor(
@@ -140,7 +144,11 @@ public final class CatalogEditor {
   }
 
   public void recordChange(String action, String summary, Collection<String> subjects) {
-    changes.add(new Change(action, summary, List.copyOf(subjects)));
+    recordChange(new Change(action, summary, List.copyOf(subjects), null));
+  }
+
+  public void recordChange(Change change) {
+    changes.add(change);
   }
 
   public List<Change> getChanges() {
