@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.genlock.harness.cluster.LocalCluster;
+import dev.genlock.harness.cluster.LocalNode;
+import dev.genlock.harness.cluster.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -27,6 +33,7 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Drives the console in headless Chromium, over TLS, with 600 views and 1,200 deployments. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleEndToEndTest {
   private static final String MARKUP = "<b id=markup>bold</b>";
   private static final String SOURCES =
@@ -50,13 +57,14 @@ class ConsoleEndToEndTest {
     File chromium = findProgram("chromium");
     File driver = findProgram("chromedriver");
     assumeTrue(chromium != null && driver != null, "chromium or chromedriver is not on PATH");
-    gateway = new SecureGateway();
+    gateway = new SecureGateway(3);
     defineCatalog();
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(chromium)
-            .addArguments("--headless", "--disable-gpu", "--window-size=1400,1000")
-            .addArguments("--disable-background-networking", "--disable-component-update");
+            .addArguments("--headless", "--disable-gpu", "--window-size=1200,800")
+            .addArguments("--disable-background-networking", "--disable-component-update")
+            .addArguments("--disable-quic", "--no-first-run", "--disable-sync");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
@@ -168,7 +176,7 @@ class ConsoleEndToEndTest {
     openLink("Deployments");
     openLink("eta");
     waitUntilShown(secondManifest + " active 1 ");
-    assertThat(getRows("Rollback")).containsExactly("eligible " + firstManifest);
+    assertThat(getRows("Rollback")).containsExactly("eligible " + firstManifest + " view_000@1");
 
     openLink("Overview");
     waitUntilShown("Requests: 1. Failed: 0.");
@@ -186,6 +194,176 @@ class ConsoleEndToEndTest {
     gateway.promote("model_0007", "view_001@1:time");
 
     waitUntilAsserted(() -> assertThat(getRows("Timeline")).hasSize(2));
+  }
+
+  @Test
+  void refreshKeepsTheSelectionAndTheFocus() {
+    openPath("views?view_002@1");
+    WebElement link = waitForLink("view_002@1");
+    browser.executeScript(
+        "arguments[0].focus(); getSelection().selectAllChildren(arguments[0])", link);
+
+    gateway.promote("model_0002", "view_002@1:time");
+
+    waitForLink("1");
+    assertThat(browser.switchTo().activeElement()).isEqualTo(link);
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo("view_002@1");
+    gateway.callAsAdmin("/v1/rollbacks", "{'deployments':['model_0002'],'revoke':true}");
+  }
+
+  @Test
+  void backRestoresTheFilterAndThePage() {
+    openLink("Deployments");
+    waitUntilShown("1–25 of 1,200");
+    browser.findElement(By.cssSelector("main input")).sendKeys("model_01");
+    browser.findElement(By.xpath("//button[text()='Next']")).click();
+    openLink("model_0130");
+    waitUntilShown("model_0130=" + firstManifest.substring(0, 12) + "… as part of:");
+
+    browser.navigate().back();
+
+    waitUntilShown("26–50 of 100");
+    assertThat(browser.findElement(By.cssSelector("main input")).getDomProperty("value"))
+        .isEqualTo("model_01");
+  }
+
+  @Test
+  void countLinksToExactlyTheDeploymentsThatItCounts() {
+    gateway.apply(
+        SOURCES
+            + formatView("demand", "stats", "expression: seconds")
+            + formatView("peak_demand", "stats", "expression: seconds"));
+    gateway.promote("model_0010", "demand@1:time");
+    gateway.promote("model_0010", "peak_demand@1:time");
+    gateway.promote("model_0011", "peak_demand@1:time");
+
+    openPath("views?demand@1");
+    openLink("1");
+
+    waitUntilAsserted(
+        () ->
+            assertThat(getRows("Deployments"))
+                .singleElement()
+                .asString()
+                .startsWith("model_0010 matches demand@1 ready"));
+  }
+
+  @Test
+  void stoppedActiveGenerationMakesItsDeploymentFailing() {
+    gateway.promote("model_0020", "view_020@1:time");
+    gateway.callAsAdmin("/v1/views/view_020/generations/1/stop", "{'force':true}");
+
+    openLink("1 failing");
+    waitUntilAsserted(
+        () ->
+            assertThat(getRows("Deployments"))
+                .singleElement()
+                .asString()
+                .startsWith("model_0020 failing")
+                .contains("view_020@1 stopped"));
+    openLink("model_0020");
+    waitUntilShown("Reads of view_020@1 fail, because it is stopped.");
+  }
+
+  @Test
+  void openViewPageFollowsAnApplyAndMarksRetiredGenerations() {
+    String definitions =
+        """
+        entities: [{name: shop, key: shop_id, type: int64}]
+        sources:
+          - {name: twin, entities: [shop], timestamp_field: at, initial_load: none, max_lag: 9h,
+             columns: [{name: seconds, type: float64, unit: %s}]}
+        views:
+          - {name: twin, source: twin, max_staleness: %s, owner: pricing, description: Wait times,
+             features: [{name: time, type: float64, expression: seconds}]}
+        """;
+    gateway.apply(definitions.formatted("s", "2h"));
+    openPath("views/twin");
+    waitUntilShown(
+        "Description Wait times Owner pricing Source twin@1 Key shop_id (int64) max_staleness 2h");
+
+    gateway.apply(definitions.formatted("ms", "3h"));
+    waitUntilAsserted(() -> assertThat(getRows("Differences")).contains("max_staleness 2h 3h yes"));
+
+    gateway.callAsAdmin("/v1/views/twin/generations/1/retire", "{'force':true}");
+    openLink("twin@1");
+    waitUntilShown("Retired: twin@1");
+    waitUntilShown("Definition of twin@1 State retired");
+
+    openPath("sources/twin");
+    waitUntilShown("max_lag 9h");
+    waitUntilAsserted(
+        () -> assertThat(getRows("Differences")).containsExactly("columns.seconds.unit s ms yes"));
+  }
+
+  @Test
+  void longNamesLeaveTheRollbackColumnInView() {
+    String name = "w".repeat(128);
+    gateway.apply(SOURCES + formatView(name, "stats", "expression: seconds"));
+    gateway.promote(name, name + "@1:time");
+    openPath("deployments?" + name);
+    waitForLink(name);
+
+    assertThat(
+            browser.executeScript(
+                "const box = document.querySelector('.scroll'); return box.scrollWidth - box.clientWidth"))
+        .isEqualTo(0L);
+    gateway.callAsAdmin("/v1/deployments/" + name + "/delete", "{'force':true}");
+  }
+
+  /** Runs last, because it stops the cluster. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void nodeFailuresAndOutagesAreNamed() {
+    LocalCluster cluster = gateway.cluster;
+    String storeId = cluster.getNodes(NodeRole.STORE).getFirst().getId();
+    cluster.killNode(storeId);
+    cluster.startNode(storeId);
+    openPath("timeline?" + storeId);
+    waitUntilShown("node returned registry " + storeId);
+    waitUntilShown("node failed registry " + storeId);
+
+    openLink("Overview");
+    waitUntilShown("all reachable");
+    String leaderAddress =
+        getRows("Registry voters").stream()
+            .filter(row -> row.endsWith(" leader"))
+            .findFirst()
+            .orElseThrow();
+    List<LocalNode> followers =
+        cluster.getNodes(NodeRole.REGISTRY).stream()
+            .filter(node -> !leaderAddress.startsWith(node.getAddress() + " "))
+            .toList();
+    cluster.killNode(followers.getFirst().getId());
+    waitUntilShown("1 unreachable");
+    assertThat(getRows("Registry voters"))
+        .contains(followers.getFirst().getAddress() + " unreachable");
+
+    openLink("Views");
+    waitUntilShown("1–25 of");
+    cluster.killNode(followers.getLast().getId());
+    waitUntilShown("the registry has lost its majority");
+
+    cluster.killNode(cluster.getNodes(NodeRole.GATEWAY).getFirst().getId());
+    waitUntilShown("the gateway at " + cluster.getUrl().getAuthority() + " does not answer");
+    browser.executeScript("scrollTo(0, document.body.scrollHeight)");
+    assertThat(
+            browser.executeScript(
+                "return scrollY > 0 && document.querySelector('#error').getBoundingClientRect().top === 0"))
+        .isEqualTo(true);
+  }
+
+  private static void openPath(String path) {
+    browser.executeScript("location.hash = arguments[0]", "#/" + path);
+  }
+
+  private static WebElement waitForLink(String text) {
+    waitUntilAsserted(
+        () ->
+            assertThat(browser.findElements(By.linkText(text)))
+                .as("links with the text " + text)
+                .isNotEmpty());
+    return browser.findElement(By.linkText(text));
   }
 
   private static String formatView(String name, String source, String featureFields) {
@@ -209,12 +387,7 @@ class ConsoleEndToEndTest {
   }
 
   private static void openLink(String text) {
-    waitUntilAsserted(
-        () -> {
-          List<WebElement> links = browser.findElements(By.linkText(text));
-          assertThat(links).as("links with the text " + text).isNotEmpty();
-          links.getFirst().click();
-        });
+    waitUntilAsserted(() -> waitForLink(text).click());
   }
 
   /** Reads all rows in one script, so that a refresh cannot replace them in between. */

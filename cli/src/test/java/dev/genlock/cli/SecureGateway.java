@@ -17,16 +17,24 @@ import java.time.Duration;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** A temporary cluster with TLS, one process of each role, and HTTP calls to its gateway. */
+/** A temporary cluster with TLS, one store node, and HTTP calls to its gateway. */
 final class SecureGateway implements AutoCloseable {
-  final LocalCluster cluster =
-      LocalCluster.startTemporary(
-          ClusterOptions.DEFAULT
-              .withFreeBasePort()
-              .withRegistryNodeCount(1)
-              .withStoreNodeCount(1)
-              .withSecure(true)
-              .withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+  final LocalCluster cluster;
+
+  SecureGateway() {
+    this(1);
+  }
+
+  SecureGateway(int registryNodeCount) {
+    cluster =
+        LocalCluster.startTemporary(
+            ClusterOptions.DEFAULT
+                .withFreeBasePort()
+                .withRegistryNodeCount(registryNodeCount)
+                .withStoreNodeCount(1)
+                .withSecure(true)
+                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+  }
 
   /** Returns a file with a new token. */
   Path issueToken(String... roles) throws IOException {
@@ -55,14 +63,16 @@ final class SecureGateway implements AutoCloseable {
     return JsonCodec.getMapper().readTree(response.body());
   }
 
-  /** Applies {@code definitions} and waits until every view is ready. */
+  /** Applies {@code definitions} and waits until each of their views is ready. */
   void apply(String definitions) {
-    callAsAdmin("/v1/definitions", definitions);
+    List<String> names =
+        callAsAdmin("/v1/definitions", definitions).path("views").findValuesAsString("name");
     await()
         .atMost(Duration.ofMinutes(1))
         .until(
             () ->
                 callAsAdmin("/v1/status", "").path("views").values().stream()
+                    .filter(view -> names.contains(view.path("name").asString()))
                     .noneMatch(view -> view.path("state").asString().equals("BACKFILLING")));
   }
 

@@ -6,6 +6,7 @@ import {
   computeSum,
   createBadge,
   createCode,
+  createCountLink,
   createElement,
   createLines,
   createLink,
@@ -13,18 +14,34 @@ import {
   createText,
   formatTime,
 } from "./elements.js";
+import { formatStateTerm } from "./filter.js";
+import { findUnreadableLabel, indexViews, listDeployments } from "./health.js";
 import { createTable } from "./table.js";
 import { createHistoryTable } from "./timeline.js";
 
 const LISTED_GENERATION_COUNT = 3;
 
-const createViewLink = (generation) => createLink("views", generation);
 const findActiveManifest = (deployment) => deployment.manifests.find((manifest) => manifest.active);
+const createHealthBadge = ({ health }) => createBadge(health.style, health.label);
+
+/** Links to each generation. Those that cannot be read are marked, and come first. */
+function createGenerationList(generations, getView, limit) {
+  const items = generations.map((name) => ({ name, label: findUnreadableLabel(getView(name)) }));
+  const createItem = ({ name, label }) =>
+    createText("", [createLink("views", name), label && " ", label && createBadge("failure", label)]);
+  return createList(
+    items.sort((a, b) => Boolean(b.label) - Boolean(a.label)),
+    createItem,
+    limit,
+  );
+}
 
 function getRollbackState(deployment) {
   if (deployment.can_roll_back) return ["success", "eligible"];
   return deployment.rollback_manifest ? ["warning", "refused"] : ["muted", "no target"];
 }
+
+export const countProcesses = (manifests) => computeSum(manifests, (m) => m.process_count);
 
 /** Returns the columns that describe an admitted manifest. */
 export function createUsageColumns() {
@@ -41,16 +58,19 @@ export function createUsageColumns() {
 }
 
 function createListPage(filter) {
-  const getSearchText = (deployment) =>
-    [
-      deployment.name,
-      getRollbackState(deployment)[1],
-      ...deployment.manifests.flatMap((manifest) => [manifest.id, ...manifest.generations]),
-    ].join(" ");
+  let getView;
+  const getTerms = (deployment) => [
+    deployment.name,
+    formatStateTerm(deployment.health.label),
+    formatStateTerm(getRollbackState(deployment)[1]),
+    ...deployment.manifests.flatMap((manifest) => [manifest.id, ...manifest.generations]),
+  ];
+  const createDetailLink = (count, { name }) => createCountLink(count, `deployments/${name}`);
   const table = createTable(
     "Deployments",
     [
-      ["Deployment", (deployment) => createLink("deployments", deployment.name)],
+      ["Deployment", (deployment) => createLink("deployments", deployment.name), "wrap"],
+      ["State", createHealthBadge],
       [
         "Active manifest",
         (deployment) => createCode(abbreviateIds(deployment.active_manifest ?? "")),
@@ -58,36 +78,39 @@ function createListPage(filter) {
       [
         "Generations",
         (deployment) =>
-          createList(
+          createGenerationList(
             findActiveManifest(deployment)?.generations ?? [],
-            createViewLink,
+            getView,
             LISTED_GENERATION_COUNT,
           ),
+        "wrap",
       ],
-      ["Manifests", (deployment) => deployment.manifests.length, "number"],
-      [
-        "Readers",
-        (deployment) => computeSum(deployment.manifests, (m) => m.process_count),
-        "number",
-      ],
+      ["Manifests", (d) => createDetailLink(d.manifests.length, d), "number"],
+      ["Readers", (d) => createDetailLink(countProcesses(d.manifests), d), "number"],
       ["Rollback", (deployment) => createBadge(...getRollbackState(deployment))],
     ],
-    { getSearchText, filter },
+    { getTerms, filter },
   );
   return {
     elements: [table.element],
     async load() {
       const status = await fetchJson("status");
-      table.setRows(status.deployments);
+      getView = indexViews(status);
+      table.setRows(listDeployments(status));
       return status;
     },
   };
 }
 
 function createDetailPage(name) {
+  let getView;
+  const health = createTable("Health", [
+    ["State", createHealthBadge],
+    ["Reasons", (deployment) => createLines(deployment.health.reasons), "wrap"],
+  ]);
   const manifests = createTable("Admitted manifests", [
     ...createUsageColumns(),
-    ["Generations", (manifest) => createList(manifest.generations, createViewLink)],
+    ["Generations", (manifest) => createGenerationList(manifest.generations, getView), "wrap"],
   ]);
   const rollback = createTable("Rollback", [
     ["State", (deployment) => createBadge(...getRollbackState(deployment))],
@@ -95,6 +118,7 @@ function createDetailPage(name) {
       "Target manifest",
       ({ rollback_manifest: id }) => (id ? createCode(id) : createText("muted", "none")),
     ],
+    ["Target generations", (d) => createGenerationList(d.rollback_generations, getView), "wrap"],
     [
       "Reasons",
       (deployment) => createLines(deployment.rollback_refusals.map((r) => r.message)),
@@ -102,13 +126,17 @@ function createDetailPage(name) {
     ],
   ]);
   const history = createHistoryTable({ pageSize: 10 });
+  const tables = [health, manifests, rollback, history];
   return {
-    elements: [createElement("h1", {}, name), manifests.element, rollback.element, history.element],
+    elements: [createElement("h1", {}, name), ...tables.map((table) => table.element)],
     async load() {
-      await history.load(name);
-      const status = await fetchJson("status", { deployment: name });
-      manifests.setRows(status.deployments[0].manifests);
-      rollback.setRows(status.deployments);
+      const [status] = await Promise.all([fetchJson("status"), history.load(name)]);
+      const deployments = listDeployments(status).filter((d) => d.name === name);
+      getView = indexViews(status);
+      health.setRows(deployments);
+      manifests.setRows(deployments[0]?.manifests ?? []);
+      rollback.setRows(deployments);
+      if (deployments.length === 0) throw new Error(`deployment ${name} does not exist`);
       return status;
     },
   };

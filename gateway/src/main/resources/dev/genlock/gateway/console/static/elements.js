@@ -17,6 +17,11 @@ export function createLink(page, name) {
   return createElement("a", { href: `#/${page}/${encodeURIComponent(name)}` }, name);
 }
 
+/** Links `count` to `#/path`, unless it is zero. */
+export function createCountLink(count, path) {
+  return count > 0 ? createElement("a", { href: `#/${path}` }, formatCount(count)) : "0";
+}
+
 /** Shows the first `limit` of `items`, and the number of the others. */
 export function createList(items, createItem, limit = Infinity) {
   const remainder = items.length > limit ? createText("muted", `+${items.length - limit}`) : null;

@@ -2,13 +2,14 @@
 
 import { fetchJson } from "./api.js";
 import {
-  computeSum,
   createBadge,
   createCode,
+  createCountLink,
   createElement,
   createLines,
   createLink,
   createList,
+  createNote,
   createProgress,
   createText,
   formatBytes,
@@ -16,9 +17,12 @@ import {
   formatGeneration,
   formatTime,
 } from "./elements.js";
+import { createDiffTable } from "./diff.js";
+import { formatStateTerm } from "./filter.js";
+import { patchChildren } from "./patch.js";
 import { createTable } from "./table.js";
 import { createHistoryTable } from "./timeline.js";
-import { createUsageColumns } from "./deployments.js";
+import { countProcesses, createUsageColumns } from "./deployments.js";
 
 const STATE_STYLES = { READY: "success", BACKFILLING: "accent", LAPSED: "muted" };
 const SIZE_COLUMNS = [
@@ -48,14 +52,28 @@ function createBackfillCell(view) {
   return [createProgress(view.backfill_progress), `${Math.floor(100 * view.backfill_progress)}%`];
 }
 
+function createViewBadge(view) {
+  const isFailing = view.state !== "READY" && view.routes.some((route) => route.active);
+  return createBadge(isFailing ? "failure" : STATE_STYLES[view.state], view.state.toLowerCase());
+}
+
+function createDeploymentCount(view) {
+  const count = new Set(view.routes.map((route) => route.deployment)).size;
+  return createCountLink(count, `deployments?${formatGeneration(view)}`);
+}
+
 const VIEW_COLUMNS = [
-  ["Generation", (view) => createLink("views", formatGeneration(view))],
-  ["State", (view) => createBadge(STATE_STYLES[view.state], view.state.toLowerCase())],
-  ["Backfill", createBackfillCell],
-  ["Source", (view) => createLink("sources", view.source)],
+  ["Generation", (view) => createLink("views", formatGeneration(view)), "wrap"],
+  ["State", createViewBadge],
+  ["Backfill", createBackfillCell, "wrap"],
+  ["Source", (view) => createLink("sources", view.source), "wrap"],
   ...SIZE_COLUMNS,
-  ["Deployments", (view) => new Set(view.routes.map((route) => route.deployment)).size, "number"],
-  ["Readers", (view) => computeSum(view.routes, (route) => route.process_count), "number"],
+  ["Deployments", createDeploymentCount, "number"],
+  [
+    "Readers",
+    (view) => createCountLink(countProcesses(view.routes), `views/${formatGeneration(view)}`),
+    "number",
+  ],
   ["Pinned", (view) => (view.pinned_by.length > 0 ? "yes" : createText("muted", "no"))],
   ["Promotable", (view) => (view.refusals.length > 0 ? createText("warning", "no") : "yes")],
 ];
@@ -70,7 +88,7 @@ function getSourceStates(source) {
 }
 
 const SOURCE_COLUMNS = [
-  ["Generation", (source) => createLink("sources", formatGeneration(source))],
+  ["Generation", (source) => createLink("sources", formatGeneration(source)), "wrap"],
   ["State", (source) => createList(getSourceStates(source), (state) => createBadge(...state))],
   ...SIZE_COLUMNS,
   ["Last progress (UTC)", (source) => formatTime(source.last_progress)],
@@ -105,46 +123,37 @@ function listSourceNotes(source) {
   ];
 }
 
-/** Compares any two generations of `name`, retired ones included. */
-function createDiffTable(name) {
-  const [left, right] = ["From generation", "To generation"].map((ariaLabel) =>
-    createElement("select", { ariaLabel, onchange: () => loadDiff().catch(showFailure) }),
-  );
-  const failure = createText("failure", "");
-  const showFailure = (error) => (failure.textContent = error.message);
-  const table = createTable(
-    "Differences",
-    [
-      ["Field", (change) => createCode(change.field), "wrap"],
-      ["Before", (change) => createCode(change.before), "wrap failure"],
-      ["After", (change) => createCode(change.after), "wrap success"],
-      ["Changes the fingerprint", (change) => (change.affects_fingerprint ? "yes" : "no")],
-    ],
-    { controls: [failure, left, "→", right] },
-  );
+const formatKey = (source) => source.entities.map((e) => `${e.key} (${e.type})`).join(", ");
 
-  async function loadDiff() {
-    const diff = await fetchJson("diff", { left: left.value, right: right.value });
-    if (diff.left === left.value && diff.right === right.value) {
-      failure.textContent = "";
-      table.setRows(diff.differences);
-    }
-  }
+/** Returns `[name, value]` pairs for the reply of a view or source generation. */
+function listProperties(kind, { definition, ...generation }) {
+  const isRetired = generation.retired || generation.state === "RETIRED";
+  const specific =
+    kind === "views"
+      ? [
+          ["Source", createLink("sources", generation.source)],
+          ["Key", formatKey(definition.source)],
+          ["max_staleness", definition.max_staleness ?? "never"],
+        ]
+      : [
+          ["Key", formatKey(definition)],
+          ["timestamp_field", definition.timestamp_field],
+          ["max_lag", definition.max_lag ?? "never"],
+          ["retention", definition.retention],
+          ["revision", definition.revision],
+        ];
+  return [
+    ["State", isRetired ? createBadge("failure", "retired") : null],
+    ["Description", definition.description],
+    ["Owner", definition.owner ?? createText("muted", "none")],
+    ...specific,
+  ].filter(([, value]) => value != null);
+}
 
-  function load(newestNumber, selectedNumber) {
-    const isFirstLoad = left.length === 0;
-    for (let number = left.length + 1; number <= newestNumber; number++) {
-      [left, right].forEach((select) => select.add(new Option(`${name}@${number}`)));
-    }
-    if (isFirstLoad) {
-      right.selectedIndex = Math.min(newestNumber, Math.max(2, selectedNumber)) - 1;
-      left.selectedIndex = Math.max(0, right.selectedIndex - 1);
-    }
-    table.element.hidden = newestNumber < 2;
-    return newestNumber < 2 ? null : loadDiff();
-  }
-
-  return { element: table.element, load };
+/** Fetches generation `number`, or else the newest of the unretired `items`, or else the first. */
+function fetchGeneration(kind, name, number, items) {
+  const selectedNumber = Number(number) || (items[0]?.generation ?? 1);
+  return fetchJson(`${kind}/${encodeURIComponent(name)}/generations/${selectedNumber}`);
 }
 
 /** The parts that the pages of a view and of a source share. `target` is `name` or `name@N`. */
@@ -155,7 +164,10 @@ function createDetailPage(
 ) {
   const [name, targetNumber] = target.split("@");
   const generations = createTable("Generations", columns);
-  const diff = createDiffTable(name);
+  const retired = createNote("");
+  retired.hidden = true;
+  generations.element.append(retired);
+  const diff = createDiffTable(kind === "views" ? "view" : "source");
   const notes = createTable(kind === "views" ? "Pins and problems" : "Problems", [
     ["Generation", formatGeneration],
     ["Reasons", (item) => createLines(listNotes(item)), "wrap"],
@@ -167,6 +179,8 @@ function createDetailPage(
     ...(kind === "views" ? [["Expression", (field) => createCode(field.expression), "wrap"]] : []),
     ["Description", (field) => field.description, "wrap"],
   ]);
+  const properties = createElement("dl", {});
+  fields.element.querySelector(".toolbar").after(properties);
   const history = createHistoryTable({ pageSize: 10 });
   const tables = [generations, diff, fields, related, notes, history];
   return {
@@ -179,17 +193,27 @@ function createDetailPage(
       generations.setRows(items);
       related.setRows(listRelated(items, status));
       notes.setRows(items.filter((item) => listNotes(item).length > 0));
-      const newestNumber = Math.max(
-        Number(targetNumber) || 1,
-        ...items.map((item) => item.generation),
+      const reply = await fetchGeneration(kind, name, targetNumber, items);
+      const number = reply.generation;
+      patchChildren(fields.element.querySelector("h2"), `Definition of ${name}@${number}`);
+      patchChildren(
+        properties,
+        ...listProperties(kind, reply).flatMap(([label, value]) => [
+          createElement("dt", {}, label),
+          createElement("dd", {}, value),
+        ]),
       );
-      const number = Number(targetNumber) || newestNumber;
-      const { definition } = await fetchJson(
-        `${kind}/${encodeURIComponent(name)}/generations/${number}`,
+      fields.setRows(reply.definition.features ?? reply.definition.columns);
+      const allGenerations = reply.all_generations.map((generation) => ({
+        name: `${name}@${generation}`,
+        isRetired: !items.some((item) => item.generation === generation),
+      }));
+      const retiredLinks = allGenerations.flatMap((generation) =>
+        generation.isRetired ? [" ", createLink(kind, generation.name)] : [],
       );
-      fields.element.querySelector("h2").textContent = `Definition of ${name}@${number}`;
-      fields.setRows(definition.features ?? definition.columns);
-      await diff.load(newestNumber, number);
+      patchChildren(retired, "Retired:", ...retiredLinks);
+      retired.hidden = retiredLinks.length === 0;
+      await diff.load(allGenerations, reply.all_generations.indexOf(number));
       return status;
     },
   };
@@ -208,15 +232,14 @@ function createListPage(table, listRows) {
 
 export function createViewsPage(target, filter) {
   if (!target) {
-    const getSearchText = (view) =>
-      [
-        formatGeneration(view),
-        view.state,
-        view.source,
-        ...view.routes.map((r) => r.deployment),
-      ].join(" ");
+    const getTerms = (view) => [
+      formatGeneration(view),
+      formatStateTerm(view.state),
+      view.source,
+      ...view.routes.map((route) => route.deployment),
+    ];
     return createListPage(
-      createTable("View generations", VIEW_COLUMNS, { getSearchText, filter }),
+      createTable("View generations", VIEW_COLUMNS, { getTerms, filter }),
       joinRoutes,
     );
   }
@@ -227,12 +250,12 @@ export function createViewsPage(target, filter) {
     related: createTable(
       "Deployments that read it",
       [
-        ["Generation", (route) => route.generation],
-        ["Deployment", (route) => createLink("deployments", route.deployment)],
+        ["Generation", (route) => route.generation, "wrap"],
+        ["Deployment", (route) => createLink("deployments", route.deployment), "wrap"],
         ...createUsageColumns(),
       ],
       {
-        getSearchText: (route) => `${route.generation} ${route.deployment} ${route.id}`,
+        getTerms: (route) => [route.generation, route.deployment, route.id],
         pageSize: 10,
       },
     ),
@@ -244,10 +267,12 @@ export function createViewsPage(target, filter) {
 export function createSourcesPage(target, filter) {
   const listSources = (status) => status.sources;
   if (!target) {
-    const getSearchText = (source) =>
-      [formatGeneration(source), ...getSourceStates(source).map(([, label]) => label)].join(" ");
+    const getTerms = (source) => [
+      formatGeneration(source),
+      ...getSourceStates(source).map(([, label]) => formatStateTerm(label)),
+    ];
     return createListPage(
-      createTable("Source generations", SOURCE_COLUMNS, { getSearchText, filter }),
+      createTable("Source generations", SOURCE_COLUMNS, { getTerms, filter }),
       listSources,
     );
   }

@@ -2,13 +2,15 @@
 //
 // A page has `elements`, and a `load` function that fills them and returns a reply with an `epoch`.
 
-import { deleteToken, hasToken, saveToken } from "./api.js";
+import { deleteToken, diagnoseOutage, hasToken, saveToken } from "./api.js";
 import { createDeploymentsPage } from "./deployments.js";
 import { createSourcesPage, createViewsPage } from "./generations.js";
 import { createOverviewPage } from "./overview.js";
+import { patchChildren } from "./patch.js";
 import { createTimelinePage } from "./timeline.js";
 
 const REFRESH_INTERVAL_MILLIS = 5000;
+const OVERDUE_MILLIS = 2500;
 const PAGE_FACTORIES = new Map([
   ["overview", createOverviewPage],
   ["views", createViewsPage],
@@ -26,9 +28,10 @@ const [main, errorBanner, updated, signIn, signOut, tokenInput] = [
   "#token",
 ].map((selector) => document.querySelector(selector));
 let currentPage = null;
+let refreshTimer = null;
 
 function showError(message) {
-  errorBanner.textContent = message;
+  patchChildren(errorBanner, message ?? "");
   errorBanner.hidden = !message;
 }
 
@@ -43,35 +46,51 @@ function showSignIn(message) {
   tokenInput.focus();
 }
 
+function showOutage(reason) {
+  main.classList.add("outdated");
+  showError(`This page is not up to date: ${reason}.`);
+}
+
+/** A request can be pending for 30 s, in which the old content must not pass for current. */
+async function loadWithDiagnosis(page) {
+  let isPending = true;
+  const timer = setInterval(async () => {
+    const reason = await diagnoseOutage();
+    if (isPending && page === currentPage) showOutage(reason);
+  }, OVERDUE_MILLIS);
+  try {
+    return { reply: await page.load() };
+  } catch (error) {
+    // The message of a timeout names the last store node that was tried, which may be healthy.
+    return { error, reason: error.code === "UNAVAILABLE" ? await diagnoseOutage() : error.message };
+  } finally {
+    isPending = false;
+    clearInterval(timer);
+  }
+}
+
 async function loadPage(page) {
-  const outcome = await page.load().then(
-    (reply) => ({ reply }),
-    (error) => ({ error }),
-  );
+  clearTimeout(refreshTimer);
+  refreshTimer = null;
+  const { reply, error, reason } = await loadWithDiagnosis(page);
   if (page !== currentPage) return;
-  const { reply, error } = outcome;
-  main.classList.toggle("outdated", Boolean(error));
   if (error?.status === 401 || error?.status === 403) {
     showSignIn(error.message);
-  } else if (error) {
-    showError(`This page is not up to date: ${error.message}`);
+    return;
+  }
+  if (error) {
+    showOutage(reason);
   } else {
+    main.classList.remove("outdated");
     showError(reply.warnings?.join("; "));
     updated.textContent = `Epoch ${reply.epoch} · updated ${new Date().toISOString().slice(11, 19)} UTC`;
   }
-  scheduleRefresh(page);
+  refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
 }
 
-/** A hidden tab makes no requests, and a refresh must not discard selected text. */
-function scheduleRefresh(page) {
-  setTimeout(() => {
-    if (page !== currentPage) return;
-    if (document.hidden || !getSelection().isCollapsed) {
-      scheduleRefresh(page);
-    } else {
-      loadPage(page);
-    }
-  }, REFRESH_INTERVAL_MILLIS);
+/** A hidden tab makes no requests. */
+function refreshPage() {
+  if (currentPage && !document.hidden) loadPage(currentPage);
 }
 
 function openPage() {
@@ -84,7 +103,10 @@ function openPage() {
   showError("");
   signIn.hidden = true;
   signOut.hidden = !hasToken();
-  currentPage = PAGE_FACTORIES.get(name)(target, filter);
+  main.classList.remove("outdated");
+  updated.textContent = "";
+  const filterText = new URLSearchParams(`filter=${filter ?? ""}`).get("filter");
+  currentPage = PAGE_FACTORIES.get(name)(target, filterText);
   main.replaceChildren(...currentPage.elements);
   scrollTo(0, 0);
   loadPage(currentPage);
@@ -98,4 +120,5 @@ signIn.addEventListener("submit", (event) => {
 });
 signOut.addEventListener("click", () => showSignIn(""));
 addEventListener("hashchange", openPage);
+document.addEventListener("visibilitychange", () => refreshTimer !== null && refreshPage());
 openPage();

@@ -6,6 +6,7 @@ import {
   computeSum,
   createBadge,
   createCode,
+  createCountLink,
   createElement,
   createNote,
   createProgress,
@@ -14,10 +15,13 @@ import {
   formatBytes,
   formatCount,
 } from "./elements.js";
+import { formatStateTerm } from "./filter.js";
+import { listDeployments } from "./health.js";
+import { patchChildren } from "./patch.js";
 import { createTable } from "./table.js";
 
 /** A problem is `[count, label, style, link]`, and is shown if its count is positive. */
-function createCard(title, count, problems, healthyText) {
+function createCard(title, count, problems, healthyText, path) {
   const lines = problems
     .filter(([problemCount]) => problemCount > 0)
     .map(([problemCount, label, className, href]) => {
@@ -32,42 +36,55 @@ function createCard(title, count, problems, healthyText) {
     "div",
     { className: "card" },
     createText("muted", title),
-    createElement("strong", {}, formatCount(count)),
+    createElement("strong", {}, path ? createCountLink(count, path) : formatCount(count)),
     lines.length > 0 ? lines : createText("success", count > 0 ? healthyText : ""),
   );
 }
 
-function createClusterCards({ store_nodes: nodes, shards }) {
+function createClusterCards({ store_nodes: nodes, registry_nodes: voters, shards }) {
   const failedCount = nodes.filter((node) => !node.live).length;
+  const nodeProblems = [[failedCount, "failed", "failure", "#/overview?state:failed"]];
+  const voterProblems = [
+    [voters.filter((voter) => voter.reachable === false).length, "unreachable", "failure"],
+    [voters.filter((voter) => voter.reachable == null).length, "unknown", "muted"],
+  ];
   const shardProblems = [
     [shards.unavailable_count, "unavailable", "failure"],
     [shards.under_replicated_count, "under-replicated", "warning"],
     [shards.moving_count, "moving", "accent"],
   ];
   return [
-    createCard("Store nodes", nodes.length, [[failedCount, "failed", "failure"]], "all live"),
+    createCard("Registry voters", voters.length, voterProblems, "all reachable"),
+    createCard("Store nodes", nodes.length, nodeProblems, "all live"),
     createCard("Shards", shards.shard_count, shardProblems, "fully replicated"),
   ];
 }
 
-function createCatalogCards({ views, sources, deployments }) {
+function createCatalogCards(status) {
+  const { views, sources } = status;
+  const deployments = listDeployments(status);
   const countState = (state) => views.filter((view) => view.state === state).length;
   const countSources = (predicate) => sources.filter(predicate).length;
   const viewProblems = [
-    [countState("BACKFILLING"), "backfilling", "accent", "#/views?backfilling"],
-    [countState("LAPSED"), "lapsed", "muted", "#/views?lapsed"],
+    [countState("BACKFILLING"), "backfilling", "accent", "#/views?state:backfilling"],
+    [countState("LAPSED"), "lapsed", "muted", "#/views?state:lapsed"],
   ];
   const sourceProblems = [
-    [countSources((source) => source.lagging), "lagging", "failure", "#/sources?lagging"],
-    [countSources((source) => source.gaps.length > 0), "with a gap", "warning", "#/sources?gap"],
-    [countSources((source) => !source.complete), "incomplete", "warning", "#/sources?incomplete"],
+    [countSources((s) => s.lagging), "lagging", "failure", "#/sources?state:lagging"],
+    [countSources((s) => s.gaps.length > 0), "with a gap", "warning", "#/sources?state:gap"],
+    [countSources((s) => !s.complete), "incomplete", "warning", "#/sources?state:incomplete"],
   ];
   const refusedCount = deployments.filter((d) => d.rollback_manifest && !d.can_roll_back).length;
-  const rollbackProblems = [[refusedCount, "cannot roll back", "warning", "#/deployments?refused"]];
+  const countHealth = (label) => deployments.filter((d) => d.health.label === label).length;
+  const deploymentProblems = [
+    [countHealth("failing"), "failing", "failure", "#/deployments?state:failing"],
+    [countHealth("degraded"), "degraded", "warning", "#/deployments?state:degraded"],
+    [refusedCount, "cannot roll back", "warning", "#/deployments?state:refused"],
+  ];
   return [
-    createCard("Source generations", sources.length, sourceProblems, "all continuous"),
-    createCard("View generations", views.length, viewProblems, "all ready"),
-    createCard("Deployments", deployments.length, rollbackProblems, "no rollback is refused"),
+    createCard("Source generations", sources.length, sourceProblems, "all continuous", "sources"),
+    createCard("View generations", views.length, viewProblems, "all ready", "views"),
+    createCard("Deployments", deployments.length, deploymentProblems, "no problem", "deployments"),
   ];
 }
 
@@ -86,7 +103,13 @@ function getStoreState(node) {
   return node.draining ? ["warning", "draining"] : ["success", "live"];
 }
 
-export function createOverviewPage() {
+function getVoterState(voter) {
+  if (voter.leader) return ["success", "leader"];
+  if (voter.reachable == null) return ["muted", "unknown"];
+  return voter.reachable ? ["success", "follower"] : ["failure", "unreachable"];
+}
+
+export function createOverviewPage(_target, filter) {
   const cards = createElement("div", { className: "cards" });
   const charts = createElement("div", { className: "columns" });
   const stores = createTable(
@@ -108,21 +131,25 @@ export function createOverviewPage() {
       ["Cached shards", (node) => node.cache_count, "number"],
     ],
     {
-      getSearchText: (node) => `${node.id} ${node.zone} ${node.address} ${getStoreState(node)[1]}`,
+      getTerms: (node) => [
+        node.id,
+        node.zone,
+        node.address,
+        formatStateTerm(getStoreState(node)[1]),
+      ],
+      filter,
     },
   );
   const registries = createTable("Registry voters", [
     ["Address", (node) => createCode(node.address)],
-    [
-      "Role",
-      (node) => (node.leader ? createBadge("success", "leader") : createBadge("muted", "follower")),
-    ],
+    ["State", (node) => createBadge(...getVoterState(node))],
   ]);
 
   // The plots need only the gateway, so they stay current while the registry is unavailable.
   async function loadLatency() {
     const latency = await fetchJson("latency");
-    charts.replaceChildren(
+    patchChildren(
+      charts,
       createLatencySection("Read latency at this gateway", latency.reads),
       createLatencySection("Write latency at this gateway", latency.writes),
     );
@@ -137,7 +164,7 @@ export function createOverviewPage() {
     ],
     async load() {
       const [status] = await Promise.all([fetchJson("status"), loadLatency()]);
-      cards.replaceChildren(...createClusterCards(status.cluster), ...createCatalogCards(status));
+      patchChildren(cards, ...createClusterCards(status.cluster), ...createCatalogCards(status));
       stores.setRows(status.cluster.store_nodes);
       registries.setRows(status.cluster.registry_nodes);
       return status;

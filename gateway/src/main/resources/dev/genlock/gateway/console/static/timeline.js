@@ -9,10 +9,19 @@ import {
   formatCount,
   formatTime,
 } from "./elements.js";
+import { splitTerms } from "./filter.js";
 import { createTable } from "./table.js";
 
 const ENTRY_LIMIT = 1000;
-const ACTION_STYLES = { promote: "success", admit: "accent", apply: "accent", rollback: "failure" };
+const ACTION_STYLES = {
+  promote: "success",
+  admit: "accent",
+  apply: "accent",
+  rollback: "failure",
+  "rollback, revoke": "failure",
+  "node failed": "failure",
+  "node returned": "success",
+};
 
 /** Creates a table whose `load` fetches the newest changes of `subject`, or of everything. */
 export function createHistoryTable(options) {
@@ -30,8 +39,10 @@ export function createHistoryTable(options) {
       ],
     ],
     {
-      getSearchText: (entry) =>
-        [entry.action, entry.caller, entry.summary, ...entry.subjects].join(" "),
+      getTerms: (entry) => [
+        ...splitTerms(`${entry.action} ${entry.caller} ${entry.summary}`),
+        ...entry.subjects,
+      ],
       ...options,
     },
   );
