@@ -85,7 +85,12 @@ class KafkaEndToEndTest extends KafkaFixture {
         .assertFailure(1, "gap", "skipped positions 2 to 3");
     Path snapshot = Files.writeString(directory.resolve("snapshot.jsonl"), formatRow(3, now, 30));
     cluster.runForJson(
-        "load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of=" + Instant.now());
+        "load",
+        topic + "_stats@1",
+        snapshot,
+        "--mode=replace",
+        "--max-delete-fraction=1",
+        "--as-of=" + Instant.now());
     assertPromotable();
   }
 

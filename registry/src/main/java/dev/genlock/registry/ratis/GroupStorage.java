@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupStorage implements AutoCloseable {
   private static final long BOUNDS_FORMAT_VERSION = 1;
+  private static final Executor FILE_THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("genlock-registry-files-", 0).daemon().factory());
 
   private final GroupFiles files;
   private final LogBounds bounds;
@@ -201,17 +206,27 @@ final class GroupStorage implements AutoCloseable {
     }
   }
 
-  /** Nothing is retried after a failure, because a repeated sync succeeds without writing. */
+  /**
+   * Runs {@code action} on another thread, because Ratis interrupts its own when an election or a
+   * term ends, and an interrupt closes a file channel.
+   */
   private void runOrFail(CheckedRunnable<IOException> action) {
+    if (!CompletableFuture.supplyAsync(() -> tryRun(action), FILE_THREADS).join()) {
+      throw new IllegalStateException("cannot write to " + files.directory(), failure);
+    }
+  }
+
+  /** Nothing is retried after a failure, because a repeated sync succeeds without writing. */
+  private boolean tryRun(CheckedRunnable<IOException> action) {
     try {
       if (failure == null) {
         action.run();
-        return;
+        return true;
       }
     } catch (IOException | UncheckedIOException e) {
       failure = e;
       onFatalError.accept(e);
     }
-    throw new IllegalStateException("cannot write to " + files.directory(), failure);
+    return false;
   }
 }

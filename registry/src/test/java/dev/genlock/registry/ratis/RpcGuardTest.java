@@ -55,6 +55,17 @@ class RpcGuardTest {
     guard = new RpcGuard(OWN_ID, gate, storage);
   }
 
+  @Test
+  void interruptOfARatisThreadIsNoDiskFailure() {
+    Thread.currentThread().interrupt();
+    storage.syncLogDirectory();
+    storage.recordAcknowledged(5);
+
+    assertThat(Thread.interrupted()).isTrue();
+    storage.recordTruncation(3);
+    assertThat(storage.getDirectorySyncCount()).isOne();
+  }
+
   @AfterEach
   void closeStorage() {
     storage.close();
