@@ -28,6 +28,9 @@ A lookup reads a table's seed and root from the directory, and a switch of data 
 the lookup then counts as unpublished. Comparing the seed twice would save the field, but fails when a table is published again. Putting the seed
 into the root's spare bits would leave it only 23.
 
+The sequence number went again when the directory became a hash table. As an array by table id it grew with the cluster's history, in every shard, and
+took 34 of a small store's 128 MiB under extreme input. A replacement now builds a new array, so an entry never changes its table. The times below are of the earlier form.
+
 Batched lookups, old and new code alternately, in ns:
 
 | Table | Old | New |

@@ -43,9 +43,8 @@ MUTATIONS = [
         "store", "RowTableTest#matchesASetWhileItGrowsAndShrinks",
     ),
     Mutation(
-        "directory-sequence",
-        [("LookupBatch", "|| sequence != TableDirectory",
-          "|| -1 == TableDirectory")],
+        "directory-rebuild",
+        [("TableDirectory", "previous != null && previous.table == table", "previous != null")],
         "store", "LookupBatchTest",
     ),
     Mutation(

@@ -22,7 +22,8 @@ import java.util.Objects;
  * a served view come first. Callers therefore add backfill rows before any others.
  */
 final class EntryBuilder {
-  private static final int MAX_RETAINED_BLOCK_BYTES = 2 << 20;
+  private static final int MAX_RETAINED_BLOCK_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 256, 512 << 10, 4 << 20);
 
   private final List<TableCommand> commands = new ArrayList<>();
   private final BitSet advancedSourceIds = new BitSet();

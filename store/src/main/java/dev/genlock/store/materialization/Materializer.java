@@ -42,6 +42,10 @@ public final class Materializer {
   private static final long MAX_WAITING_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
+  /** Beyond this size of the uncommitted entries of its primaries, a node builds small ones. */
+  private static final long MAX_UNCOMMITTED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  private static final double REDUCED_ENTRY_FRACTION = 1 / 32.0;
   private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
 
   /** Bounds the completed backfills that all nodes together report to 50,000 a second. */
@@ -58,6 +62,7 @@ public final class Materializer {
   private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
   private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
   private final RoundScheduler rounds;
+  private long uncommittedBytes;
   private long nextReportNanos;
   private long earliestReportNanos;
 
@@ -261,6 +266,10 @@ public final class Materializer {
     return keyspace.reshard() == null ? ShardRole.STABLE : ShardRole.RESHARDING;
   }
 
+  void addUncommittedBytes(long byteCount) {
+    uncommittedBytes += byteCount;
+  }
+
   void reportBackfillsSoon() {
     nextReportNanos = loop.getNanoTime();
     if (nextReportNanos - earliestReportNanos >= 0) {
@@ -308,8 +317,11 @@ public final class Materializer {
       }
       scheduled.remove(writer);
       if (writer.hasWork() && writer.tryBeginEntry(nowNanos, limits)) {
-        int entryBytes =
-            writer.appendEntry(entryBudget.getLimits(), session.getClusterTimeMicros());
+        BatchLimits entryLimits = entryBudget.getLimits();
+        if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
+          entryLimits = entryLimits.scaleEntries(REDUCED_ENTRY_FRACTION);
+        }
+        int entryBytes = writer.appendEntry(entryLimits, session.getClusterTimeMicros());
         entryBudget.recordEntry(entryBytes);
         inputBytes += entryBytes;
         entryCount++;

@@ -29,6 +29,7 @@ public final class ReshardParticipant {
   private final PeerLinks links;
   private final RandomGenerator random;
   private final BatchLimits limits;
+  private final ExportBacklog backlog = new ExportBacklog();
   private long tickCount;
 
   public ReshardParticipant(
@@ -46,6 +47,10 @@ public final class ReshardParticipant {
 
   public void tick() {
     tickCount++;
+    backlog.byteCount = 0;
+    for (ShardWriter writer : materializer.getWriters()) {
+      backlog.byteCount += writer.exporter == null ? 0 : writer.exporter.getBacklogBytes();
+    }
     for (ShardWriter writer : materializer.getWriters()) {
       Keyspace keyspace = session.getImage().keyspaces().get(writer.getKeyspaceId());
       Reshard reshard = keyspace == null ? null : keyspace.reshard();
@@ -102,7 +107,8 @@ public final class ReshardParticipant {
               session,
               links,
               random,
-              limits.chunkBytes());
+              limits.chunkBytes(),
+              backlog);
     }
     writer.exporter.tick();
     return sealed

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardExporter {
   private static final int RETRY_TICKS = 10;
-  private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
   private final ShardState state;
   private final List<Integer> newShardIds;
@@ -35,9 +34,9 @@ final class ShardExporter {
   private final PeerLinks links;
   private final RandomGenerator random;
   private final int chunkBytes;
+  private final ExportBacklog nodeBacklog;
   private final Map<Integer, Destination> destinations = new TreeMap<>();
   private final ArrayDeque<VersionScan> scans = new ArrayDeque<>();
-  private final RowBlockWriter scannedRows = new RowBlockWriter();
   private long backlogBytes;
 
   private static final class Destination {
@@ -53,7 +52,9 @@ final class ShardExporter {
       RegistrySession session,
       PeerLinks links,
       RandomGenerator random,
-      int chunkBytes) {
+      int chunkBytes,
+      ExportBacklog nodeBacklog) {
+    this.nodeBacklog = nodeBacklog;
     this.state = state;
     this.newShardIds = newShardIds;
     this.session = session;
@@ -66,6 +67,10 @@ final class ShardExporter {
   /** A node may learn of one reshard's cancellation and the next one's start in a single image. */
   boolean exportsTo(List<Integer> shardIds) {
     return newShardIds.equals(shardIds);
+  }
+
+  long getBacklogBytes() {
+    return backlogBytes;
   }
 
   /** Returns whether sealing the shard would leave only a little to deliver. */
@@ -82,7 +87,7 @@ final class ShardExporter {
    * Exports the source rows of the entry that was just applied. New shards remove rows themselves.
    */
   void forward(RowBlockReader committedRows) {
-    if (backlogBytes > MAX_BACKLOG_BYTES) {
+    if (nodeBacklog.isFull() && backlogBytes > 4L * chunkBytes) {
       restart();
       return;
     }
@@ -98,7 +103,7 @@ final class ShardExporter {
     for (Destination destination : destinations.values()) {
       Import outstanding = destination.outstanding;
       if (outstanding != null && outstanding.importId() == importId) {
-        backlogBytes -= outstanding.rows().length;
+        addBacklog(-outstanding.rows().length);
         destination.outstanding = null;
       }
     }
@@ -118,12 +123,14 @@ final class ShardExporter {
     destinations.clear();
     scans.clear();
     scans.addAll(VersionScan.listAll(state));
-    backlogBytes = 0;
+    addBacklog(-backlogBytes);
   }
 
   private void advance() {
-    scannedRows.clear();
-    while (!scans.isEmpty() && backlogBytes + scannedRows.size() < chunkBytes) {
+    RowBlockWriter scannedRows = new RowBlockWriter(0);
+    while (!scans.isEmpty()
+        && nodeBacklog.allowsScans()
+        && backlogBytes + scannedRows.size() < chunkBytes) {
       VersionScan scan = scans.getFirst();
       if (!scan.readPage(chunkBytes, scan.getVersionId(), scannedRows)) {
         break;
@@ -169,7 +176,12 @@ final class ShardExporter {
       blocks.add(new RowBlockWriter());
     }
     blocks.getLast().append(versionId, row);
-    backlogBytes += RowBlockWriter.ENTRY_HEADER_SIZE + row.getKeyLength() + row.getRowLength();
+    addBacklog(RowBlockWriter.ENTRY_HEADER_SIZE + row.getKeyLength() + row.getRowLength());
+  }
+
+  private void addBacklog(long byteCount) {
+    backlogBytes += byteCount;
+    nodeBacklog.byteCount += byteCount;
   }
 
   private void send(Import message) {

@@ -77,7 +77,7 @@ final class ShardWriter implements Primary.Listener {
     if (exporter != null && uncommittedEntry != null) {
       exporter.forward(uncommittedEntry.readSourceRows());
     }
-    uncommittedEntry = null;
+    setUncommittedEntry(null);
     isCommitNotificationPending = true;
     if (producer.handleCommit()) {
       materializer.reportBackfillsSoon();
@@ -90,6 +90,7 @@ final class ShardWriter implements Primary.Listener {
     producer.close(
         new GenlockException(
             ErrorCode.NOT_PRIMARY, "the primary of shard " + getShardId() + " changed"));
+    setUncommittedEntry(null);
     materializer.remove(this);
   }
 
@@ -129,8 +130,17 @@ final class ShardWriter implements Primary.Listener {
       producer.handleCommit();
     } else {
       isCommitNotificationPending = false;
-      uncommittedEntry = primary.append(content);
+      setUncommittedEntry(primary.append(content));
     }
     return inputBytes;
+  }
+
+  private void setUncommittedEntry(@Nullable LogEntry next) {
+    materializer.addUncommittedBytes(getLength(next) - getLength(uncommittedEntry));
+    uncommittedEntry = next;
+  }
+
+  private static int getLength(@Nullable LogEntry logEntry) {
+    return logEntry == null ? 0 : logEntry.getBytes().length;
   }
 }

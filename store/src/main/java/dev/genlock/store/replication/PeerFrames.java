@@ -55,6 +55,8 @@ public final class PeerFrames {
   private static final byte PONG = 17;
 
   private static final int MAX_FIXED_BYTES = 64;
+  private static final long MAX_RETAINED_BYTES =
+      Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   private ByteBuffer output = allocate(1024);
 
@@ -74,6 +76,9 @@ public final class PeerFrames {
 
   void sendFrame(Connection connection) {
     connection.send(output.array(), output.arrayOffset(), output.position());
+    if (output.capacity() > MAX_RETAINED_BYTES) {
+      output = allocate(1024);
+    }
   }
 
   void add(PeerMessage message) {

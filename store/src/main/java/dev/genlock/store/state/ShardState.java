@@ -9,12 +9,13 @@ import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableFactory;
 import dev.genlock.store.table.ViewTable;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,7 @@ public final class ShardState {
   private final RowLoader loader = new RowLoader(this);
   private final TableDirectory completeViews = new TableDirectory();
   private final LongAdder readKeyCount = new LongAdder();
-  private volatile AtomicReferenceArray<@Nullable ShardTable> tablesById =
-      new AtomicReferenceArray<>(0);
+  private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
   private long pendingKeysEpoch;
   private boolean keepsSources;
@@ -77,10 +77,8 @@ public final class ShardState {
     return shardId;
   }
 
-  /** Thread-safe. */
   public @Nullable ShardTable findTable(int tableId) {
-    AtomicReferenceArray<@Nullable ShardTable> tables = tablesById;
-    return tableId >= 0 && tableId < tables.length() ? tables.getAcquire(tableId) : null;
+    return tablesById.get(tableId);
   }
 
   /** Returns the view's rows if this replica has applied the end of that backfill. */
@@ -344,7 +342,7 @@ public final class ShardState {
     ShardTable.Source source =
         new ShardTable.Source(sourceId, memory.createSourceTable(random.nextLong()));
     sources.put(sourceId, source);
-    publish(source);
+    tablesById.put(sourceId, source);
     return source;
   }
 
@@ -358,7 +356,7 @@ public final class ShardState {
     if (keepsSources) {
       getOrCreateSource(sourceId).views.add(view);
     }
-    publish(view);
+    tablesById.put(viewId, view);
     return view;
   }
 
@@ -367,25 +365,12 @@ public final class ShardState {
     ((ViewTable) view.rows).publishTo(completeViews, view.getId(), backfillEpoch);
   }
 
-  private void publish(ShardTable table) {
-    AtomicReferenceArray<@Nullable ShardTable> tables = tablesById;
-    if (table.getId() >= tables.length()) {
-      AtomicReferenceArray<@Nullable ShardTable> larger =
-          new AtomicReferenceArray<>(table.getId() * 3 / 2 + 1);
-      for (int id = 0; id < tables.length(); id++) {
-        larger.setPlain(id, tables.getPlain(id));
-      }
-      tablesById = larger;
-    }
-    tablesById.set(table.getId(), table);
-  }
-
   private void dropTable(int tableId) {
     ShardTable table = findTable(tableId);
     if (table == null) {
       return;
     }
-    tablesById.set(tableId, null);
+    tablesById.remove(tableId);
     completeViews.remove(tableId);
     sources.remove(tableId);
     views.remove(tableId);

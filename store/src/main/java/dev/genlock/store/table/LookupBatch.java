@@ -37,24 +37,19 @@ public final class LookupBatch {
     }
   }
 
-  /**
-   * Returns false, and sets a lookup that finds nothing, if the table's version is too low or the
-   * table is being replaced.
-   */
+  /** Returns false, and sets a lookup that finds nothing, if the table's version is too low. */
   public boolean setLookup(
       int index, TableDirectory tables, int tableId, long minVersion, long hash) {
     long[] entries = tables.getEntries();
-    long sequence = TableDirectory.getField(entries, tableId, TableDirectory.SEQUENCE_INDEX);
-    long version = TableDirectory.getField(entries, tableId, TableDirectory.VERSION_INDEX);
-    long seed = TableDirectory.getField(entries, tableId, TableDirectory.SEED_INDEX);
-    long root = TableDirectory.getField(entries, tableId, TableDirectory.ROOT_INDEX);
-    if (version < Math.max(1, minVersion)
-        || sequence != TableDirectory.getField(entries, tableId, TableDirectory.SEQUENCE_INDEX)) {
+    int offset = TableDirectory.findEntry(entries, tableId);
+    if (offset < 0
+        || TableDirectory.getField(entries, offset + TableDirectory.VERSION_INDEX)
+            < Math.max(1, minVersion)) {
       clearLookup(index);
       return false;
     }
-    positions[index] = RowTable.computePosition(seed, hash);
-    segments[index] = root;
+    positions[index] = RowTable.computePosition(entries[offset + TableDirectory.SEED_INDEX], hash);
+    segments[index] = TableDirectory.getField(entries, offset + TableDirectory.ROOT_INDEX);
     return true;
   }
 

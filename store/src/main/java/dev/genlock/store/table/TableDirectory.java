@@ -2,83 +2,129 @@ package dev.genlock.store.table;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
 /**
- * What a {@link LookupBatch} needs of each published table, by table id, in one array. A lookup
- * then reads one cache line that writes rarely change, instead of a chain of objects.
+ * What a {@link LookupBatch} needs of each published table, in one open-addressing array by table
+ * id. A lookup then reads one cache line that writes rarely change, instead of a chain of objects.
+ * Its size follows the number of tables, because ids are never reused and grow without bound.
  *
- * <p>The owner thread makes every change. A reader loads an entry only after it has entered the
- * {@link TableMemory}, and sees the writes that preceded that load.
- *
- * <p>An entry gets another table in this order: version 0, the next sequence number, the seed and
- * the root, the version. A reader that finds the same sequence number before and after a version
- * above 0, the seed and the root has therefore read all three of one table.
+ * <p>The owner thread makes every change. A reader loads the array only after it has entered the
+ * {@link TableMemory}, and sees the writes that preceded that load. An entry describes one table
+ * for as long as its array exists, so a reader never combines one table's seed with another's root.
  */
 public final class TableDirectory {
-  static final int SEQUENCE_INDEX = 0;
   static final int VERSION_INDEX = 1;
   static final int SEED_INDEX = 2;
   static final int ROOT_INDEX = 3;
+
+  /** Holds the complement of the table id, or 0 in an empty entry. */
+  private static final int KEY_INDEX = 0;
+
   private static final int ENTRY_LENGTH = 4;
   private static final VarHandle FIELDS = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final Map<Integer, Publication> publicationsByTableId = new HashMap<>();
-  private volatile long[] entries = new long[0];
+  private volatile long[] entries = new long[2 * ENTRY_LENGTH];
 
-  private record Publication(RowTable table, LongConsumer rootListener) {}
+  /** Includes the entries of removed tables. */
+  private int usedEntryCount;
+
+  /** A published table, which tells it of each new root. */
+  private final class Publication implements LongConsumer {
+    final RowTable table;
+    final long version;
+    int offset = -1;
+
+    Publication(RowTable table, long version) {
+      this.table = table;
+      this.version = version;
+    }
+
+    @Override
+    public void accept(long root) {
+      FIELDS.setRelease(entries, offset + ROOT_INDEX, root);
+    }
+  }
 
   /**
    * Makes {@code table} readable by lookups that need at most {@code version}, unless that is 0. It
-   * replaces another table with that id, which may be changed or dropped afterwards. A lookup
-   * during the replacement can find the id unpublished.
+   * replaces another table with that id, which may be changed or dropped afterwards.
    */
   public void publish(int tableId, RowTable table, long version) {
-    if (ENTRY_LENGTH * tableId >= entries.length) {
-      entries = Arrays.copyOf(entries, ENTRY_LENGTH * (tableId * 3 / 2 + 1));
+    Publication publication = new Publication(table, version);
+    Publication previous = publicationsByTableId.put(tableId, publication);
+    if (previous != null) {
+      previous.table.removeRootListener(previous);
     }
-    Publication previous = publicationsByTableId.get(tableId);
-    if (previous == null || previous.table != table) {
-      LongConsumer rootListener = root -> setField(tableId, ROOT_INDEX, root);
-      publicationsByTableId.put(tableId, new Publication(table, rootListener));
-      if (previous != null) {
-        previous.table.removeRootListener(previous.rootListener);
-      }
-      setField(tableId, VERSION_INDEX, 0);
-      setField(tableId, SEQUENCE_INDEX, getField(entries, tableId, SEQUENCE_INDEX) + 1);
-      setField(tableId, SEED_INDEX, table.getSeed());
-      table.addRootListener(rootListener);
+    if (previous != null && previous.table == table) {
+      publication.offset = previous.offset;
+      FIELDS.setRelease(entries, publication.offset + VERSION_INDEX, version);
+    } else if (findEntry(entries, tableId) >= 0
+        || 2 * ++usedEntryCount > entries.length / ENTRY_LENGTH) {
+      rebuildEntries();
+    } else {
+      addEntry(entries, tableId, publication);
     }
-    setField(tableId, VERSION_INDEX, version);
+    table.addRootListener(publication);
   }
 
   /** Makes the table unreadable, if it was published. Call it before the table is dropped. */
   public void remove(int tableId) {
     Publication publication = publicationsByTableId.remove(tableId);
     if (publication != null) {
-      setField(tableId, VERSION_INDEX, 0);
-      publication.table.removeRootListener(publication.rootListener);
+      FIELDS.setRelease(entries, publication.offset + VERSION_INDEX, 0L);
+      publication.table.removeRootListener(publication);
+      if (4 * publicationsByTableId.size() < usedEntryCount) {
+        rebuildEntries();
+      }
     }
   }
 
   /** Returns the version of the table, or 0 if it is not published. Thread-safe. */
   public long getVersion(int tableId) {
-    return getField(entries, tableId, VERSION_INDEX);
+    long[] current = entries;
+    int offset = findEntry(current, tableId);
+    return offset < 0 ? 0 : getField(current, offset + VERSION_INDEX);
   }
 
   long[] getEntries() {
     return entries;
   }
 
-  static long getField(long[] entries, int tableId, int fieldIndex) {
-    int index = ENTRY_LENGTH * tableId + fieldIndex;
-    return index < entries.length ? (long) FIELDS.getAcquire(entries, index) : 0;
+  /** Returns the offset of the table's entry, or else the complement of that of an empty one. */
+  static int findEntry(long[] entries, int tableId) {
+    int mask = entries.length - 1;
+    int hash = tableId * 0x9E3779B9 >>> Integer.numberOfLeadingZeros(mask);
+    for (int offset = hash & -ENTRY_LENGTH; ; offset = (offset + ENTRY_LENGTH) & mask) {
+      long key = getField(entries, offset + KEY_INDEX);
+      if (key == ~(long) tableId) {
+        return offset;
+      } else if (key == 0) {
+        return ~offset;
+      }
+    }
   }
 
-  private void setField(int tableId, int fieldIndex, long value) {
-    FIELDS.setRelease(entries, ENTRY_LENGTH * tableId + fieldIndex, value);
+  static long getField(long[] entries, int index) {
+    return (long) FIELDS.getAcquire(entries, index);
+  }
+
+  private void rebuildEntries() {
+    usedEntryCount = publicationsByTableId.size();
+    long[] rebuilt = new long[ENTRY_LENGTH * 4 * Integer.highestOneBit(usedEntryCount | 1)];
+    publicationsByTableId.forEach(
+        (tableId, publication) -> addEntry(rebuilt, tableId, publication));
+    entries = rebuilt;
+  }
+
+  private static void addEntry(long[] entries, int tableId, Publication publication) {
+    publication.offset = ~findEntry(entries, tableId);
+    entries[publication.offset + VERSION_INDEX] = publication.version;
+    entries[publication.offset + SEED_INDEX] = publication.table.getSeed();
+    entries[publication.offset + ROOT_INDEX] = publication.table.getRoot();
+    FIELDS.setRelease(entries, publication.offset + KEY_INDEX, ~(long) tableId);
   }
 }
