@@ -156,7 +156,7 @@ final class KeyModel {
     addAction(
         operation,
         null,
-        (state, _) -> {
+        (state, nowNanos) -> {
           if (state.version().changeId() >= version.changeId()) {
             return List.of(state);
           }
@@ -165,6 +165,13 @@ final class KeyModel {
             return List.of(withoutRow);
           }
           KeyState withRow = state.switchVersion(version, fileRow, isRestoredLater);
+          if (operation.call() instanceof DataCall.Revert
+              && state.servesWrittenRowIn(version)
+              && mayDropWrittenRow(state, nowNanos)) {
+            // In the restored version, the written row has taken the place of the file's.
+            return List.of(
+                withRow, state.dropWrittenRow().switchVersion(version, null, isRestoredLater));
+          }
           if (state.erasureCount() == 0) {
             return List.of(withRow);
           }
@@ -209,13 +216,18 @@ final class KeyModel {
     if (served != null && served.orderMicros() < retention.getRemovalFloorMicros(nowNanos)) {
       results.add(state.expireThrough(served.orderMicros()));
     }
-    StoredRow written = state.written();
-    if (written != null
-        && written.orderMicros() <= state.version().asOfMicros()
-        && written.orderMicros() < retention.getHighestFloorMicros(nowNanos)) {
+    if (mayDropWrittenRow(state, nowNanos)) {
       results.add(state.dropWrittenRow());
     }
     return results;
+  }
+
+  /** Returns whether the written row is only in an archive, which a merge may treat as expired. */
+  private boolean mayDropWrittenRow(KeyState state, long nowNanos) {
+    StoredRow written = state.written();
+    return written != null
+        && !state.servesWrittenRowIn(state.version())
+        && written.orderMicros() < retention.getHighestFloorMicros(nowNanos);
   }
 
   /** A shard ignores the writes that an erasure covers before it has removed the stored row. */

@@ -87,12 +87,16 @@ record KeyState(
     Map<Integer, StoredRow> corrected = new HashMap<>(correctedRowsByVersion);
     corrected.keySet().removeIf(number -> !isRestoredLater.test(number));
     StoredRow row =
-        written != null && written.orderMicros > next.asOfMicros
+        servesWrittenRowIn(next)
             ? written
             : correctedRowsByVersion.getOrDefault(
                 next.number, fileRow == null ? null : new StoredRow(fileRow));
     return new KeyState(
         next, row, written, corrected, correctionNumber, erasureCount, expiredThroughMicros);
+  }
+
+  boolean servesWrittenRowIn(Version other) {
+    return written != null && written.orderMicros > other.asOfMicros;
   }
 
   KeyState erase(int newErasureCount) {

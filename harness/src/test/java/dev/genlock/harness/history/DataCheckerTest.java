@@ -224,6 +224,20 @@ class DataCheckerTest {
   }
 
   @Test
+  void acceptsTheLossOfAnArchivedRowOnlyWithinAFenceTimeOfAnEarlierFloor() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    load(11, 12, 1, 10, createRow(10));
+    push(13, createRow(11), 0);
+    load(15, 16, 2, 14);
+    add(40, 41, new Revert(SOURCE, null, 3, Map.of(1, 1)), null);
+    add(27, 28, new SetRetention(SOURCE, null), null);
+    assertThat(checkWithRead(42, NO_ROW)).isEmpty();
+    operations.removeLast();
+    add(20, 21, new SetRetention(SOURCE, null), null);
+    assertThat(checkWithRead(42, NO_ROW)).containsExactly(Promise.P3);
+  }
+
+  @Test
   void reportsSavedRowThatWasPastTheRetention() {
     add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
     push(40, createRow(10), 1);
