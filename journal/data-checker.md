@@ -46,3 +46,4 @@ reads for a moment. The price of the suspension is that expired rows take memory
 - A seed lasts a minute, and hid that the states multiply in a five-minute history of `genlock verify`: the check did not end in 150 s. Each version kept every
   correction that it may have had. Forgetting the versions that no later rollback restores, and the superseded writes, brought it to 8 s.
 - A rollback that omits a written row below the higher floor also lacks the file's row that it had replaced. The model expected the file's row, in 1 of 2,000 seeds.
+  It now applies that floor to every row that a rollback takes from an archive.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -153,25 +154,13 @@ final class KeyModel {
     lastChangeIdsByVersion.merge(version.number(), version.changeId(), Math::max);
     IntPredicate isRestoredLater =
         number -> lastChangeIdsByVersion.getOrDefault(number, 0) > version.changeId();
-    addAction(
-        operation,
-        null,
-        (state, nowNanos) -> {
-          if (state.version().changeId() >= version.changeId()) {
-            return List.of(state);
-          }
+    Function<KeyState, List<KeyState>> switchVersion =
+        state -> {
           KeyState withoutRow = state.switchVersion(version, null, isRestoredLater);
           if (load == null || fileRow == null || isErased(state, fileRow)) {
             return List.of(withoutRow);
           }
           KeyState withRow = state.switchVersion(version, fileRow, isRestoredLater);
-          if (operation.call() instanceof DataCall.Revert
-              && state.servesWrittenRowIn(version)
-              && mayDropWrittenRow(state, nowNanos)) {
-            // In the restored version, the written row has taken the place of the file's.
-            return List.of(
-                withRow, state.dropWrittenRow().switchVersion(version, null, isRestoredLater));
-          }
           if (state.erasureCount() == 0) {
             return List.of(withRow);
           }
@@ -183,6 +172,24 @@ final class KeyModel {
           return history.isBefore(erasure.completeNanos(), ((Replace) load.call()).beginNanos())
               ? List.of(withRow)
               : List.of(withRow, withoutRow);
+        };
+    addAction(
+        operation,
+        null,
+        (state, nowNanos) -> {
+          if (state.version().changeId() >= version.changeId()) {
+            return List.of(state);
+          }
+          List<KeyState> results = new ArrayList<>(switchVersion.apply(state));
+          if (operation.call() instanceof DataCall.Revert && !state.servesWrittenRowIn(version)) {
+            // The version's own row comes from its archive, so the higher floor applies.
+            StoredRow restored = results.getFirst().served();
+            if (restored != null
+                && restored.orderMicros() < retention.getHighestFloorMicros(nowNanos)) {
+              results.add(results.getFirst().expireThrough(restored.orderMicros()));
+            }
+          }
+          return results;
         });
   }
 
