@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.error.GenlockException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,17 @@ public record SourceDefinition(
     return -1;
   }
 
+  /** Returns for each column the index of that name in {@code other}, or -1, in linear time. */
+  public int[] findColumnIndexesIn(SourceDefinition other) {
+    Map<String, Integer> indexesByName = new HashMap<>();
+    for (int i = 0; i < other.columns.size(); i++) {
+      indexesByName.put(other.columns.get(i).name(), i);
+    }
+    return columns.stream()
+        .mapToInt(column -> indexesByName.getOrDefault(column.name(), -1))
+        .toArray();
+  }
+
   /**
    * Returns whether a row of {@code wider} is also a row of this source once the added columns are
    * dropped. Nothing else in the fingerprint may differ, apart from the order of columns.
@@ -110,8 +123,10 @@ public record SourceDefinition(
         || !Objects.equals(revision, wider.revision)) {
       return false;
     }
-    for (ColumnDefinition column : columns) {
-      int index = wider.findColumnIndex(column.name());
+    int[] widerIndexes = findColumnIndexesIn(wider);
+    for (int i = 0; i < widerIndexes.length; i++) {
+      ColumnDefinition column = columns.get(i);
+      int index = widerIndexes[i];
       if (index < 0
           || wider.columns.get(index).type() != column.type()
           || !Objects.equals(wider.columns.get(index).unit(), column.unit())) {

@@ -17,8 +17,7 @@ public final class RowProjector {
     }
     fromLayout = RowLayout.of(fromSource);
     writer = new RowWriter(RowLayout.of(toSource));
-    fromColumns =
-        toSource.columns().stream().mapToInt(c -> fromSource.findColumnIndex(c.name())).toArray();
+    fromColumns = toSource.findColumnIndexesIn(fromSource);
   }
 
   /** Projects a valid row and returns the size of the result in {@link #getOutput}. */

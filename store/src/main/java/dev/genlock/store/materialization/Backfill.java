@@ -25,9 +25,7 @@ final class Backfill extends BackgroundTask {
     this.view = view;
     this.versionId = versionId;
     scan = new VersionScan(shard.state(), view.getSourceId(), versionId);
-    plan =
-        Objects.requireNonNull(shard.node().generations.findPlan(view.getSourceId()))
-            .selectViews(candidate -> candidate.id() == view.getId());
+    plan = shard.node().generations.createBackfillPlan(view.getId());
   }
 
   /** Returns whether the view has a row for every row of its source, in both data versions. */

@@ -5,10 +5,12 @@ import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,20 +114,24 @@ final class BackgroundWork {
 
   /** Adds the ends of complete backfills to the entry, and returns whether there are any. */
   boolean addCompletions() {
-    boolean hasCompletions = false;
-    for (Iterator<ShardTable.View> views = incompleteViews.iterator(); views.hasNext(); ) {
-      ShardTable.View view = views.next();
+    Set<Integer> completedViewIds = new HashSet<>();
+    for (ShardTable.View view : incompleteViews) {
       if (Backfill.isComplete(shard.state(), view)) {
         node.entry.addCommand(
             new TableCommand(
                 TableCommand.Kind.COMPLETE_VIEW, view.getId(), view.getBackfillEpoch()));
-        backfills.stream().filter(backfill -> backfill.getView() == view).forEach(Backfill::close);
-        backfills.removeIf(backfill -> backfill.getView() == view);
-        views.remove();
-        hasCompletions = true;
+        completedViewIds.add(view.getId());
       }
     }
-    return hasCompletions;
+    if (completedViewIds.isEmpty()) {
+      return false;
+    }
+    Predicate<Backfill> isCompleted =
+        backfill -> completedViewIds.contains(backfill.getView().getId());
+    backfills.stream().filter(isCompleted).forEach(Backfill::close);
+    backfills.removeIf(isCompleted);
+    incompleteViews.removeIf(view -> completedViewIds.contains(view.getId()));
+    return true;
   }
 
   /**

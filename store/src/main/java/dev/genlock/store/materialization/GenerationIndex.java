@@ -12,10 +12,11 @@ import dev.genlock.store.state.TableIds;
 import dev.genlock.transform.ViewTransform;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,6 +34,7 @@ final class GenerationIndex {
   private final EventLoop loop;
   private final TransformCompiler compiler;
   private final Runnable onChanged;
+  private final ChangeBatcher changes;
   private final IntObjectMap<IndexedSource> sources = new IntObjectHashMap<>();
   private final IntObjectMap<IndexedSource> sourcesByVersionId = new IntObjectHashMap<>();
   private final IntObjectMap<TransformPlan> plans = new IntObjectHashMap<>();
@@ -40,7 +42,9 @@ final class GenerationIndex {
   private final IntObjectMap<List<TransformPlan.View>> compiledViews = new IntObjectHashMap<>();
   private final TreeMap<Integer, View> views = new TreeMap<>();
 
-  private final ArrayDeque<Integer> unfencedViewIds = new ArrayDeque<>();
+  /** For each view that this node has not maintained, the number of running fence times. */
+  private final Map<Integer, Integer> fenceCountsByViewId = new HashMap<>();
+
   private List<View> uncompilableViews = List.of();
   private boolean unknownViewsAreFenced;
   private long wholeImageCount;
@@ -63,6 +67,7 @@ final class GenerationIndex {
     this.loop = loop;
     this.compiler = compiler;
     this.onChanged = onChanged;
+    changes = new ChangeBatcher(loop, this::handleChange);
   }
 
   @Nullable IndexedSource findSource(int sourceId) {
@@ -95,10 +100,19 @@ final class GenerationIndex {
     IndexedSource source = plan == null ? sourcesByVersionId.get(versionId) : null;
     if (source != null) {
       boolean hasViews = !TableIds.isArchive(source.getTableId(versionId));
-      plan = Objects.requireNonNull(findPlan(source.getId())).selectViews(_ -> hasViews);
+      plan = Objects.requireNonNull(findPlan(source.getId())).selectOwnGeneration(hasViews);
       copyPlans.put(versionId, plan);
     }
     return plan;
+  }
+
+  /** Returns the plan for only this view, which must be compiled. */
+  TransformPlan createBackfillPlan(int viewId) {
+    View view = Objects.requireNonNull(views.get(viewId));
+    IndexedSource source = Objects.requireNonNull(sources.get(view.generation.sourceId()));
+    TransformPlan.View compiled =
+        TransformPlan.View.create(view.generation, Objects.requireNonNull(view.transform));
+    return new TransformPlan(List.of(createTarget(source).withViews(List.of(compiled))));
   }
 
   @Nullable View findView(int viewId) {
@@ -119,7 +133,9 @@ final class GenerationIndex {
 
   /** Returns whether no lease can still admit a read of the view. */
   boolean isFenced(int viewId) {
-    return unknownViewsAreFenced && !views.containsKey(viewId) && !unfencedViewIds.contains(viewId);
+    return unknownViewsAreFenced
+        && !views.containsKey(viewId)
+        && !fenceCountsByViewId.containsKey(viewId);
   }
 
   void update(ClusterImage image, List<ImageDelta> deltas) {
@@ -224,25 +240,22 @@ final class GenerationIndex {
     }
     if (known == null) {
       // It may have been maintained between two images of this node.
-      unfencedViewIds.add(viewId);
-      loop.schedule(
-          LeaseTimes.FENCE_NANOS,
-          () -> {
-            unfencedViewIds.remove(Integer.valueOf(viewId));
-            handleChange();
-          });
+      fenceCountsByViewId.merge(viewId, 1, Integer::sum);
+      applyAfterFence(
+          () ->
+              fenceCountsByViewId.computeIfPresent(
+                  viewId, (_, count) -> count == 1 ? null : count - 1));
     } else if (!known.stopping
         || generation == null
         || generation.backfillEpoch() != known.generation.backfillEpoch()) {
       View stopped = addView(generation == null ? known.generation : generation, known);
       stopped.stopping = true;
-      loop.schedule(
-          LeaseTimes.FENCE_NANOS,
-          () -> {
-            views.remove(viewId, stopped);
-            handleChange();
-          });
+      applyAfterFence(() -> views.remove(viewId, stopped));
     }
+  }
+
+  private void applyAfterFence(Runnable change) {
+    loop.schedule(LeaseTimes.FENCE_NANOS, () -> changes.add(change));
   }
 
   private View addView(ViewGeneration generation, @Nullable View replaced) {
@@ -257,14 +270,21 @@ final class GenerationIndex {
           generation.definition(),
           (transform, failure) -> {
             compilingCount--;
-            View current = views.get(generation.id());
-            if (current != null) {
-              current.transform = transform;
-              current.compilationFailure = failure;
-              handleChange();
+            changes.add(() -> finishCompilation(generation.id(), transform, failure));
+            if (compilingCount == 0) {
+              changes.flush();
             }
           });
     }
     return view;
+  }
+
+  private void finishCompilation(
+      int viewId, @Nullable ViewTransform transform, @Nullable GenlockException failure) {
+    View view = views.get(viewId);
+    if (view != null) {
+      view.transform = transform;
+      view.compilationFailure = failure;
+    }
   }
 }

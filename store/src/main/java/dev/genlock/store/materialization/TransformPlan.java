@@ -6,7 +6,6 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.transform.ViewTransform;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -52,14 +51,10 @@ record TransformPlan(List<Target> targets, boolean isCostly) {
     return targets.getFirst().sourceId;
   }
 
-  /**
-   * Returns the plan for the row's own generation and those of its views that {@code filter}
-   * accepts.
-   */
-  TransformPlan selectViews(Predicate<View> filter) {
+  /** Returns the plan for only the row's own generation. */
+  TransformPlan selectOwnGeneration(boolean keepsViews) {
     Target target = targets.getFirst();
-    return new TransformPlan(
-        List.of(target.withViews(target.views.stream().filter(filter).toList())));
+    return new TransformPlan(List.of(keepsViews ? target : target.withViews(List.of())));
   }
 
   /** Returns whether this plan computes every view that {@code other} does. */
