@@ -1,11 +1,13 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,8 +87,16 @@ final class BackgroundWork {
     return !incompleteViews.isEmpty();
   }
 
-  List<Backfill> getBackfills() {
-    return backfills;
+  /** Returns, by view id, why the first {@code maxCount} failed backfills cannot continue. */
+  Map<Integer, GenlockException> listBackfillFailures(int maxCount) {
+    Map<Integer, GenlockException> failures = new LinkedHashMap<>();
+    for (int i = 0; i < backfills.size() && failures.size() < maxCount; i++) {
+      GenlockException failure = backfills.get(i).findFailure();
+      if (failure != null) {
+        failures.put(backfills.get(i).getView().getId(), failure);
+      }
+    }
+    return failures;
   }
 
   List<VersionMerge> getMerges() {

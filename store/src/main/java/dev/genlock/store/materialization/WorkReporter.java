@@ -26,11 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class WorkReporter {
   private static final int REPEAT_INTERVAL_TICKS = 5;
 
+  /**
+   * Each failure is a log entry of the registry, where thousands at once would delay leases and the
+   * routes of reads. The others are reported once these have ended.
+   */
+  private static final int MAX_BACKFILL_FAILURE_COUNT = 32;
+
   private final RegistrySession session;
   private final ReplicaSet replicas;
   private final NodeContext node;
   private Set<Subject> reported = Set.of();
   private long tickCount;
+  private int backfillFailureCount;
 
   /** What a report is about. {@code kind} is null for a shard's readiness. */
   private record Subject(@Nullable WorkKind kind, int id, long epoch, int shardId) {}
@@ -43,6 +50,7 @@ final class WorkReporter {
 
   void tick(Collection<ShardWriter> writers) {
     Map<Subject, NodeMessage> reports = new LinkedHashMap<>();
+    backfillFailureCount = 0;
     collectCompilationFailures(reports);
     writers.forEach(writer -> collectProgress(writer, reports));
     if (!node.memory.allowsBackgroundWork()) {
@@ -70,13 +78,15 @@ final class WorkReporter {
   }
 
   private void collectProgress(ShardWriter writer, Map<Subject, NodeMessage> reports) {
-    for (Backfill backfill : writer.producer.background.getBackfills()) {
-      GenlockException failure = backfill.findFailure();
-      if (failure != null) {
-        addBackfillFailure(backfill.getView().getId(), failure, reports);
-        addReshardFailure(writer.getShardId(), failure, reports);
-      }
-    }
+    writer
+        .producer
+        .background
+        .listBackfillFailures(MAX_BACKFILL_FAILURE_COUNT)
+        .forEach(
+            (viewId, failure) -> {
+              addBackfillFailure(viewId, failure, reports);
+              addReshardFailure(writer.getShardId(), failure, reports);
+            });
     if (writer.importFailure != null) {
       addReshardFailure(writer.getShardId(), writer.importFailure, reports);
     }
@@ -125,9 +135,14 @@ final class WorkReporter {
 
   private void addBackfillFailure(
       int viewId, GenlockException failure, Map<Subject, NodeMessage> reports) {
+    if (backfillFailureCount == MAX_BACKFILL_FAILURE_COUNT) {
+      return;
+    }
     ViewGeneration view = session.getImage().views().get(viewId);
     if (view != null && view.state() == GenerationState.BACKFILLING) {
+      int previousCount = reports.size();
       addFailure(WorkKind.BACKFILL, viewId, view.backfillEpoch(), failure, reports);
+      backfillFailureCount += reports.size() - previousCount;
     }
   }
 

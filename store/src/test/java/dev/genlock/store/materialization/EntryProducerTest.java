@@ -199,11 +199,14 @@ class EntryProducerTest {
     shard.push(createRows(10, 1));
     shard.isMemoryFull = true;
     shard.addView(OTHER_VIEW_ID, SOURCE_ID, createOneHotFeatures(1));
+    shard.addView(OTHER_VIEW_ID + 1, SOURCE_ID, createOneHotFeatures(2));
     shard.push(new Row(1, 2, 7.0));
 
     assertThat(shard.read(1)).isEqualTo(7.0);
-    assertThat(shard.producer.background.getBackfills().getFirst().findFailure().getCode())
-        .isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);
+    assertThat(shard.producer.background.listBackfillFailures(3).values())
+        .extracting(failure -> failure.getCode())
+        .containsExactly(ErrorCode.INSUFFICIENT_MEMORY, ErrorCode.INSUFFICIENT_MEMORY);
+    assertThat(shard.producer.background.listBackfillFailures(1)).containsOnlyKeys(OTHER_VIEW_ID);
     shard.isMemoryFull = false;
     shard.runUntilIdle();
     assertThat(shard.producer.hasAllViews()).isTrue();
