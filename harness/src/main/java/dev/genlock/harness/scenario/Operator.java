@@ -91,7 +91,10 @@ final class Operator implements Actor {
                                 .thenApply(_ -> stopped.getAsBoolean())));
   }
 
-  /** Looks up every generation, then takes a new one through backfill, promotion and rollback. */
+  /**
+   * Looks up every generation, then takes a new one through backfill, promotion and rollback. Then
+   * it stops that generation while it is the rollback target, and requests a rollback to it.
+   */
   @Override
   public CompletableFuture<Void> runFinalCalls() {
     CompletableFuture<?> calls = CompletableFuture.completedFuture(null);
@@ -109,9 +112,24 @@ final class Operator implements Actor {
         .thenCompose(_ -> waitUntilReady(view))
         .thenCompose(_ -> promoteManifest(deployments, manifests.getFirst(), ANY_COVERAGE))
         .thenCompose(_ -> caller.callAdmin(new CreateManifest(List.of(feature), false)))
-        .thenCompose(manifest -> promoteManifest(deployments, manifest.orElseThrow(), ANY_COVERAGE))
-        .thenCompose(_ -> caller.callAdmin(new Rollback(deployments, null, null, false)))
+        .thenCompose(manifest -> rollOutAndBack(deployments, manifest.orElseThrow(), view))
         .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<?> rollOutAndBack(
+      List<String> deployments, Manifest manifest, View view) {
+    Rollback rollback = new Rollback(deployments, null, null, false);
+    return promoteManifest(deployments, manifest, ANY_COVERAGE)
+        .thenCompose(_ -> caller.callAdmin(rollback))
+        .thenCompose(_ -> promoteManifest(deployments, manifest, ANY_COVERAGE))
+        .thenCompose(_ -> promoteManifest(deployments, manifests.getFirst(), ANY_COVERAGE))
+        .thenCompose(
+            _ -> caller.callAdmin(new StopView(view.name(), getGenerationCount(view), true)))
+        .thenCompose(_ -> caller.callAdmin(rollback))
+        // The readers' final calls must be able to read this generation.
+        .thenCompose(
+            _ -> caller.callAdmin(new BackfillView(view.name(), getGenerationCount(view), false)))
+        .thenCompose(_ -> waitUntilReady(view));
   }
 
   private CompletableFuture<?> createDeployments() {

@@ -1,0 +1,30 @@
+# Legal but extreme input
+
+The problem: several outages came from input that every limit allowed, such as one wide view or one long pattern. Each had been found by hand, one size
+at a time. `tools/extremes` draws the sizes together, against nodes with 128 MiB of heap. All times below are from a busy shared machine.
+
+## The generator
+
+| Option | Verdict |
+|---|---|
+| More actors in the simulator | Not built. It has no heap limit, gateway or CPU time, which is where these faults are. |
+| Python over HTTP, on real processes | Chosen. It has no gRPC, so those paths have unit tests only. |
+| Bystanders as threads | Not built. Encoding a 16 MB body holds the interpreter's lock, and would count as the cluster's latency. |
+| Independent draws up to each limit | The first version. 7 of its first 19 episodes ended at the catalog's limit before they wrote a row. Refused views are now halved until they fit, which also keeps the catalog nearly full. |
+
+Bystanders overwrite rows of one size. A stream of new keys is refused once other streams have filled the table memory, because sources have no quotas.
+
+## What it led to
+
+| Finding | Evidence | Change |
+|---|---|---|
+| One large body took the gateway's whole request budget | Even `GET` requests got `OVERLOADED`, and a 16 MB body was refused for 10 s because a bystander was always in progress | Large requests may use 7/8 |
+| A read reserved by its number of values, not their lengths | From the code; no run exhausted the heap | Rows are counted as they arrive, and replies as their buffers grow. One factor for the worst case, 18 for escaped text, would have refused ordinary replies. |
+| One source could fill the client's write buffer | From the code; a gateway of 1 GiB admits too few bodies for it | A reserve for sources with few bytes. Equal shares would have cut a lone load's throughput. |
+| Applying or retiring thousands of views stalled their keyspace's writes for 4.4 s | The protocol loop was idle for most of it. Each compiled or dropped view makes an entry of commands, which holds no rows. | Those changes are published every 250 ms. The same seed then gave 2.0 s, together with the next row. |
+| Quadratic steps on the loops | In that stall, 55 of 232 samples ended or created backfills. 63 of the registry's 407 compared columns by linear search. | Sets and maps |
+| Thousands of backfills failed at once for lack of memory | Reads through the same gateway waited 3 s for their route, while the registry logged one entry for each | A node reports 32 at a time. This was not measured again. |
+
+Putting rows into the entries of commands would remove the stall altogether. It was not built, because rows are merged against the tables as they were before the entry.
+
+A wrong guess: two stalls of 2 to 4 s looked like the effect of a scenario, but happened in the same seconds in two separate clusters.
