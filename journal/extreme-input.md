@@ -27,4 +27,10 @@ Bystanders overwrite rows of one size. A stream of new keys is refused once othe
 
 Putting rows into the entries of commands would remove the stall altogether. It was not built, because rows are merged against the tables as they were before the entry.
 
+Not fixed: writes of about 1 s during a reshard to many shards, and `status`, which waited 30 s behind the type checks of large applies on two overloaded cores.
+Those checks share one thread, which also bounds their memory.
+
+The simulator's test required a rollback to a stopped generation, which random changes reached so rarely that none of its 60 seeds did after these changes.
+Every seed now ends with one.
+
 A wrong guess: two stalls of 2 to 4 s looked like the effect of a scenario, but happened in the same seconds in two separate clusters.
