@@ -292,3 +292,69 @@ Five registry nodes with one core each, a snapshot of 1.2 MB and about 2,400 lat
 It is the CPU time of cold JVMs, with no single hot spot; decoding entries is the largest part of the replay. Stores now load the compiler while they wait for the registry (15e9f35), and that step took 2.0 to 4.5 s in run 3.
 On shared CPUs the total did not change, and it was not measured on separate machines. For the registry, a class-data archive gave 8.9, 10.3 and 14.5 s, no pre-touching 12.0 and 12.3 s, and only
 the first compiler 10.5 s. The machine was too noisy to adopt any of them.
+
+## Data versions, retention and erasure
+
+An independent check of the promises in `guarantees.md`, `loading.md`, `repairing-data.md`, `expiring-rows.md`, `erasing-a-customer.md` and `operations.md`. All runs used TLS,
+3 registry nodes and 4 or more store nodes, on 6 CPUs that other jobs shared (load average 27 to 70 on 32 cores), so no time here is a measurement of the product.
+
+| Promise | Checked by |
+|---|---|
+| A load or rollback leaves the old version or the new one, in every generation that it feeds, with each acknowledged write after its as-of time | Kill trials, `verify` |
+| No read sees an unsealed version, returns to the old one, or sees the old one after the command has returned | Kill trials, `verify` |
+| A rollback restores the writes that the undone version ignored | Kill trials, `verify` |
+| Corrections, superseded counts and retention floors | `verify` |
+| Erased rows leave reads, archives and all files, also of a node that was down; no rollback restores them | Kill trials; `verify` for reads |
+| A directory of 0.1.0 opens whole | Kill trials |
+| Memory limits, flat memory under a retention, the rates of a 40M-row load, backups, rolling upgrades | Not on real processes in this check |
+
+### Defects found by reading
+
+Each has a test that failed before its fix. The simulator and `verify` had reported neither.
+
+| Counterexample | Fix |
+|---|---|
+| The registry seals a version without waiting for a reshard's new shards. One that had staged version X, and next saw an image that served a later Y, dropped X's imported rows. They are not exported again, so a rollback to X lost them. | The shard switches to X first, which archives them. |
+| A key is loaded in version 1, and deleted under version 2. The tombstone expires, and the retention is then lengthened. A rollback to 1 served the key again, because the earlier floor applied only to written rows. | Each archive keeps the floor of the retention changes that followed it. |
+
+Applying the generation's floor to all loaded rows was rejected: it empties an old snapshot that was loaded on purpose after the change. The history checker does not model the second fix.
+It permits a restored row that could have expired, and would report one that is omitted in the 3.1 s ahead of the old floor; 80 seeds and the later runs below did not.
+
+### Kill trials
+
+Release 0.1.0 wrote the directory: streams, an added column and two replace loads. After the upgrade, all 180,000 keys of both view generations read as before (52,142 rows).
+Two threads then pushed rows, a tenth of them deletes and a fifth up to 60 s late, and two read, all through the gateway. A script ran `load --mode replace` (51,429 rows, as-of 1 to 200 s ago)
+or `source rollback` to a random archive, polled the state, and injected one fault in `LOADING`, `MERGING` or `SWITCHING`: SIGKILL of the command, a store node, the registry leader or all nodes, or a reshard request.
+The state was seen just before the fault, and may have advanced by then. A model checked the recorded reads, and after each trial every written key and a sample of the others.
+
+| | |
+|---|---|
+| Trials | 31: all 25 pairs of state and fault, 3 repetitions, and 3 with a reshard and a kill |
+| Acknowledged rows, and rows with an unknown outcome | 249,634 and 17,036 |
+| Checked rows of concurrent reads, and after trials | 289,580 and 3,542,059 |
+| Wrong rows, processes that exited by themselves | 0, 0 |
+| Files with an erased key or value, before and after `erase --wait` | 108 and 0; with a node down meanwhile, 953 and 0; with a correction, a future row and an archive, 10 and 0 |
+
+The script's model was wrong twice. It dated the tombstones of 0.1.0's replace at the as-of time instead of the deleted row's (1 row). It also expected an erased key to stay absent from a snapshot dated after the
+erasure (266 rows, of which 9 keys were looked up). The model got the erasure's time, and the three trials that had reported those rows were repeated.
+
+### `verify --secure --workload tiny.yaml`
+
+| Commit | Faults | Calls | Sealed loads, data rollbacks, erasures | Violations |
+|---|---|---|---|---|
+| 4b31101b | All 34 faults and 5 changes, one at a time, 16 minutes | 584,565 | 130, 48, 126 | 0 |
+| 2776e23d | 7 faults and 3 changes, then 10 overlapping rounds, 6 minutes | 272,318 | 83, 33, 77 | 0 |
+
+The first run's own check had not ended after 4 minutes, so its report of rounds is lost; `verify check` of d64247f6 checked its histories in 86 s. In that run 17% of the reads and 128 writes failed.
+Apart from the faults of all nodes, they failed mostly while the kill trials and a simulation ran on the same CPUs, half of the reads with `OVERLOADED`. The second run had no such neighbour, no `OVERLOADED` and no write with an unknown outcome.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `EntryBuilderTest`, now `EntryProducerTest` | Had lost the write after each chunk of a fuzzy scan, and the byte counts after a view is dropped. Both are restored. |
+| The simulator's wait for purges | Weaker: after seeds had failed, it left the 30 s of the final calls and got 120 s. Kept, because the promise is 10 minutes, the one real stall was fixed, and every node's epoch is now checked. In 51 seeds the waits took 0.9 s at the median and 16.4 s at most. |
+| `AsOfIndexTest`, `test_training.py`, `FileLoaderTest`, `LoadEndToEndTest`, `KafkaEndToEndTest`, `RandomCommandsTest`, `CostLimitTest`, `MemoryBudgetTest` | Follow changed rules, with expectations as exact. `FileLoaderTest` no longer checks a replace's rows, which the store now decides; `DataVersionTest` does. |
+| `CommitDecisionTest`, `ClientFramesTest` | Lost only the cases of removed wire formats. |
+| The checker's P6 rule | Compares key by key, which is stricter. It omits deleted keys; the scenario deletes only an unused one in those sources. |
+| `TextFormatsTest`, `PrimitiveCompilerTest`, `RatisLogTest`, `RpcGuardTest`, the other tests and checker rules | As strict. `SaturatedLinkTest` is unchanged, and all 41 earlier mutations remain. |
