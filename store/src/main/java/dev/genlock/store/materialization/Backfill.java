@@ -21,7 +21,7 @@ final class Backfill extends BackgroundTask {
   private final TransformPlan plan;
 
   Backfill(ShardContext shard, ShardTable.View view, int versionId) {
-    super(shard);
+    super(shard, shard.node().backfillPacer);
     this.view = view;
     this.versionId = versionId;
     scan = new VersionScan(shard.state(), view.getSourceId(), versionId);

@@ -21,6 +21,8 @@ final class BackfillPacer {
   /** The time of a page may include a pause of the process. */
   private static final long MAX_CHARGE_NANOS = 4_000_000;
 
+  private static final long MAX_WORKER_CHARGE_NANOS = 25_000_000;
+
   private final double initialShare;
   private final double maxShare;
   private long rampStartNanos;
@@ -52,6 +54,11 @@ final class BackfillPacer {
     }
     refillNanos = nowNanos;
     return creditNanos >= 0;
+  }
+
+  /** Charges the time that a worker thread took for earlier pages. */
+  void charge(long workerNanos) {
+    creditNanos -= Math.min(MAX_WORKER_CHARGE_NANOS, workerNanos);
   }
 
   void endPage(long nowNanos) {

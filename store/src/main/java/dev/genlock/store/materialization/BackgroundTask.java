@@ -21,10 +21,11 @@ abstract class BackgroundTask {
   private @Nullable GenlockException failure;
   private boolean lacksMemory;
 
-  BackgroundTask(ShardContext shard) {
+  /** {@code workerPacer} is charged for the time of its worker, if not null. */
+  BackgroundTask(ShardContext shard, @Nullable BackfillPacer workerPacer) {
     this.shard = shard;
     maxEntryBytes = MAX_PAGES_PER_ENTRY * shard.node().limits.backfillBytes();
-    queue = new WriteQueue(shard, maxEntryBytes);
+    queue = new WriteQueue(shard, maxEntryBytes, workerPacer);
   }
 
   /** Returns whether its rows are expanded on a worker. */

@@ -113,7 +113,10 @@ final class EntryProducer {
 
   private int addRows(BatchLimits limits, long nowMicros) {
     completesBackfill |= background.addCompletions();
-    int backgroundBytes = background.addRows(limits.backfillBytes(), MAX_STEP_NANOS, nowMicros);
+    int backgroundBytes =
+        node.allowsLargeEntries()
+            ? background.addRows(limits.backfillBytes(), MAX_STEP_NANOS, nowMicros)
+            : 0;
     long nowNanos = node.loop.getNanoTime();
     WorkBudget budget = new WorkBudget(limits.writeBytes(), nowNanos + MAX_STEP_NANOS);
     waiting.addRows(

@@ -143,7 +143,7 @@ final class ErasureIndex {
     Entity entity = entities.computeIfAbsent(erasure.entityName(), _ -> new Entity());
     entity.hashers.add(
         hashers.computeIfAbsent(
-            ByteBuffer.wrap(erasure.hashKey()), key -> new ErasureHasher(key.array())));
+            ByteBuffer.wrap(erasure.hashKey()), _ -> new ErasureHasher(erasure.hashKey())));
     entity.newestEpoch = Math.max(entity.newestEpoch, erasure.epoch());
     entity.newestTimeMicros = Math.max(entity.newestTimeMicros, erasure.timeMicros());
     for (int keyIndex = 0; keyIndex < erasure.getKeyCount(); keyIndex++) {

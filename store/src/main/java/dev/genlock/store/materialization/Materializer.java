@@ -42,10 +42,6 @@ public final class Materializer {
   private static final long MAX_WAITING_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
-  /** Beyond this size of the uncommitted entries of its primaries, a node builds small ones. */
-  private static final long MAX_UNCOMMITTED_BYTES = Runtime.getRuntime().maxMemory() / 32;
-
-  private static final double REDUCED_ENTRY_FRACTION = 1 / 32.0;
   private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
 
   /** Bounds the completed backfills that all nodes together report to 50,000 a second. */
@@ -62,7 +58,6 @@ public final class Materializer {
   private final TreeMap<Integer, ShardWriter> writers = new TreeMap<>();
   private final Set<ShardWriter> scheduled = new LinkedHashSet<>();
   private final RoundScheduler rounds;
-  private long uncommittedBytes;
   private long nextReportNanos;
   private long earliestReportNanos;
 
@@ -267,7 +262,7 @@ public final class Materializer {
   }
 
   void addUncommittedBytes(long byteCount) {
-    uncommittedBytes += byteCount;
+    node.uncommittedBytes += byteCount;
   }
 
   void reportBackfillsSoon() {
@@ -285,7 +280,7 @@ public final class Materializer {
   void schedule(ShardWriter writer) {
     if (writer.hasWork()) {
       scheduled.add(writer);
-      if (writer.hasFullBatch(limits)) {
+      if (writer.hasFullBatch(limits) && node.allowsLargeEntries()) {
         rounds.requestImmediateRound();
       } else {
         rounds.requestRound();
@@ -317,11 +312,8 @@ public final class Materializer {
       }
       scheduled.remove(writer);
       if (writer.hasWork() && writer.tryBeginEntry(nowNanos, limits)) {
-        BatchLimits entryLimits = entryBudget.getLimits();
-        if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
-          entryLimits = entryLimits.scaleEntries(REDUCED_ENTRY_FRACTION);
-        }
-        int entryBytes = writer.appendEntry(entryLimits, session.getClusterTimeMicros());
+        int entryBytes =
+            writer.appendEntry(entryBudget.getLimits(), session.getClusterTimeMicros());
         entryBudget.recordEntry(entryBytes);
         inputBytes += entryBytes;
         entryCount++;

@@ -10,6 +10,8 @@ import java.util.Set;
 final class NodeContext {
   private static final int ROWS_PER_CLOCK_READ = 16;
 
+  private static final long MAX_UNCOMMITTED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   final EventLoop loop;
   final BatchLimits limits;
   final GenerationIndex generations;
@@ -27,6 +29,9 @@ final class NodeContext {
 
   /** The costly tasks that have begun and not ended. Each holds a few MiB of rows. */
   final Set<BackgroundTask> costlyTasks = new HashSet<>();
+
+  /** The size of the uncommitted entries of this node's primaries. */
+  long uncommittedBytes;
 
   private RowBlockWriter expandedRows = new RowBlockWriter();
   private RowBlockWriter scannedRows = new RowBlockWriter();
@@ -48,6 +53,14 @@ final class NodeContext {
     backfillPacer = new BackfillPacer(nowNanos);
     sweepPacer = new BackfillPacer(nowNanos);
     mergePacer = new BackfillPacer(nowNanos, 1 / 3.0, 1 / 2.0);
+  }
+
+  /**
+   * Returns false while uncommitted entries fill their share of the heap. Only small, cheap writes
+   * enter an entry then, because one large row in each of many shards would exhaust it.
+   */
+  boolean allowsLargeEntries() {
+    return uncommittedBytes <= MAX_UNCOMMITTED_BYTES;
   }
 
   /** Returns an empty block for the expansion of one slice. */

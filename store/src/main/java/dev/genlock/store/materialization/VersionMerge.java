@@ -37,7 +37,7 @@ final class VersionMerge extends BackgroundTask {
   private record Input(VersionScan scan, DataVersion version, long afterMicros) {}
 
   VersionMerge(ShardContext shard, IndexedSource source, DataVersion staged) {
-    super(shard);
+    super(shard, null);
     this.source = source;
     this.staged = staged;
     for (DataVersion version : source.archived()) {

@@ -15,6 +15,8 @@ final class WaitingWrites {
   /** After this time a client has repeated the write, so saving it would only delay the copy. */
   private static final long MAX_WAIT_SECONDS = 5;
 
+  private static final int MAX_SMALL_WRITE_BYTES = 16 << 10;
+
   private final ShardContext shard;
 
   /** By the id of the costly source, or 0 for the others. The first has the next turn. */
@@ -27,7 +29,7 @@ final class WaitingWrites {
   void add(int costlySourceId, Write write) {
     queues
         .computeIfAbsent(
-            costlySourceId, _ -> new WriteQueue(shard, shard.node().limits.writeBytes()))
+            costlySourceId, _ -> new WriteQueue(shard, shard.node().limits.writeBytes(), null))
         .add(write);
   }
 
@@ -77,7 +79,10 @@ final class WaitingWrites {
       WriteQueue queue = Objects.requireNonNull(queues.remove(sourceId));
       queue.failWritesBefore(
           nowNanos - TimeUnit.SECONDS.toNanos(MAX_WAIT_SECONDS), this::createTimeout);
-      while (queue.isReady() && !budget.isSpent()) {
+      while (queue.isReady()
+          && !budget.isSpent()
+          && (shard.node().allowsLargeEntries()
+              || (sourceId == 0 && queue.getFirstWriteBytes() <= MAX_SMALL_WRITE_BYTES))) {
         Write write = queue.addSlice(budget, sink);
         if (write != null) {
           appended.add(write);

@@ -23,10 +23,14 @@ final class WriteQueue {
 
   private final ShardContext shard;
   private final int maxJobBytes;
+  private final @Nullable BackfillPacer pacer;
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
   private final ArrayDeque<Slice> expandedSlices = new ArrayDeque<>();
   private boolean isExpanding;
   private long byteCount;
+
+  /** Written by the worker, and read once it has finished. */
+  private long jobNanos;
 
   /** Adds expanded rows to the entry. */
   interface Sink {
@@ -51,8 +55,13 @@ final class WriteQueue {
     }
   }
 
-  /** A worker expands up to {@code maxJobBytes} of rows while the previous entry commits. */
-  WriteQueue(ShardContext shard, int maxJobBytes) {
+  /**
+   * A worker expands up to {@code maxJobBytes} of rows while the previous entry commits.
+   *
+   * @param pacer is charged for the worker's time, if not null
+   */
+  WriteQueue(ShardContext shard, int maxJobBytes, @Nullable BackfillPacer pacer) {
+    this.pacer = pacer;
     this.maxJobBytes = maxJobBytes;
     this.shard = shard;
   }
@@ -69,6 +78,10 @@ final class WriteQueue {
   /** Returns the size of the writes that have rows left. */
   long getByteCount() {
     return byteCount;
+  }
+
+  int getFirstWriteBytes() {
+    return writes.getFirst().rows.length;
   }
 
   void add(Write write) {
@@ -161,9 +174,19 @@ final class WriteQueue {
         .node()
         .workers
         .submit(
-            sourceId,
-            () -> expandSlices(slices, maxJobBytes, clock),
+            // A source's writes do not wait for the worker of its backfills.
+            first.kind == Write.Kind.BACKFILL || first.kind == Write.Kind.COPY
+                ? -sourceId
+                : sourceId,
             () -> {
+              long startNanos = clock.getAsLong();
+              expandSlices(slices, maxJobBytes, clock);
+              jobNanos = clock.getAsLong() - startNanos;
+            },
+            () -> {
+              if (pacer != null) {
+                pacer.charge(jobNanos);
+              }
               isExpanding = false;
               if (!writes.isEmpty()) {
                 slices.stream().filter(slice -> slice.endOffset >= 0).forEach(expandedSlices::add);

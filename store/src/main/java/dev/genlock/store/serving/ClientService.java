@@ -287,7 +287,7 @@ public final class ClientService {
             << Integer.SIZE;
     ClientRequest.ScanCursor cursor = scan.cursor();
     long position = cursor == null ? 0 : cursor.position() ^ versionBits;
-    if (cursor != null && !RowTable.isScanCursor((int) position)) {
+    if (cursor != null && !RowTable.isScanCursor(position & 0xFFFF_FFFFL)) {
       throw GenlockException.invalidArgument(
           "cursor position " + cursor.position() + " did not come from a scan");
     }

@@ -97,7 +97,7 @@ public final class TableDirectory {
   /** Returns the offset of the table's entry, or else the complement of that of an empty one. */
   static int findEntry(long[] entries, int tableId) {
     int mask = entries.length - 1;
-    int hash = tableId * 0x9E3779B9 >>> Integer.numberOfLeadingZeros(mask);
+    int hash = (tableId * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
     for (int offset = hash & -ENTRY_LENGTH; ; offset = (offset + ENTRY_LENGTH) & mask) {
       long key = getField(entries, offset + KEY_INDEX);
       if (key == ~(long) tableId) {

@@ -230,6 +230,20 @@ class EntryProducerTest {
     assertThat(ShardFixture.listRows(copy)).isEqualTo(ShardFixture.listRows(shard.state));
   }
 
+  @Test
+  void onlySmallWritesProceedWhileUncommittedEntriesFillTheHeap() {
+    shard.setUncommittedBytes(Runtime.getRuntime().maxMemory());
+    Result small = shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(1, 1, 1.0));
+    Result large = shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, createRows(1000, 2));
+    shard.runStep();
+    shard.runStep();
+    assertThat(List.of(small.isDone, large.isDone)).containsExactly(true, false);
+
+    shard.setUncommittedBytes(0);
+    shard.runUntilIdle();
+    assertThat(large.isDone).isTrue();
+  }
+
   /** Each step of a load, a rollback and an erasure happens at every point of some scan. */
   @Test
   void fuzzyScanFollowedByReplayEqualsTheOriginal() {

@@ -330,6 +330,10 @@ final class ShardFixture implements AutoCloseable {
     producer.handleCommit();
   }
 
+  void setUncommittedBytes(long byteCount) {
+    node.uncommittedBytes = byteCount;
+  }
+
   /** Runs the workers too. */
   void runUntilIdle() {
     while (producer.hasWork() || !workerJobs.isEmpty()) {
