@@ -317,8 +317,8 @@ Each has a test that failed before its fix. The simulator and `verify` had repor
 | The registry seals a version without waiting for a reshard's new shards. One that had staged version X, and next saw an image that served a later Y, dropped X's imported rows. They are not exported again, so a rollback to X lost them. | The shard switches to X first, which archives them. |
 | A key is loaded in version 1, and deleted under version 2. The tombstone expires, and the retention is then lengthened. A rollback to 1 served the key again, because the earlier floor applied only to written rows. | Each archive keeps the floor of the retention changes that followed it. |
 
-Applying the generation's floor to all loaded rows was rejected: it empties an old snapshot that was loaded on purpose after the change. The history checker does not model the second fix.
-It permits a restored row that could have expired, and would report one that is omitted in the 3.1 s ahead of the old floor; 80 seeds and the later runs below did not.
+Applying the generation's floor to all loaded rows was rejected: it empties an old snapshot that was loaded on purpose after the change.
+The history checker permits both a restored and an omitted row below that floor, so only `SweeperTest` guards the second fix.
 
 ### Kill trials
 
@@ -342,10 +342,11 @@ erasure (266 rows, of which 9 keys were looked up). The model got the erasure's 
 
 | Commit | Faults | Calls | Sealed loads, data rollbacks, erasures | Violations |
 |---|---|---|---|---|
-| 4b31101b | All 34 faults and 5 changes, one at a time, 16 minutes | 584,565 | 130, 48, 126 | 0 |
+| 4b31101b | 33 faults and 5 changes, one at a time, 16 minutes | 584,565 | 130, 48, 126 | 0 |
 | 2776e23d | 7 faults and 3 changes, then 10 overlapping rounds, 6 minutes | 272,318 | 83, 33, 77 | 0 |
+| aef59fc7 | 6 faults, among them torn writes and old disks, and 2 changes, then 7 more rounds, 5 minutes | 210,941 | 50, 15, 48 | 0 |
 
-The first run's own check had not ended after 4 minutes, so its report of rounds is lost; `verify check` of d64247f6 checked its histories in 86 s. In that run 17% of the reads and 128 writes failed.
+`clock_step` was not injected, for lack of libfaketime. The first run's own check had not ended after 4 minutes, so its report of rounds is lost; `verify check` of d64247f6 checked its histories in 86 s. In that run 17% of the reads and 128 writes failed.
 Apart from the faults of all nodes, they failed mostly while the kill trials and a simulation ran on the same CPUs, half of the reads with `OVERLOADED`. The second run had no such neighbour, no `OVERLOADED` and no write with an unknown outcome.
 
 ### Changed tests
@@ -356,5 +357,6 @@ Apart from the faults of all nodes, they failed mostly while the kill trials and
 | The simulator's wait for purges | Weaker: after seeds had failed, it left the 30 s of the final calls and got 120 s. Kept, because the promise is 10 minutes, the one real stall was fixed, and every node's epoch is now checked. In 51 seeds the waits took 0.9 s at the median and 16.4 s at most. |
 | `AsOfIndexTest`, `test_training.py`, `FileLoaderTest`, `LoadEndToEndTest`, `KafkaEndToEndTest`, `RandomCommandsTest`, `CostLimitTest`, `MemoryBudgetTest` | Follow changed rules, with expectations as exact. `FileLoaderTest` no longer checks a replace's rows, which the store now decides; `DataVersionTest` does. |
 | `CommitDecisionTest`, `ClientFramesTest` | Lost only the cases of removed wire formats. |
+| The checker's rule for a rollback's rows | Widened after a seed had failed: an archived row below the floor of an earlier retention may be omitted. That is the documented rule. |
 | The checker's P6 rule | Compares key by key, which is stricter. It omits deleted keys; the scenario deletes only an unused one in those sources. |
 | `TextFormatsTest`, `PrimitiveCompilerTest`, `RatisLogTest`, `RpcGuardTest`, the other tests and checker rules | As strict. `SaturatedLinkTest` is unchanged, and all 41 earlier mutations remain. |
