@@ -5,117 +5,141 @@ from mutations import Mutation
 MUTATIONS = [
     Mutation(
         "purge-all-replicas",
-        [("Purger", "roundEpoch = Math.min(roundEpoch, replica.getState().getErasedEpoch());",
-          "")],
-        "store", "PurgerTest",
+        [("Purger", "roundEpoch = Math.min(roundEpoch, replica.getState().getErasedEpoch());", "")],
+        "store",
+        "PurgerTest",
     ),
     Mutation(
         "purge-after-old-entry",
-        [("replication/ShardLog", "context.purger.recordWrite(state.getErasedEpoch());",
-          "")],
-        "store", "PurgerTest",
+        [("replication/ShardLog", "context.purger.recordWrite(state.getErasedEpoch());", "")],
+        "store",
+        "PurgerTest",
     ),
     Mutation(
         "purge-after-old-snapshot",
-        [("SnapshotReceiver", "context.purger.recordWrite(header.erasedEpoch());",
-          "")],
-        "store", "PurgerTest",
+        [("SnapshotReceiver", "context.purger.recordWrite(header.erasedEpoch());", "")],
+        "store",
+        "PurgerTest",
     ),
     Mutation(
         "purge-during-old-write",
-        [("Purger", "roundEpoch = Math.min(roundEpoch, epoch);",
-          "")],
-        "store", "PurgerTest",
+        [("Purger", "roundEpoch = Math.min(roundEpoch, epoch);", "")],
+        "store",
+        "PurgerTest",
     ),
     Mutation(
         "purge-archives",
-        [("FileArchive", "store.recordRemoval(this);",
-          "")],
-        "store", "PurgerTest",
+        [("FileArchive", "store.recordRemoval(this);", "")],
+        "store",
+        "PurgerTest",
     ),
     Mutation(
         "purge-spares",
-        [("DiskStorage", "spares.deleteSurplus(0);",
-          "")],
-        "store", "DiskPurgeTest",
+        [("DiskStorage", "spares.deleteSurplus(0);", "")],
+        "store",
+        "DiskPurgeTest",
     ),
     Mutation(
         "purge-reused-segment",
-        [("DiskStorage", "startSegment(); log.notifyWhenDurable(onFinished);",
-          "log.notifyWhenDurable(onFinished);")],
-        "store", "DiskPurgeTest",
+        [
+            (
+                "DiskStorage",
+                "startSegment(); log.notifyWhenDurable(onFinished);",
+                "log.notifyWhenDurable(onFinished);",
+            )
+        ],
+        "store",
+        "DiskPurgeTest",
     ),
     Mutation(
         "purge-quarantine",
-        [("DiskStorage", "deleteQuarantinedData(); runCallback",
-          "runCallback")],
-        "store", "DiskPurgeTest",
+        [("DiskStorage", "deleteQuarantinedData(); runCallback", "runCallback")],
+        "store",
+        "DiskPurgeTest",
     ),
     Mutation(
         "seal-delete-fraction",
-        [("DataSwitcher", "> load.maxDeleteFraction()",
-          "> 1")],
-        "registry", "DataVersionTest#loadThatDeletesTooMuchOfAnyFedGenerationLeavesNoTrace",
+        [("DataSwitcher", "> load.maxDeleteFraction()", "> 1")],
+        "registry",
+        "DataVersionTest#loadThatDeletesTooMuchOfAnyFedGenerationLeavesNoTrace",
     ),
     Mutation(
         "seal-during-reshard-switch",
         [("DataSwitcher", "&& !isReshardSwitching(keyspace)", "")],
-        "registry", "DataVersionTest#sealWaitsForAReshardsSwitchAndForItsNewShards",
+        "registry",
+        "DataVersionTest#sealWaitsForAReshardsSwitchAndForItsNewShards",
     ),
     Mutation(
         "switching-is-final",
-        [("DataChangeManager", "|| getState(editor, change) == DataVersion.State.SWITCHING",
-          "")],
-        "registry", "DataVersionTest#failureOfAShardEndsAChangeUnlessItIsSwitching",
+        [("DataChangeManager", "|| getState(editor, change) == DataVersion.State.SWITCHING", "")],
+        "registry",
+        "DataVersionTest#failureOfAShardEndsAChangeUnlessItIsSwitching",
     ),
     Mutation(
         "recovery-ends-replace",
-        [("SourceManager", "DataChangeManager.failPendingChange(editor, source, gap.reason());",
-          "")],
-        "registry", "DataVersionTest#recoveryThatMayLoseItsRowsEndsALoad",
+        [
+            (
+                "SourceManager",
+                "DataChangeManager.failPendingChange(editor, source, gap.reason());",
+                "",
+            )
+        ],
+        "registry",
+        "DataVersionTest#recoveryThatMayLoseItsRowsEndsALoad",
     ),
     Mutation(
         "archive-pinned-while-staged",
-        [("DataVersionManager", "editor.getDataHistory(sourceName).pending() != null",
-          "false")],
-        "registry", "DataVersionTest#archivesExpireInTheOrderOfArchiving*",
+        [("DataVersionManager", "editor.getDataHistory(sourceName).pending() != null", "false")],
+        "registry",
+        "DataVersionTest#archivesExpireInTheOrderOfArchiving*",
     ),
     Mutation(
         "rollback-reopens-gaps",
-        [("ProgressEditor", "snapshotMicros = proofs.snapshotMicros();",
-          "")],
-        "registry", "DataVersionContinuityTest#rollbackReopensAReportedGap",
+        [("ProgressEditor", "snapshotMicros = proofs.snapshotMicros();", "")],
+        "registry",
+        "DataVersionContinuityTest#rollbackReopensAReportedGap",
     ),
     Mutation(
         "rollback-takes-back-progress",
-        [("ProgressEditor", "writtenCovered = written;",
-          "")],
-        "registry", "DataVersionContinuityTest#sourceLagsOnceTheLoads*",
+        [("ProgressEditor", "writtenCovered = written;", "")],
+        "registry",
+        "DataVersionContinuityTest#sourceLagsOnceTheLoads*",
     ),
     Mutation(
         "rollback-needs-initial-load",
-        [("RollbackTargets",
-          "!DataVersionManager.getArchive(editor, source, target).proofs().complete()",
-          "false")],
-        "registry", "DataVersionContinuityTest#firstReplaceIsTheInitialLoad*",
+        [
+            (
+                "RollbackTargets",
+                "!DataVersionManager.getArchive(editor, source, target).proofs().complete()",
+                "false",
+            )
+        ],
+        "registry",
+        "DataVersionContinuityTest#firstReplaceIsTheInitialLoad*",
     ),
     Mutation(
         "switching-source-gate",
-        [("Gates", "staged.state() == DataVersion.State.SWITCHING",
-          "false")],
-        "registry", "DataVersionContinuityTest#gateWaitsWhileTheShardsSwitch",
+        [("Gates", "staged.state() == DataVersion.State.SWITCHING", "false")],
+        "registry",
+        "DataVersionContinuityTest#gateWaitsWhileTheShardsSwitch",
     ),
     Mutation(
         "retention-covers-staleness",
-        [("DefinitionManager", "RetentionRules.checkViews(editor);",
-          "")],
-        "registry", "RetentionTest",
+        [("DefinitionManager", "RetentionRules.checkViews(editor);", "")],
+        "registry",
+        "RetentionTest",
     ),
     Mutation(
         "retention-floor-stays",
-        [("RetentionRules", "redefined.getRetentionFloorMicros(fenceMicros) >= floorMicros",
-          "true")],
-        "registry", "RetentionTest",
+        [
+            (
+                "RetentionRules",
+                "redefined.getRetentionFloorMicros(fenceMicros) >= floorMicros",
+                "true",
+            )
+        ],
+        "registry",
+        "RetentionTest",
     ),
     Mutation(
         "switch-pending",
@@ -135,13 +159,23 @@ MUTATIONS = [
     ),
     Mutation(
         "merge-new-as-of",
-        [("VersionMerge", "Math.max(version.asOfMicros(), staged.asOfMicros())",
-          "version.asOfMicros()")],
+        [
+            (
+                "VersionMerge",
+                "Math.max(version.asOfMicros(), staged.asOfMicros())",
+                "version.asOfMicros()",
+            )
+        ],
     ),
     Mutation(
         "merge-old-as-of",
-        [("VersionMerge", "Math.max(version.asOfMicros(), staged.asOfMicros())",
-          "staged.asOfMicros()")],
+        [
+            (
+                "VersionMerge",
+                "Math.max(version.asOfMicros(), staged.asOfMicros())",
+                "staged.asOfMicros()",
+            )
+        ],
     ),
     Mutation(
         "merge-archives",
@@ -154,45 +188,81 @@ MUTATIONS = [
     ),
     Mutation(
         "load-fence",
-        [("WriteValidator", "IndexedSource source = generations.findSourceOfVersion((int) token);",
-          "IndexedSource source = generations.findSourceOfVersion((int) token);"
-          " if (source == null) { for (IndexedSource other : generations.getSources()) {"
-          " if (other.staged() != null) { return other; } } }")],
+        [
+            (
+                "WriteValidator",
+                "IndexedSource source = generations.findSourceOfVersion((int) token);",
+                "IndexedSource source = generations.findSourceOfVersion((int) token);"
+                " if (source == null) { for (IndexedSource other : generations.getSources()) {"
+                " if (other.staged() != null) { return other; } } }",
+            )
+        ],
     ),
     Mutation(
         "load-seal-token",
-        [("DataChangeManager", "getChange(editor, request, request.changeId()).state()"
-          " == DataChangeReply.State.LOADING",
-          "editor.getDataHistory(request.source()).pending() instanceof DataChange newest"
-          " && getState(editor, newest) == DataVersion.State.LOADING")],
+        [
+            (
+                "DataChangeManager",
+                "getChange(editor, request, request.changeId()).state()"
+                " == DataChangeReply.State.LOADING",
+                "editor.getDataHistory(request.source()).pending() instanceof DataChange newest"
+                " && getState(editor, newest) == DataVersion.State.LOADING",
+            )
+        ],
     ),
     Mutation(
         "seal-all-shards",
-        [("DataChangeTracker", "!reportsByShard.keySet().containsAll(shardIds)",
-          "staged.get(i).state() == DataVersion.State.SWITCHING"
-          " && !reportsByShard.keySet().containsAll(shardIds)"),
-         ("DataChangeTracker", "shardIds.stream().map(reportsByShard::get).toList()",
-          "List.copyOf(reportsByShard.values())")],
+        [
+            (
+                "DataChangeTracker",
+                "!reportsByShard.keySet().containsAll(shardIds)",
+                "staged.get(i).state() == DataVersion.State.SWITCHING"
+                " && !reportsByShard.keySet().containsAll(shardIds)",
+            ),
+            (
+                "DataChangeTracker",
+                "shardIds.stream().map(reportsByShard::get).toList()",
+                "List.copyOf(reportsByShard.values())",
+            ),
+        ],
     ),
     Mutation(
         "switch-all-shards",
-        [("DataChangeTracker", "!reportsByShard.keySet().containsAll(shardIds)",
-          "staged.get(i).state() == DataVersion.State.MERGING"
-          " && !reportsByShard.keySet().containsAll(shardIds)"),
-         ("DataChangeTracker", "shardIds.stream().map(reportsByShard::get).toList()",
-          "List.copyOf(reportsByShard.values())")],
+        [
+            (
+                "DataChangeTracker",
+                "!reportsByShard.keySet().containsAll(shardIds)",
+                "staged.get(i).state() == DataVersion.State.MERGING"
+                " && !reportsByShard.keySet().containsAll(shardIds)",
+            ),
+            (
+                "DataChangeTracker",
+                "shardIds.stream().map(reportsByShard::get).toList()",
+                "List.copyOf(reportsByShard.values())",
+            ),
+        ],
     ),
     Mutation(
         "reshard-staged-rows",
-        [("ShardExporter", "scans.addAll(VersionScan.listAll(state));",
-          "scans.addAll(VersionScan.listAll(state));"
-          " scans.removeIf(scan -> TableIds.isStaged(scan.getTableId()));")],
+        [
+            (
+                "ShardExporter",
+                "scans.addAll(VersionScan.listAll(state));",
+                "scans.addAll(VersionScan.listAll(state));"
+                " scans.removeIf(scan -> TableIds.isStaged(scan.getTableId()));",
+            )
+        ],
     ),
     Mutation(
         "reshard-archived-rows",
-        [("ShardExporter", "scans.addAll(VersionScan.listAll(state));",
-          "scans.addAll(VersionScan.listAll(state));"
-          " scans.removeIf(scan -> TableIds.isArchive(scan.getTableId()));")],
+        [
+            (
+                "ShardExporter",
+                "scans.addAll(VersionScan.listAll(state));",
+                "scans.addAll(VersionScan.listAll(state));"
+                " scans.removeIf(scan -> TableIds.isArchive(scan.getTableId()));",
+            )
+        ],
     ),
     Mutation(
         "reshard-forward-archived",
@@ -200,22 +270,46 @@ MUTATIONS = [
     ),
     Mutation(
         "correction-position",
-        [("RowMerger", "addTrailer(epoch, barrierMicros, nowMicros);",
-          "addTrailer(epoch, RowHeader.getEventTimeMicros(row, offset), nowMicros);")],
+        [
+            (
+                "RowMerger",
+                "addTrailer(epoch, barrierMicros, nowMicros);",
+                "addTrailer(epoch, RowHeader.getEventTimeMicros(row, offset), nowMicros);",
+            )
+        ],
     ),
     Mutation(
         "correction-replay",
-        [("RowMerger", "eventTimeMicros == barrierMicros"
-          " || eventTimeMicros <= Math.min(barrierMicros, correctionMicros)", "false")],
+        [
+            (
+                "RowMerger",
+                "eventTimeMicros == barrierMicros"
+                " || eventTimeMicros <= Math.min(barrierMicros, correctionMicros)",
+                "false",
+            )
+        ],
     ),
-    Mutation("correction-order", [("RowMerger", "currentEpoch > epoch", "false")],
-             "store", "CorrectionTest#delayedCorrectionLosesToALaterOne"),
-    Mutation("correction-repetition", [("RowMerger", "currentEpoch == epoch", "false")],
-             "store", "CorrectionTest#repeatedCorrectionDoesNotReplaceALaterWrite"),
+    Mutation(
+        "correction-order",
+        [("RowMerger", "currentEpoch > epoch", "false")],
+        "store",
+        "CorrectionTest#delayedCorrectionLosesToALaterOne",
+    ),
+    Mutation(
+        "correction-repetition",
+        [("RowMerger", "currentEpoch == epoch", "false")],
+        "store",
+        "CorrectionTest#repeatedCorrectionDoesNotReplaceALaterWrite",
+    ),
     Mutation(
         "retention-floor",
-        [("RowMerger", "!isRetained(generation.getRetentionFloorMicros(nowMicros))",
-          "!isRetained(Long.MIN_VALUE)")],
+        [
+            (
+                "RowMerger",
+                "!isRetained(generation.getRetentionFloorMicros(nowMicros))",
+                "!isRetained(Long.MIN_VALUE)",
+            )
+        ],
     ),
     Mutation(
         "retention-earlier-floor",
@@ -223,9 +317,15 @@ MUTATIONS = [
     ),
     Mutation(
         "missed-switch-archive",
-        [("TableReconciler", "generations.findSourceOfVersion(stagedId) == null",
-          "stagedId != source.served().tableId()")],
-        "store", "DataVersionTest",
+        [
+            (
+                "TableReconciler",
+                "generations.findSourceOfVersion(stagedId) == null",
+                "stagedId != source.served().tableId()",
+            )
+        ],
+        "store",
+        "DataVersionTest",
     ),
     Mutation(
         "retention-archive-floor",
@@ -237,13 +337,23 @@ MUTATIONS = [
     ),
     Mutation(
         "retention-reshard-pause",
-        [("BackgroundWork", "role == ShardRole.STABLE ? tables.sources : List.of()",
-          "tables.sources")],
+        [
+            (
+                "BackgroundWork",
+                "role == ShardRole.STABLE ? tables.sources : List.of()",
+                "tables.sources",
+            )
+        ],
     ),
     Mutation(
         "erasure-write-filter",
-        [("RowMerger", "&& (erasure == null || !ErasureIndex.isErased(erasure, row, offset, length))",
-          "")],
+        [
+            (
+                "RowMerger",
+                "&& (erasure == null || !ErasureIndex.isErased(erasure, row, offset, length))",
+                "",
+            )
+        ],
     ),
     Mutation(
         "erasure-sweep",
@@ -251,13 +361,19 @@ MUTATIONS = [
     ),
     Mutation(
         "erasure-archive-sweep",
-        [("Sweeper", "erasureScans.add(scan);",
-          "if (!TableIds.isArchive(scan.getTableId())) { erasureScans.add(scan); }")],
+        [
+            (
+                "Sweeper",
+                "erasureScans.add(scan);",
+                "if (!TableIds.isArchive(scan.getTableId())) { erasureScans.add(scan); }",
+            )
+        ],
     ),
     Mutation(
         "erasure-before-switch",
         [("VersionMerge", "&& shard.state().getErasedEpoch() >= erasureEpoch", "")],
-        "store", "SweeperTest#mergeEndsOnlyAfterTheErasuresThatFilteredIt",
+        "store",
+        "SweeperTest#mergeEndsOnlyAfterTheErasuresThatFilteredIt",
     ),
     Mutation(
         "erasure-later-write",
@@ -265,8 +381,14 @@ MUTATIONS = [
     ),
     Mutation(
         "erasure-reshard-wait",
-        [("ErasureManager", "checkNoReshardIsSwitching(editor, countKeysByEntity(records).keySet());",
-          "")],
-        "registry", "ErasureTest#erasureWaitsWhileAReshardOfItsKeyspaceSwitches",
+        [
+            (
+                "ErasureManager",
+                "checkNoReshardIsSwitching(editor, countKeysByEntity(records).keySet());",
+                "",
+            )
+        ],
+        "registry",
+        "ErasureTest#erasureWaitsWhileAReshardOfItsKeyspaceSwitches",
     ),
 ]

@@ -6,15 +6,26 @@ MUTATIONS = [
     Mutation("fence-wait", [("ImageHistory", ">= LeaseTimes.FENCE_NANOS", ">= 0")]),
     Mutation(
         "node-lease-check",
-        [("ReadExecutor", "long nowNanos = loop.getNanoTime();",
-          "long nowNanos = view.getLease().anchorNanos();")],
+        [
+            (
+                "ReadExecutor",
+                "long nowNanos = loop.getNanoTime();",
+                "long nowNanos = view.getLease().anchorNanos();",
+            )
+        ],
     ),
     Mutation(
         "lease-check-order",
-        [("ReadExecutor", "memoryReader.enter();",
-          "long earlyNanos = loop.getNanoTime(); memoryReader.enter();"),
-         ("ReadExecutor", "long nowNanos = loop.getNanoTime();", "long nowNanos = earlyNanos;")],
-        "store", "ReadExecutorTest",
+        [
+            (
+                "ReadExecutor",
+                "memoryReader.enter();",
+                "long earlyNanos = loop.getNanoTime(); memoryReader.enter();",
+            ),
+            ("ReadExecutor", "long nowNanos = loop.getNanoTime();", "long nowNanos = earlyNanos;"),
+        ],
+        "store",
+        "ReadExecutorTest",
     ),
     Mutation(
         "reader-lease-check",
@@ -26,41 +37,67 @@ MUTATIONS = [
     ),
     Mutation(
         "witness-known-epoch",
-        [("Witness", "request.knownEpoch() < changeEpochsByNodeId", "Long.MAX_VALUE < changeEpochsByNodeId")],
+        [
+            (
+                "Witness",
+                "request.knownEpoch() < changeEpochsByNodeId",
+                "Long.MAX_VALUE < changeEpochsByNodeId",
+            )
+        ],
     ),
-    Mutation("reshard-forward", [("ShardWriter", "exporter.forward(uncommittedEntry.readSourceRows());", "")]),
+    Mutation(
+        "reshard-forward",
+        [("ShardWriter", "exporter.forward(uncommittedEntry.readSourceRows());", "")],
+    ),
     Mutation(
         "reshard-seal",
-        [("Materializer", "reshard.phase() != Reshard.Phase.COPYING",
-          "reshard.phase() == Reshard.Phase.SWITCHED")],
+        [
+            (
+                "Materializer",
+                "reshard.phase() != Reshard.Phase.COPYING",
+                "reshard.phase() == Reshard.Phase.SWITCHED",
+            )
+        ],
     ),
     Mutation("reshard-drain-wait", [("ReshardParticipant", "&& writer.exporter.isDrained()", "")]),
-    Mutation("reshard-commit-wait", [("ReshardParticipant", "writer.producer.hasNoWrites() &&", "")]),
+    Mutation(
+        "reshard-commit-wait", [("ReshardParticipant", "writer.producer.hasNoWrites() &&", "")]
+    ),
     Mutation(
         "removal-marker",
-        [("SlotIndex", "writeSlot(segment, slotIndex, REMOVED);",
-          "writeSlot(segment, slotIndex, 0);")],
-        "store", "RowTableTest#matchesASetWhileItGrowsAndShrinks",
+        [
+            (
+                "SlotIndex",
+                "writeSlot(segment, slotIndex, REMOVED);",
+                "writeSlot(segment, slotIndex, 0);",
+            )
+        ],
+        "store",
+        "RowTableTest#matchesASetWhileItGrowsAndShrinks",
     ),
     Mutation(
         "directory-rebuild",
         [("TableDirectory", "previous != null && previous.table == table", "previous != null")],
-        "store", "LookupBatchTest",
+        "store",
+        "LookupBatchTest",
     ),
     Mutation(
         "store-tail-rewrite",
         [("LogScanner", "unsyncedRecords.add(record);", "")],
-        "store", "DiskSyncTest",
+        "store",
+        "DiskSyncTest",
     ),
     Mutation(
         "follower-bounds",
         [("RpcGuard", "if (reply.getServerReply().getSuccess()) {", "if (false) {")],
-        "registry", "TornWriteTest",
+        "registry",
+        "TornWriteTest",
     ),
     Mutation(
         "salvage-committed-only",
         [("CommittedLog", "&& nextIndex < committedCount", "")],
-        "registry", "TornWriteTest",
+        "registry",
+        "TornWriteTest",
     ),
     Mutation("witness-majority", [("WitnessGrants", ".skip(witnessCount / 2)", "")]),
     Mutation(
@@ -69,20 +106,35 @@ MUTATIONS = [
     ),
     Mutation(
         "barrier",
-        [("LeaseGranter",
-          "proposer.runAfterBarrier(urgent, () -> grantLease(connection, request), _ -> {});",
-          "grantLease(connection, request);")],
+        [
+            (
+                "LeaseGranter",
+                "proposer.runAfterBarrier(urgent, () -> grantLease(connection, request), _ -> {});",
+                "grantLease(connection, request);",
+            )
+        ],
     ),
     Mutation(
         "join-wait",
-        [("Primary", "&& awaitedJoiners.keySet().stream().noneMatch(this::isBehind)", ""),
-         ("Primary", "addBlockingMembers(proposal.durable(), proposal.readers(), blocking);", "")],
+        [
+            ("Primary", "&& awaitedJoiners.keySet().stream().noneMatch(this::isBehind)", ""),
+            (
+                "Primary",
+                "addBlockingMembers(proposal.durable(), proposal.readers(), blocking);",
+                "",
+            ),
+        ],
     ),
     Mutation("term-match", [("replication/ShardLog", "&& getTerm(index) == term", "")]),
     Mutation(
         "pending-row-query",
-        [("ReadPlanner", "checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE",
-          "PendingKeys.NONE")],
+        [
+            (
+                "ReadPlanner",
+                "checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE",
+                "PendingKeys.NONE",
+            )
+        ],
     ),
     Mutation(
         "confirmation-wait",
@@ -102,14 +154,25 @@ MUTATIONS = [
     ),
     Mutation(
         "decided-join-wait",
-        [("Primary", "Math.max(waitIndex, decidedIndex)",
-          "Math.max(waitIndex, log.getCommitIndex())")],
-        "store", "CommitDecisionTest#joinerThatReplacesItsReplicaIsProposedOnlyWithTheDecidedEntry",
+        [
+            (
+                "Primary",
+                "Math.max(waitIndex, decidedIndex)",
+                "Math.max(waitIndex, log.getCommitIndex())",
+            )
+        ],
+        "store",
+        "CommitDecisionTest#joinerThatReplacesItsReplicaIsProposedOnlyWithTheDecidedEntry",
     ),
     Mutation(
         "poll-all-witnesses",
-        [("WitnessPoll", "if (answer == null) { return ReadBarrier.NO_QUERY;",
-          "if (answer == null) { continue;")],
+        [
+            (
+                "WitnessPoll",
+                "if (answer == null) { return ReadBarrier.NO_QUERY;",
+                "if (answer == null) { continue;",
+            )
+        ],
     ),
     Mutation(
         "poll-after-arrival",
@@ -118,48 +181,62 @@ MUTATIONS = [
     Mutation(
         "poll-next-entry",
         [("WitnessPoll", "return !log.contains(index + 1, list.term());", "return true;")],
-        "store", "WitnessPollTest#witnessesDoNotCoverTheNextEntry",
+        "store",
+        "WitnessPollTest#witnessesDoNotCoverTheNextEntry",
     ),
     Mutation(
         "poll-next-primary",
         [("WitnessPoll", "answer.sender.equals(primaryProcess)", "true")],
-        "store", "WitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
+        "store",
+        "WitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
     ),
     Mutation(
         "poll-skipped-term",
         [("WitnessPoll", "|| term > witnesses.term() + 1", "")],
-        "store", "WitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
+        "store",
+        "WitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
     ),
     Mutation(
         "poll-commit-term",
         [("WitnessPoll", "log.getCommitTerm() != list.term() ||", "")],
-        "store", "WitnessPollTest#witnessesDoNotCoverEntriesAfterTheFirstCommitOfTheNextTerm",
+        "store",
+        "WitnessPollTest#witnessesDoNotCoverEntriesAfterTheFirstCommitOfTheNextTerm",
     ),
     Mutation(
         "poll-previous-entry",
         [("WitnessPoll", "|| log.getCommitIndex() < index - 1", "")],
-        "store", "WitnessPollTest#witnessesDoNotCoverThePreviousEntry",
+        "store",
+        "WitnessPollTest#witnessesDoNotCoverThePreviousEntry",
     ),
     Mutation(
         "poll-log-match",
-        [("ShardReplica", "!log.contains(reply.commitIndex(), reply.commitTerm())",
-          "reply.commitIndex() > log.getLastIndex()")],
-        "store", "WitnessPollTest#commitOfAConflictingEntryIsNotApplied",
+        [
+            (
+                "ShardReplica",
+                "!log.contains(reply.commitIndex(), reply.commitTerm())",
+                "reply.commitIndex() > log.getLastIndex()",
+            )
+        ],
+        "store",
+        "WitnessPollTest#commitOfAConflictingEntryIsNotApplied",
     ),
     Mutation(
         "poll-lost-commits",
         [("ShardReplica", "!log.hasLostCommits()", "true")],
-        "store", "WitnessPollTest#witnessWhoseLogWasClearedDoesNotDenyItsConfirmation",
+        "store",
+        "WitnessPollTest#witnessWhoseLogWasClearedDoesNotDenyItsConfirmation",
     ),
     Mutation(
         "poll-query-owner",
         [("ShardReplica", "|| !context.isOwnId(reply.queryId())", "")],
-        "store", "WitnessPollTest#replyToAnEarlierProcessIsIgnored",
+        "store",
+        "WitnessPollTest#replyToAnEarlierProcessIsIgnored",
     ),
     Mutation(
         "decision-replica",
         [("ShardReplica", "&& decision.replicaId() == replicaId", "")],
-        "store", "WitnessPollTest#decisionIsAppliedOnlyByTheReplicaThatItNames",
+        "store",
+        "WitnessPollTest#decisionIsAppliedOnlyByTheReplicaThatItNames",
     ),
     Mutation(
         "fsync-wait",
@@ -168,28 +245,43 @@ MUTATIONS = [
     Mutation(
         "fsync-call",
         [("RecordFileWriter", "channel.force(false);", "channel.size();")],
-        "store", "DiskSyncTest",
+        "store",
+        "DiskSyncTest",
     ),
     Mutation(
         "tag-check",
         [("ViewDecoder", "&& RowHeader.getTag(reply, offset) == tag", "")],
-        "client", "*Test#rowWithAnotherGenerationsTagIsRefused",
+        "client",
+        "*Test#rowWithAnotherGenerationsTagIsRefused",
     ),
     Mutation(
         "registry-restart-gate",
-        [("RestartGate", "private volatile @Nullable LogPosition floor;",
-          "private volatile @Nullable LogPosition floor = LogPosition.EMPTY;")],
-        "registry", "RatisLogTest#oldDiskCannotElectALeaderThatLacksACommittedEntry",
+        [
+            (
+                "RestartGate",
+                "private volatile @Nullable LogPosition floor;",
+                "private volatile @Nullable LogPosition floor = LogPosition.EMPTY;",
+            )
+        ],
+        "registry",
+        "RatisLogTest#oldDiskCannotElectALeaderThatLacksACommittedEntry",
     ),
     Mutation(
         "cold-recovery-majority",
-        [("ColdRecovery", "current.size() >= roster.getMajority()", "!current.isEmpty()"),
-         ("ColdRecovery", "tickCount > GRACE_TICKS", "true")],
+        [
+            ("ColdRecovery", "current.size() >= roster.getMajority()", "!current.isEmpty()"),
+            ("ColdRecovery", "tickCount > GRACE_TICKS", "true"),
+        ],
     ),
     Mutation(
         "stopped-generation-gate",
-        [("Gates", "if (state == GenerationState.READY) {",
-          "if (state != GenerationState.BACKFILLING) {")],
+        [
+            (
+                "Gates",
+                "if (state == GenerationState.READY) {",
+                "if (state != GenerationState.BACKFILLING) {",
+            )
+        ],
     ),
     Mutation(
         "missed-row-gate",
@@ -204,16 +296,24 @@ MUTATIONS = [
         "cluster-time",
         [("StalenessCheck", "nowNanos / 1000 + call.clusterTimeOffsetMicros", "wallMicros")],
     ),
-    Mutation("scan-decided-wait", [("ClientService", "&& !replica.isCurrentPrimary()", "&& false")]),
-    Mutation("checkpoint-order", [("WriterManager", "writer.hasPassed(request)", "false")],
-             "registry", "ContinuityTest#delayedCopyOfACheckpointDoesNotReplaceALaterOne"),
+    Mutation(
+        "scan-decided-wait", [("ClientService", "&& !replica.isCurrentPrimary()", "&& false")]
+    ),
+    Mutation(
+        "checkpoint-order",
+        [("WriterManager", "writer.hasPassed(request)", "false")],
+        "registry",
+        "ContinuityTest#delayedCopyOfACheckpointDoesNotReplaceALaterOne",
+    ),
     Mutation("stream-reserve", [("MemoryGuard", "usedBytes.getAsLong() >= limitBytes", "true")]),
     Mutation(
         "reshard-restart",
         [("ReshardParticipant", "|| !writer.exporter.exportsTo(reshard.idleShardIds())", "")],
     ),
     Mutation(
-        "lost-commit-query", [("ShardReplica", "checkForLostCommit();", "")],
-        "store", "WitnessPollTest#replicaThatMissedTheLastCommitAsksForIt",
+        "lost-commit-query",
+        [("ShardReplica", "checkForLostCommit();", "")],
+        "store",
+        "WitnessPollTest#replicaThatMissedTheLastCommitAsksForIt",
     ),
 ]
