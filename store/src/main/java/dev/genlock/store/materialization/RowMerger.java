@@ -185,7 +185,8 @@ final class RowMerger {
       entry.addArchivedRow(archive.tableId(), key, row, offset, length);
     }
     DataVersion staged = source.staged();
-    if (staged != null && orderMicros > staged.asOfMicros()) {
+    // The row that superseded this one may expire before the merge has copied it.
+    if (staged != null && orderMicros > staged.asOfMicros() && (isSaved || isLate)) {
       addToTable(state, TableIds.toStaged(source.getId()), key);
     }
     return isSaved;

@@ -108,10 +108,15 @@ final class VersionMerge extends BackgroundTask {
       countServedRows(page, input.afterMicros, nowMicros);
     }
     long expiredBeforeMicros = getExpiredBeforeMicros(input.version);
+    long writeFloorMicros = getWriteFloorMicros(input.version);
     RowBlockWriter copiedRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
       long orderMicros = getOrderMicros(row);
-      if (orderMicros > input.afterMicros && orderMicros >= expiredBeforeMicros) {
+      boolean isExpiredWrite =
+          orderMicros < writeFloorMicros && orderMicros > input.version.asOfMicros();
+      if (orderMicros > input.afterMicros
+          && orderMicros >= expiredBeforeMicros
+          && !isExpiredWrite) {
         copiedRows.append(row.getTableId(), row);
       }
     }
@@ -138,6 +143,18 @@ final class VersionMerge extends BackgroundTask {
             .mapToLong(DataVersion::expiredBeforeMicros)
             .findFirst()
             .orElse(Long.MIN_VALUE);
+  }
+
+  /**
+   * Returns the floor of an archive's written rows. A version that was archived after its retention
+   * was lengthened can still hold rows that had expired before.
+   */
+  private long getWriteFloorMicros(DataVersion version) {
+    IndexedSource current = shard.node().generations.findSource(source.getId());
+    Long floorMicros = current == null ? null : current.generation().expiredBeforeMicros();
+    return floorMicros == null || version.state() != DataVersion.State.ARCHIVED
+        ? Long.MIN_VALUE
+        : floorMicros;
   }
 
   private void addWrittenRows(DataVersion version) {

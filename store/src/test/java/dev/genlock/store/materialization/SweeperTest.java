@@ -113,6 +113,27 @@ class SweeperTest {
   }
 
   @Test
+  void switchServesNoRowThatAnExpiredOneHadSuperseded() {
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.push(new Row(1, 990, 2.0));
+    shard.beginLoad(900);
+    shard.push(new Row(1, 980, 1.0));
+    shard.nowSeconds = 1100;
+    shard.seal();
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  void olderSnapshotRecoversNoWriteThatAnEarlierRetentionExpired() {
+    shard.push(new Row(1, 800, 1.0));
+    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.replace(950);
+    shard.replace(700);
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
   void erasureReachesTheServedStagedAndArchivedRows() {
     shard.push(new Row(1, 10, 1.0), new Row(2, 10, 2.0));
     shard.replace(20, new Row(1, 20, 1.0), new Row(2, 20, 2.0));
