@@ -34,3 +34,28 @@ that it wrote, which are then backfilled.
 ## Memory
 
 Background work stops at 90% of the table memory, on any replica, and the registry ends it. At 100% a write is still accepted if it takes no more memory, which covers deletes and most streams.
+
+## The heap of a small node
+
+Extreme input exhausted heaps of 128 MiB in three rounds. Heap dumps showed:
+
+| Holder | Size | Change |
+|---|---|---|
+| Two arrays by table id in every shard | 34 to 46 MiB | Hash tables, sized by the live tables |
+| Exported rows, limited per shard | 11 MiB | One limit for the node |
+| Uncommitted entries with one large row in each of many shards | 28 to 52 MiB | Smaller entries did not help, because an entry has at least one row. Large rows now wait while entries fill 1/32 of the heap. |
+
+After these, one of four seeds still exhausted a heap after 6 minutes, with thousands of shards and no holder above 11 MiB. The fixed cost of a replica, and the buffers of projections, are not bounded yet.
+
+## The price
+
+`dense.yaml` at 250,000 vectors/s, alternated with 046ec18 in runs of 30 s. The first pair ran while the host took CPU time.
+
+| | 046ec18 | With workers |
+|---|---|---|
+| Worst read p99, ms | 17.9, 2.5, 1.8 | 21.0, 2.7, 2.9 |
+| Write p99, ms | 117, 28, 29 | 452, 95, 115 |
+| Server CPU per vector, µs | 29.5, 35.1, 35.5 | 29.9, 36.7, 37.0 |
+
+The guess that writes waited for a backfill's worker was wrong or incomplete: with separate workers and paced jobs, one run had a write p99 of 157 ms. Untried: treating string concatenation as bounded, so that it
+runs inline; starting a job when its write arrives; limiting a backfill's entry to the pacer's credit.

@@ -58,3 +58,23 @@ design had missed: expired rows returned from the staged table at a switch, and 
 
 With 50,000 new keys a second and a retention of 30 s on three stores, tables stayed at 777 to 779 MiB from the second minute to the 21st, and disks between 1,153 and 1,828 MiB. No call failed, and no read was wrong.
 The machine was shared, at a load average of 30 to 50.
+
+7,500 more seeds found two further ways for an expired row to return, as `STALE`. A write that had lost in the served table still entered the staged one, and the merge then skipped the winner because it had expired. And a version that was
+archived after its retention was lengthened had no floor of its own. Four of those seeds report a superseded count that the checker does not expect; that is not diagnosed.
+
+## Speed of a replace and a rollback
+
+One run each, on 32 cores with 12 for six stores. Reads are 250,000 vectors/s and writes 100,000 rows/s unless stated.
+
+| Variant | Rows | Replace, rows/s | Rollback | Write p99 |
+|---|---|---|---|---|
+| First version | 15M | 202,000 | 69 s | 196 ms |
+| Entries and the client's window three times as large | 15M | 252,000 | 60 s | 769 ms |
+| The same, and 60% instead of 40% of the loop for merges | 15M | 231,000 | 59 s | 1,321 ms |
+| Workers run during the commit, on 8 pages; 16 ms per entry. 4 columns instead of 6, 50,000 vectors/s and 20,000 rows/s | 40M | 528,000 | 52 s | 246 ms |
+
+The guess that entry size or the pacer was the limit was wrong. The workload has a string expression, so its rows went through a worker, one page for each commit, and a job began only after the previous commit.
+On 8 cores with 5M rows, the pipelining alone took the rollback from 18.3 to 13.8 s and left the replace at 260,000 rows/s. The last row changes the load too, so it does not show that gain.
+
+Two versions of 40M rows with 6 columns did not fit: about 190 bytes per row and replica need 7.8 GB per store. Both attempts failed at 90% of the table memory after 71 and 164 s, with no failed read or wrong answer.
+The second ran at under 250,000 rows/s beside the full read and write load, with read p99 of up to 12 ms while the host took CPU time.
