@@ -60,7 +60,8 @@ With 50,000 new keys a second and a retention of 30 s on three stores, tables st
 The machine was shared, at a load average of 30 to 50.
 
 7,500 more seeds found two further ways for an expired row to return, as `STALE`. A write that had lost in the served table still entered the staged one, and the merge then skipped the winner because it had expired. And a version that was
-archived after its retention was lengthened had no floor of its own. Four of those seeds report a superseded count that the checker does not expect; that is not diagnosed.
+archived after its retention was lengthened had no floor of its own. Four of those seeds (3000240, 3003606, 3003829 and 3006114) report a superseded count that the checker does not expect. In the first, the store is right: the key was erased before its
+source generation existed, and the checker applies an erasure only to the generations that it has seen. The others were not traced.
 
 ## Speed of a replace and a rollback
 
