@@ -60,8 +60,8 @@ With 50,000 new keys a second and a retention of 30 s on three stores, tables st
 The machine was shared, at a load average of 30 to 50.
 
 7,500 more seeds found two further ways for an expired row to return, as `STALE`. A write that had lost in the served table still entered the staged one, and the merge then skipped the winner because it had expired. And a version that was
-archived after its retention was lengthened had no floor of its own. Four of those seeds (3000240, 3003606, 3003829 and 3006114) report a superseded count that the checker does not expect. In the first, the store is right: the key was erased before its
-source generation existed, and the checker applies an erasure only to the generations that it has seen. The others were not traced.
+archived after its retention was lengthened had no floor of its own. Four of those seeds (3000240, 3003606, 3003829 and 3006114) reported a superseded count that the checker did not expect. The store was right: the checker applied an
+erasure only to source generations that some call had read. It now applies it to every generation that is written, and all four pass.
 
 ## Speed of a replace and a rollback
 

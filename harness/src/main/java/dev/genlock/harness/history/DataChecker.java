@@ -59,6 +59,7 @@ final class DataChecker {
         (operation, scan) -> scan.rows().forEach(row -> getModel(row).addScan(operation, row)));
     forEachCall(
         SetRetention.class, (call, change) -> getRetention(change.source()).addChange(call));
+    forEachCall(Push.class, (_, push) -> addGeneration(push.source()));
     forEachCall(Erase.class, this::addErasure);
     forEachCall(Correction.class, this::addCorrection);
     forEachCall(Push.class, this::addPush);
@@ -93,6 +94,11 @@ final class DataChecker {
         && operation.error() != ErrorCode.CLOCK_SKEW) {
       report.accept(new Violation(Promise.P7, "a READY generation was refused", operation));
     }
+  }
+
+  /** An erasure also changes the superseded counts of a generation that no call reads. */
+  private void addGeneration(GenerationName source) {
+    models.computeIfAbsent(source, _ -> new TreeMap<>());
   }
 
   private void addErasure(Operation operation, Erase erase) {

@@ -256,6 +256,15 @@ class DataCheckerTest {
   }
 
   @Test
+  void appliesAnErasureToTheSupersededCountsOfAGenerationWithoutReads() {
+    add(20, 21, new Erase(List.of(KEY), 20 * SECOND_MICROS), null);
+    push(22, createRow(19), 1);
+    assertThat(check()).isEmpty();
+    push(24, createRow(30), 1);
+    assertThat(check()).containsExactly(Promise.SUPERSEDED_COUNT);
+  }
+
+  @Test
   void acceptsAWriteWithUnknownOutcomeAtAnyLaterTime() {
     add(10, 11, new Push(SOURCE, List.of(createRow(5)), 0), ErrorCode.OUTCOME_UNKNOWN);
     read(20, NO_ROW);
