@@ -34,3 +34,6 @@ The simulator's test required a rollback to a stopped generation, which random c
 Every seed now ends with one.
 
 A wrong guess: two stalls of 2 to 4 s looked like the effect of a scenario, but happened in the same seconds in two separate clusters.
+
+On seeds 13 and 14, nearly every episode was refused after a few minutes, which looked like a leak of catalog quota. The catalogs held only the bystanders' two views, and
+535,980 and 405,215 erased keys. The scenario dropped erasures after its apply, which the full catalog refused. One drop by hand let seed 13 continue, so the scenario now drops first.

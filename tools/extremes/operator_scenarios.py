@@ -14,6 +14,9 @@ MAX_ERASED_KEYS = 100_000
 
 
 def erase_many_keys(episode: Episode) -> None:
+    # Precedes the apply, which is refused while earlier erasures fill the catalog.
+    if episode.random.random() < 0.7:
+        episode.gateway.try_post("/v1/erasures/drop", {"before": format_now()})
     source, view, row_count = create_filled_source(episode)
     entity = source.entities[0]
     # The rows of the shared entity also belong to other episodes, which expect to find them.
@@ -26,8 +29,6 @@ def erase_many_keys(episode: Episode) -> None:
         first_index += count
     episode.wait_for_state(f"/v1/erasures/{erasure['epoch']}", {"RECORDED", "EXECUTED"})
     episode.check_read(source, view, row_count, is_complete=False)
-    if episode.random.random() < 0.7:
-        episode.gateway.post("/v1/erasures/drop", {"before": format_now()})
 
 
 def reshard_keyspace(episode: Episode) -> None:
