@@ -64,10 +64,8 @@ class AlertEndToEndTest {
         causeDataFaults(client);
 
         cluster.getProcesses().killNode("registry-1");
-        // The gateway exports no status without a registry.
-        firingAlerts.removeAll(
-            List.of(
-                "GenlockSourceLagging", "GenlockRollbackUnavailable", "GenlockRecordsRejected"));
+        // The gateway exports no status without a registry. An increase alerts for 15 minutes.
+        firingAlerts.removeAll(List.of("GenlockSourceLagging", "GenlockRollbackUnavailable"));
         expectAlerts("GenlockNodeDown", "GenlockNoRegistryLeader", "GenlockLeaseLost");
       }
     }
@@ -135,14 +133,16 @@ class AlertEndToEndTest {
     cluster.runForJson("apply", definitions, "--wait");
     SourceWriter writer = client.openWriter("late_stats", 1, null);
     try (WriterSession session = client.openSession(writer, "job")) {
-      session.recordRejected("not JSON");
       session.checkpoint(Map.of("0", 1L), null);
     }
-    expectAlerts(
-        "GenlockStaleRateHigh",
-        "GenlockRollbackUnavailable",
-        "GenlockSourceLagging",
-        "GenlockRecordsRejected");
+    expectAlerts("GenlockStaleRateHigh", "GenlockRollbackUnavailable", "GenlockSourceLagging");
+
+    // The lag alert shows that the source was scraped with 0 rejected records.
+    try (WriterSession session = client.openSession(writer, "job")) {
+      session.recordRejected("not JSON");
+      session.checkpoint(Map.of("0", 2L), null);
+    }
+    expectAlerts("GenlockRecordsRejected");
 
     for (int key = 0; key < 420; key++) {
       writer.write(
