@@ -37,3 +37,5 @@ A wrong guess: two stalls of 2 to 4 s looked like the effect of a scenario, but 
 
 On seeds 13 and 14, nearly every episode was refused after a few minutes, which looked like a leak of catalog quota. The catalogs held only the bystanders' two views, and
 535,980 and 405,215 erased keys. The scenario dropped erasures after its apply, which the full catalog refused. One drop by hand let seed 13 continue, so the scenario now drops first.
+With that order, seeds 13 and 14 ran for 9 and 8 minutes on machines of 8 cores and completed 113 and 102 scenarios; 75 and 229 were refused. Both failed on latency alone: 7 and 16
+bystander writes took between 1 s and 2.3 s. Seed 17 ran for 30 minutes with the earlier order and failed likewise, with 9 writes of up to 1.5 s. Seed 16 exhausted a store's heap after 6 minutes.
