@@ -303,7 +303,7 @@ MUTATIONS = [
         "checkpoint-order",
         [("WriterManager", "writer.hasPassed(request)", "false")],
         "registry",
-        "ContinuityTest#delayedCopyOfACheckpointDoesNotReplaceALaterOne",
+        "WriterContinuityTest#delayedCopyOfACheckpointDoesNotReplaceALaterOne",
     ),
     Mutation("stream-reserve", [("MemoryGuard", "usedBytes.getAsLong() >= limitBytes", "true")]),
     Mutation(

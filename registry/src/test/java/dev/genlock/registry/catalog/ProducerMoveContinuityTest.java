@@ -1,0 +1,190 @@
+package dev.genlock.registry.catalog;
+
+import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest.RetireSource;
+import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.control.SourceComparison;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Continuity after a producer moves to a newer source generation. */
+class ProducerMoveContinuityTest extends ContinuityFixture {
+  @Test
+  void sourceGenerationThatItsProducerLeftLagsDespiteHeartbeats() {
+    deploy("never", "never");
+    long token = openWriter(1, "flink");
+    push(1);
+    apply(formatSource("initial_load: none, max_lag: never, revision: v2"));
+    advanceTime(SECOND.multipliedBy(5));
+    push(2);
+    assertCanRollBack();
+
+    advanceTime(SECOND);
+    push(2);
+    checkpoint("flink", token, null);
+    assertNotMaintained("newer generation 2");
+    call(new RetireSource("stats", 2, false));
+    assertNotMaintained("newer generation 2");
+
+    load(1, getNow(), null, true);
+    assertCanRollBack();
+  }
+
+  /** Moves the producer to stats@2, and returns the event time of the row that stats@1 missed. */
+  private long moveProducer(String maxStaleness) {
+    deploy("never", maxStaleness);
+    push(1);
+    apply(formatSource("initial_load: none, max_lag: never, revision: v2"));
+    advanceTime(MINUTE);
+    push(2);
+    return host.getClusterTimeMicros();
+  }
+
+  private void reportComparison(
+      long missedMicros, long unconfirmedSinceMicros, long matchedMicros, boolean undecided) {
+    host.comparisonResults.put(
+        findSource(1).id(),
+        new SourceComparison.Result(
+            missedMicros, findSource(2).id(), unconfirmedSinceMicros, matchedMicros, undecided));
+  }
+
+  @Test
+  void laterRowOfAnotherKeyDoesNotHideAMissedRow() {
+    long missedMicros = moveProducer("never");
+    push(1);
+    reportComparison(missedMicros, Long.MAX_VALUE, Long.MIN_VALUE, false);
+
+    assertNotMaintained("lagging", "newer generation 2");
+  }
+
+  @Test
+  void lagOutlastsTheRemovalOfTheMissedRows() {
+    moveProducer("never");
+    assertNotMaintained("lagging");
+
+    push(1);
+    reportComparison(Long.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, false);
+    assertNotMaintained("lagging");
+
+    call(new RetireSource("stats", 2, false));
+    push(1);
+    assertNotMaintained("gap", "newer generation 2");
+  }
+
+  @Test
+  void keyThatOnlyTheOlderGenerationDeletedKeepsTheGateClosed() {
+    long missedMicros = moveProducer("never");
+    assertNotMaintained("lagging");
+    push(1);
+
+    reportComparison(Long.MIN_VALUE, Long.MAX_VALUE, missedMicros, true);
+    assertNotMaintained("gap", "newer generation 2");
+
+    reportComparison(Long.MIN_VALUE, Long.MAX_VALUE, missedMicros, false);
+    assertCanRollBack();
+  }
+
+  @Test
+  void rowThatStaysMissedAfterTheProducerReturnsMattersUntilItIsStale() {
+    long missedMicros = moveProducer("30m");
+    advanceTime(MINUTE);
+    push(1);
+    reportComparison(missedMicros, Long.MAX_VALUE, host.getClusterTimeMicros(), false);
+    assertNotMaintained("gap", "newer generation 2");
+
+    advanceTime(HOUR);
+    assertCanRollBack();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackWaitsForARowThatMayBeInFlight(boolean arrives) {
+    long eventMicros = moveProducer("never");
+    push(1);
+    reportComparison(Long.MIN_VALUE, eventMicros, Long.MIN_VALUE, false);
+    String active = getActiveManifest("eta");
+
+    PendingReply<RolloutReply> reply = send(createRollback("eta"), AdminOptions.DEFAULT);
+    host.loop.runForMillis(3_000);
+    assertThat(getActiveManifest("eta")).isEqualTo(active);
+
+    // Rows that are found after the request arrived do not delay it.
+    reportComparison(
+        arrives ? Long.MIN_VALUE : eventMicros, host.getClusterTimeMicros(), Long.MIN_VALUE, false);
+    if (arrives) {
+      assertThat(reply.await().deployments().getFirst().activeManifest()).isEqualTo(oldManifest);
+    } else {
+      assertRefused(GENERATION_NOT_MAINTAINED, reply::await);
+    }
+  }
+
+  @Test
+  void onlyAGenerationWithAnInitialLoadMayHoldKeysThatTheOlderNeverHad() {
+    deploy("never", "never");
+    push(1);
+    long newestMicros = host.getClusterTimeMicros();
+    advanceTime(MINUTE);
+    apply(formatSource("initial_load: none, max_lag: never, revision: v2"));
+    apply(formatSource("max_lag: never, revision: v3"));
+
+    getStatus();
+
+    assertThat(host.lastStatusRequest.comparisons())
+        .filteredOn(comparison -> comparison.olderId() == findSource(1).id())
+        .extracting(SourceComparison::historyMicros)
+        .containsExactly(Long.MIN_VALUE, newestMicros);
+  }
+
+  @Test
+  void pushAfterALagBehindAGenerationWithOtherKeysLeavesAGap() {
+    deploy("never", "never");
+    apply(formatSource("initial_load: none, max_lag: never").replace("int64", "string"));
+    push(2);
+    advanceTime(SECOND.multipliedBy(2));
+    push(1);
+    assertCanRollBack();
+
+    advanceTime(MINUTE);
+    push(2);
+    repeatEveryMinute(2, () -> {});
+    push(1);
+    assertNotMaintained("gap", "newer generation 2");
+  }
+
+  @Test
+  void newerGenerationWithOtherKeysAlsoMakesTheOldOneLag() {
+    deploy("never", "never");
+    apply(formatSource("initial_load: none, max_lag: never").replace("int64", "string"));
+    push(2);
+    assertNotMaintained("newer generation 2", "it has no rows");
+  }
+
+  @Test
+  void producerThatWritesBothGenerationsKeepsBothContinuous() {
+    deploy("10m", "never");
+    apply(formatSource("initial_load: none, max_lag: 10m, revision: v2"));
+    repeatEveryMinute(20, () -> List.of(2, 1).forEach(this::push));
+    assertCanRollBack();
+  }
+
+  @Test
+  void producerThatReturnsAfterMaxLagLeavesAGapDespiteHeartbeats() {
+    deploy("10m", "never");
+    long token = openWriter(1, "flink");
+    push(1);
+    apply(formatSource("initial_load: none, max_lag: 10m, revision: v2"));
+    repeatEveryMinute(
+        20,
+        () -> {
+          push(2);
+          checkpoint("flink", token, null);
+        });
+    push(1);
+    assertNotMaintained("gap", "generation 2");
+  }
+}
