@@ -28,8 +28,12 @@
     <module>gateway</module>
     <module>ingest</module>
     <module>training</module>
-    <module>harness</module>
+    <module>launcher</module>
     <module>cli</module>
+    <module>harness</module>
+    <module>simulator</module>
+    <module>benchmarks</module>
+    <module>e2e</module>
   </modules>
 
   <properties>
@@ -142,6 +146,16 @@
       <dependency>
         <groupId>dev.genlock</groupId>
         <artifactId>genlock-training</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.genlock</groupId>
+        <artifactId>genlock-launcher</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.genlock</groupId>
+        <artifactId>genlock-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,7 +14,7 @@
   <description>The genlock command.</description>
 
   <properties>
-    <allowed.modules>*:genlock-*</allowed.modules>
+    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-registry,*:genlock-store,*:genlock-gateway,*:genlock-ingest,*:genlock-training,*:genlock-launcher</allowed.modules>
   </properties>
 
   <dependencies>
@@ -40,7 +40,7 @@
     </dependency>
     <dependency>
       <groupId>dev.genlock</groupId>
-      <artifactId>genlock-harness</artifactId>
+      <artifactId>genlock-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -59,24 +59,6 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
-    <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka_2.13</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-      <exclusions>
-        <!-- It would otherwise choose the version that the distribution ships. -->
-        <exclusion>
-          <groupId>com.google.guava</groupId>
-          <artifactId>guava</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
   </dependencies>
 
   <build>
@@ -93,30 +75,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- Collects the runtime class path, from which ./genlock assembles a distribution. -->
-    <profile>
-      <id>distribution</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-dependency-plugin</artifactId>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>copy-dependencies</goal>
-                </goals>
-                <configuration>
-                  <includeScope>runtime</includeScope>
-                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

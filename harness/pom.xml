@@ -11,34 +11,21 @@
   </parent>
 
   <artifactId>genlock-harness</artifactId>
-  <description>Local clusters, workloads, benchmarks, the history checker and the simulator.</description>
+  <description>The commands bench, verify and demo: workloads, faults and the history checker.</description>
 
   <properties>
-    <allowed.modules>*:genlock-core,*:genlock-protocol,*:genlock-client,*:genlock-transform,*:genlock-registry,*:genlock-store</allowed.modules>
+    <allowed.modules>*:genlock-*</allowed.modules>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.genlock</groupId>
-      <artifactId>genlock-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.genlock</groupId>
-      <artifactId>genlock-registry</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.genlock</groupId>
-      <artifactId>genlock-store</artifactId>
+      <artifactId>genlock-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-rng-sampling</artifactId>
       <version>1.7</version>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
@@ -47,6 +34,11 @@
     <dependency>
       <groupId>tools.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 
@@ -61,4 +53,30 @@
       </resource>
     </resources>
   </build>
+
+  <profiles>
+    <!-- Collects the runtime class path, from which ./genlock assembles a distribution. -->
+    <profile>
+      <id>distribution</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -11,7 +11,9 @@ rm -rf "$staging"
 mkdir -p "$staging"
 
 distribution=$(GENLOCK_PRINT_DISTRIBUTION=1 ./genlock)
-cp -r "$distribution/bin" "$distribution/lib" LICENSE ./*.md deploy docs journal "$staging"
+cp -r "$distribution/bin" "$distribution/lib" LICENSE ./*.md deploy docs "$staging"
+mkdir "$staging/tools"
+cp "$distribution"/tools/genlock-harness-*.jar "$staging/tools"
 # With these, the README's commands also work in the archive.
 ln -s bin/genlock "$staging/genlock"
 tar -c --exclude=__pycache__ examples python/{pyproject.toml,src} | tar -x -C "$staging"

@@ -3,8 +3,6 @@ package dev.genlock.cli;
 import dev.genlock.cli.backup.BackupCommand;
 import dev.genlock.cli.backup.RestoreCommand;
 import dev.genlock.cli.backup.SalvageCommand;
-import dev.genlock.cli.bench.BenchCommand;
-import dev.genlock.cli.bench.DemoCommand;
 import dev.genlock.cli.cluster.ClusterCommand;
 import dev.genlock.cli.cluster.KeyspaceCommand;
 import dev.genlock.cli.cluster.NodeCommand;
@@ -12,6 +10,7 @@ import dev.genlock.cli.cluster.ServerCommand;
 import dev.genlock.cli.cluster.ShardCommand;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.ToolCommand;
 import dev.genlock.cli.definition.ApplyCommand;
 import dev.genlock.cli.definition.DiffCommand;
 import dev.genlock.cli.definition.GarbageCollectionCommand;
@@ -31,11 +30,9 @@ import dev.genlock.cli.row.PushCommand;
 import dev.genlock.cli.row.SourceCommand;
 import dev.genlock.cli.security.CredentialsCommand;
 import dev.genlock.cli.security.TokenCommand;
-import dev.genlock.cli.simulation.SimulateCommand;
 import dev.genlock.cli.status.HistoryCommand;
 import dev.genlock.cli.status.StatusCommand;
 import dev.genlock.cli.training.TrainingSetCommand;
-import dev.genlock.cli.verify.VerifyCommand;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
@@ -44,6 +41,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -97,10 +95,6 @@ import tools.jackson.databind.node.ObjectNode;
       BackupCommand.class,
       RestoreCommand.class,
       SalvageCommand.class,
-      BenchCommand.class,
-      VerifyCommand.class,
-      DemoCommand.class,
-      SimulateCommand.class,
     })
 public final class Genlock {
   @Option(
@@ -118,14 +112,15 @@ public final class Genlock {
   }
 
   static CommandLine createCommandLine() {
-    CommandLine commandLine =
-        new CommandLine(new Genlock())
-            .registerConverter(Address.class, Address::parse)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExpandAtFiles(false)
-            .setUsageHelpWidth(100)
-            .setParameterExceptionHandler(Genlock::reportUsageError)
-            .setExecutionExceptionHandler(Genlock::reportFailure);
+    CommandLine commandLine = new CommandLine(new Genlock());
+    ServiceLoader.load(ToolCommand.class).forEach(commandLine::addSubcommand);
+    commandLine
+        .registerConverter(Address.class, Address::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler(Genlock::reportUsageError)
+        .setExecutionExceptionHandler(Genlock::reportFailure);
     commandLine
         .getCommandSpec()
         .version("genlock " + Genlock.class.getPackage().getImplementationVersion());

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.harness.cluster.Directories;
+import dev.genlock.launcher.cluster.Directories;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowTable;

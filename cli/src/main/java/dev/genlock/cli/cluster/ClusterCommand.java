@@ -2,9 +2,9 @@ package dev.genlock.cli.cluster;
 
 import dev.genlock.cli.command.Output;
 import dev.genlock.cli.command.TextTable;
-import dev.genlock.harness.cluster.ClusterOptions;
-import dev.genlock.harness.cluster.LocalCluster;
-import dev.genlock.harness.cluster.LocalNode;
+import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.LocalNode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.genlock.cli.command;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
-import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.ClusterOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

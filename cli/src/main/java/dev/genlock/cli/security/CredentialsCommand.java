@@ -1,7 +1,7 @@
 package dev.genlock.cli.security;
 
 import dev.genlock.cli.command.Output;
-import dev.genlock.harness.credentials.Authority;
+import dev.genlock.launcher.credentials.Authority;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.genlock.cli.security;
 import dev.genlock.cli.command.Output;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.harness.credentials.Authority;
+import dev.genlock.launcher.credentials.Authority;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.security.Token;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.genlock.harness.bench;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.genlock.harness.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.ClusterOptions;
 import java.util.Locale;
 
 /** What goes wrong in a run of the benchmark. All but the overload begin after a third of it. */

@@ -2,8 +2,8 @@ package dev.genlock.harness.bench;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
-import dev.genlock.harness.cluster.ClusterOptions;
 import dev.genlock.harness.workload.WorkloadSpec;
+import dev.genlock.launcher.cluster.ClusterOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package dev.genlock.harness.bench;
 
-import dev.genlock.harness.cluster.LocalCluster;
-import dev.genlock.harness.cluster.LocalNode;
-import dev.genlock.harness.cluster.NodeRole;
-import dev.genlock.harness.cluster.Polling;
-import dev.genlock.harness.verify.Namespaces;
+import dev.genlock.harness.fault.Namespaces;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.LocalNode;
+import dev.genlock.launcher.cluster.NodeRole;
+import dev.genlock.launcher.cluster.Polling;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
 import java.util.List;

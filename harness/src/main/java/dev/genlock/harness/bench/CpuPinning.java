@@ -1,6 +1,7 @@
 package dev.genlock.harness.bench;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.harness.fault.Commands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

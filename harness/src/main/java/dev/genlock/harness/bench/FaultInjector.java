@@ -1,12 +1,13 @@
 package dev.genlock.harness.bench;
 
 import dev.genlock.core.image.Address;
-import dev.genlock.harness.cluster.ClusterHealth;
-import dev.genlock.harness.cluster.LocalCluster;
-import dev.genlock.harness.cluster.LocalNode;
-import dev.genlock.harness.cluster.NodeRole;
+import dev.genlock.harness.fault.Commands;
+import dev.genlock.harness.fault.Namespaces;
 import dev.genlock.harness.load.RunSchedule;
-import dev.genlock.harness.verify.Namespaces;
+import dev.genlock.launcher.cluster.ClusterHealth;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.LocalNode;
+import dev.genlock.launcher.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

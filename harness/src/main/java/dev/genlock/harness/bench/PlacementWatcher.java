@@ -2,11 +2,11 @@ package dev.genlock.harness.bench;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.harness.cluster.ClusterHealth;
-import dev.genlock.harness.cluster.HealthProbe;
-import dev.genlock.harness.cluster.LocalCluster;
-import dev.genlock.harness.cluster.NodeRole;
-import dev.genlock.harness.cluster.Polling;
+import dev.genlock.launcher.cluster.ClusterHealth;
+import dev.genlock.launcher.cluster.HealthProbe;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.NodeRole;
+import dev.genlock.launcher.cluster.Polling;
 import dev.genlock.protocol.admin.NodesReply;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;

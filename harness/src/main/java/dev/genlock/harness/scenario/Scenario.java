@@ -1,7 +1,7 @@
 package dev.genlock.harness.scenario;
 
-import dev.genlock.harness.cluster.HttpCaller;
 import dev.genlock.harness.history.Operation.QuietPeriod;
+import dev.genlock.launcher.cluster.HttpCaller;
 import dev.genlock.protocol.serving.RouteKey;
 import java.net.URI;
 import java.util.List;

@@ -2,9 +2,9 @@ package dev.genlock.harness.valkey;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.harness.bench.Commands;
-import dev.genlock.harness.cluster.ClusterOptions;
-import dev.genlock.harness.cluster.CpuShares;
+import dev.genlock.harness.fault.Commands;
+import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.CpuShares;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,13 +2,13 @@ package dev.genlock.harness.verify;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.harness.cluster.Directories;
-import dev.genlock.harness.cluster.LocalCluster;
-import dev.genlock.harness.cluster.LocalNode;
-import dev.genlock.harness.cluster.NodeRole;
-import dev.genlock.harness.cluster.Polling;
 import dev.genlock.harness.verify.DiskFaults.State;
 import dev.genlock.harness.verify.FaultInjector.Injection;
+import dev.genlock.launcher.cluster.Directories;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.LocalNode;
+import dev.genlock.launcher.cluster.NodeRole;
+import dev.genlock.launcher.cluster.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

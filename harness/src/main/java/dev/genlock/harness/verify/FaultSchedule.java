@@ -2,8 +2,8 @@ package dev.genlock.harness.verify;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.harness.cluster.NodeRole;
-import dev.genlock.harness.cluster.Polling;
+import dev.genlock.launcher.cluster.NodeRole;
+import dev.genlock.launcher.cluster.Polling;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,12 +1,13 @@
 package dev.genlock.harness.verify;
 
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.harness.cluster.LocalCluster;
-import dev.genlock.harness.cluster.Polling;
+import dev.genlock.harness.fault.Namespaces;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryFile;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.workload.WorkloadSpec;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

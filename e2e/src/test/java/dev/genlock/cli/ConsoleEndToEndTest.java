@@ -1,0 +1,422 @@
+package dev.genlock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.launcher.cluster.LocalNode;
+import dev.genlock.launcher.cluster.NodeRole;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Drives the console in headless Chromium, over TLS, with 600 views and 1,200 deployments. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleEndToEndTest {
+  private static final String MARKUP = "<b id=markup>bold</b>";
+  private static final String SOURCES =
+      """
+      entities: [{name: shop, key: shop_id, type: int64}]
+      sources:
+        - {name: stats, entities: [shop], timestamp_field: at, initial_load: none, max_lag: never,
+           columns: [{name: seconds, type: float64}]}
+        - {name: unloaded, entities: [shop], timestamp_field: at, max_lag: never,
+           columns: [{name: seconds, type: float64}]}
+      views:
+      """;
+
+  private static SecureGateway gateway;
+  private static ChromeDriver browser;
+  private static String firstManifest;
+  private static String secondManifest;
+
+  @BeforeAll
+  static void startClusterAndBrowser() {
+    File chromium = findProgram("chromium");
+    File driver = findProgram("chromedriver");
+    assumeTrue(chromium != null && driver != null, "chromium or chromedriver is not on PATH");
+    gateway = new SecureGateway(3);
+    defineCatalog();
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(chromium)
+            .addArguments("--headless", "--disable-gpu", "--window-size=1200,800")
+            .addArguments("--disable-background-networking", "--disable-component-update")
+            .addArguments("--disable-quic", "--no-first-run", "--disable-sync");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    // The browser does not know the temporary cluster's certificate authority.
+    options.setAcceptInsecureCerts(true);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver).build(), options);
+  }
+
+  private static void defineCatalog() {
+    gateway.apply(
+        SOURCES
+            + IntStream.range(0, 600)
+                .mapToObj(i -> formatView("view_%03d".formatted(i), "stats", "expression: seconds"))
+                .collect(Collectors.joining()));
+    gateway.apply(
+        SOURCES
+            + formatView(
+                "view_000", "stats", "expression: seconds / 60.0, description: " + MARKUP));
+    firstManifest = gateway.promote("eta", "view_000@1:time");
+    gateway.callAsAdmin(
+        "/v1/promotions",
+        IntStream.range(1, 1200)
+            .mapToObj(i -> "'model_%04d':'%s'".formatted(i, firstManifest))
+            .collect(Collectors.joining(",", "{'deployments':{", "}}")));
+    secondManifest = gateway.promote("eta", "view_000@2:time");
+    gateway.callAsAdmin(
+        "/v1/definitions", SOURCES + formatView("waiting", "unloaded", "expression: seconds"));
+  }
+
+  @AfterAll
+  static void stopClusterAndBrowser() {
+    if (gateway != null) {
+      gateway.close();
+    }
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @BeforeEach
+  void signInAsMonitor() throws IOException {
+    browser.get(gateway.cluster.getUrl().toString());
+    browser.executeScript("sessionStorage.clear()");
+    browser.navigate().refresh();
+    signIn("monitor");
+    waitUntilShown("fully replicated");
+  }
+
+  @Test
+  void tokenWithoutTheMonitorRoleSeesNoData() throws IOException {
+    browser.findElement(By.id("sign-out")).click();
+    signIn("reader:eta");
+
+    waitUntilShown("needs the role");
+    assertThat(browser.findElement(By.tagName("main")).getText()).isEmpty();
+    assertThat(browser.executeScript("return sessionStorage.length")).isEqualTo(0L);
+    assertThat(gateway.send(gateway.issueToken("reader:eta"), "/v1/latency", "").statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void longListsArePagedAndFiltered() {
+    openLink("Deployments");
+    waitUntilShown("1–25 of 1,200");
+    browser.findElement(By.xpath("//button[text()='Next']")).click();
+    waitUntilShown("26–50 of 1,200");
+    assertThat(getRows("Deployments")).hasSize(25);
+    browser.findElement(By.cssSelector("main input")).sendKeys("eligible view_000@2");
+    assertThat(getRows("Deployments")).singleElement().asString().startsWith("eta ");
+
+    openLink("Overview");
+    openLink("1 backfilling");
+    waitUntilShown("needs a load of unloaded@1");
+    assertThat(getRows("View generations")).hasSize(1);
+  }
+
+  @Test
+  void viewPageShowsDiffAndPinsWithMarkupAsText() {
+    openLink("Views");
+    openLink("view_000@2");
+
+    waitUntilAsserted(
+        () ->
+            assertThat(getRows("Differences"))
+                .contains("features.time.expression seconds seconds / 60.0 yes"));
+    assertThat(getRows("Definition of view_000@2")).singleElement().asString().endsWith(MARKUP);
+    assertThat(browser.findElements(By.id("markup"))).isEmpty();
+    assertThat(getRows("Deployments that read it").getFirst())
+        .startsWith("view_000@2 eta " + secondManifest + " active");
+    waitUntilShown("1–10 of 1,201");
+  }
+
+  @Test
+  void browserRefusesAssignmentOfHtml() {
+    assertThat(
+            browser.executeScript(
+                "try { document.body.innerHTML = '<b></b>'; } catch (error) { return error.name; }"))
+        .isEqualTo("TypeError");
+  }
+
+  @Test
+  void readAppearsInTheLatencyPlotAndAsAProcess() {
+    gateway.callAsAdmin(
+        "/v1/vectors",
+        "{'deployment':'eta','manifest':'%s','entities':[{'shop_id':1}]}"
+            .formatted(secondManifest));
+    openLink("Deployments");
+    openLink("eta");
+    waitUntilShown(secondManifest + " active 1 ");
+    assertThat(getRows("Rollback")).containsExactly("eligible " + firstManifest + " view_000@1");
+
+    openLink("Overview");
+    waitUntilShown("Requests: 1. Failed: 0.");
+    assertThat(browser.findElements(By.cssSelector(".chart path"))).hasSize(2);
+  }
+
+  @Test
+  void timelineRefreshesAndKeepsItsFilter() {
+    openLink("Timeline");
+    waitUntilShown("Caller");
+    browser.findElement(By.cssSelector("main input")).sendKeys("model_0007 promote");
+    waitUntilAsserted(
+        () -> assertThat(getRows("Timeline")).singleElement().asString().contains("admin"));
+
+    gateway.promote("model_0007", "view_001@1:time");
+
+    waitUntilAsserted(() -> assertThat(getRows("Timeline")).hasSize(2));
+  }
+
+  @Test
+  void refreshKeepsTheSelectionAndTheFocus() {
+    openPath("views?view_002@1");
+    WebElement link = waitForLink("view_002@1");
+    browser.executeScript(
+        "arguments[0].focus(); getSelection().selectAllChildren(arguments[0])", link);
+
+    gateway.promote("model_0002", "view_002@1:time");
+
+    waitForLink("1");
+    assertThat(browser.switchTo().activeElement()).isEqualTo(link);
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo("view_002@1");
+    gateway.callAsAdmin("/v1/rollbacks", "{'deployments':['model_0002'],'revoke':true}");
+  }
+
+  @Test
+  void backRestoresTheFilterAndThePage() {
+    openLink("Deployments");
+    waitUntilShown("1–25 of 1,200");
+    browser.findElement(By.cssSelector("main input")).sendKeys("model_01");
+    browser.findElement(By.xpath("//button[text()='Next']")).click();
+    openLink("model_0130");
+    waitUntilShown("model_0130=" + firstManifest.substring(0, 12) + "… as part of:");
+
+    browser.navigate().back();
+
+    waitUntilShown("26–50 of 100");
+    assertThat(browser.findElement(By.cssSelector("main input")).getDomProperty("value"))
+        .isEqualTo("model_01");
+  }
+
+  @Test
+  void countLinksToExactlyTheDeploymentsThatItCounts() {
+    gateway.apply(
+        SOURCES
+            + formatView("demand", "stats", "expression: seconds")
+            + formatView("peak_demand", "stats", "expression: seconds"));
+    gateway.promote("model_0010", "demand@1:time");
+    gateway.promote("model_0010", "peak_demand@1:time");
+    gateway.promote("model_0011", "peak_demand@1:time");
+
+    openPath("views?demand@1");
+    openLink("1");
+
+    waitUntilAsserted(
+        () ->
+            assertThat(getRows("Deployments"))
+                .singleElement()
+                .asString()
+                .startsWith("model_0010 matches demand@1 ready"));
+  }
+
+  @Test
+  void stoppedActiveGenerationMakesItsDeploymentFailing() {
+    gateway.promote("model_0020", "view_020@1:time");
+    gateway.callAsAdmin("/v1/views/view_020/generations/1/stop", "{'force':true}");
+
+    openLink("1 failing");
+    waitUntilAsserted(
+        () ->
+            assertThat(getRows("Deployments"))
+                .singleElement()
+                .asString()
+                .startsWith("model_0020 failing")
+                .contains("view_020@1 stopped"));
+    openLink("model_0020");
+    waitUntilShown("Reads of view_020@1 fail, because it is stopped.");
+  }
+
+  @Test
+  void openViewPageFollowsAnApplyAndMarksRetiredGenerations() {
+    String definitions =
+        """
+        entities: [{name: shop, key: shop_id, type: int64}]
+        sources:
+          - {name: twin, entities: [shop], timestamp_field: at, initial_load: none, max_lag: 9h,
+             columns: [{name: seconds, type: float64, unit: %s}]}
+        views:
+          - {name: twin, source: twin, max_staleness: %s, owner: pricing, description: Wait times,
+             features: [{name: time, type: float64, expression: seconds}]}
+        """;
+    gateway.apply(definitions.formatted("s", "2h"));
+    openPath("views/twin");
+    waitUntilShown(
+        "Description Wait times Owner pricing Source twin@1 Key shop_id (int64) max_staleness 2h");
+
+    gateway.apply(definitions.formatted("ms", "3h"));
+    waitUntilAsserted(() -> assertThat(getRows("Differences")).contains("max_staleness 2h 3h yes"));
+
+    gateway.callAsAdmin("/v1/views/twin/generations/1/retire", "{'force':true}");
+    openLink("twin@1");
+    waitUntilShown("Retired: twin@1");
+    waitUntilShown("Definition of twin@1 State retired");
+
+    openPath("sources/twin");
+    waitUntilShown("max_lag 9h");
+    waitUntilAsserted(
+        () -> assertThat(getRows("Differences")).containsExactly("columns.seconds.unit s ms yes"));
+  }
+
+  @Test
+  void longNamesLeaveTheRollbackColumnInView() {
+    String name = "w".repeat(128);
+    gateway.apply(SOURCES + formatView(name, "stats", "expression: seconds"));
+    gateway.promote(name, name + "@1:time");
+    openPath("deployments?" + name);
+    waitForLink(name);
+
+    assertThat(
+            browser.executeScript(
+                "const box = document.querySelector('.scroll'); return box.scrollWidth - box.clientWidth"))
+        .isEqualTo(0L);
+    gateway.callAsAdmin("/v1/deployments/" + name + "/delete", "{'force':true}");
+  }
+
+  /** Runs last, because it stops the cluster. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void nodeFailuresAndOutagesAreNamed() {
+    LocalCluster cluster = gateway.cluster;
+    String storeId = cluster.getNodes(NodeRole.STORE).getFirst().getId();
+    cluster.killNode(storeId);
+    cluster.startNode(storeId);
+    openPath("timeline?" + storeId);
+    waitUntilShown("node returned registry " + storeId);
+    waitUntilShown("node failed registry " + storeId);
+
+    openLink("Overview");
+    waitUntilShown("all reachable");
+    String leaderAddress =
+        getRows("Registry voters").stream()
+            .filter(row -> row.endsWith(" leader"))
+            .findFirst()
+            .orElseThrow();
+    List<LocalNode> followers =
+        cluster.getNodes(NodeRole.REGISTRY).stream()
+            .filter(node -> !leaderAddress.startsWith(node.getAddress() + " "))
+            .toList();
+    cluster.killNode(followers.getFirst().getId());
+    waitUntilShown("1 unreachable");
+    assertThat(getRows("Registry voters"))
+        .contains(followers.getFirst().getAddress() + " unreachable");
+
+    openLink("Views");
+    waitUntilShown("1–25 of");
+    cluster.killNode(followers.getLast().getId());
+    waitUntilShown("the registry has lost its majority");
+
+    cluster.killNode(cluster.getNodes(NodeRole.GATEWAY).getFirst().getId());
+    waitUntilShown("the gateway at " + cluster.getUrl().getAuthority() + " does not answer");
+    browser.executeScript("scrollTo(0, document.body.scrollHeight)");
+    assertThat(
+            browser.executeScript(
+                "return scrollY > 0 && document.querySelector('#error').getBoundingClientRect().top === 0"))
+        .isEqualTo(true);
+  }
+
+  private static void openPath(String path) {
+    browser.executeScript("location.hash = arguments[0]", "#/" + path);
+  }
+
+  private static WebElement waitForLink(String text) {
+    waitUntilAsserted(
+        () ->
+            assertThat(browser.findElements(By.linkText(text)))
+                .as("links with the text " + text)
+                .isNotEmpty());
+    return browser.findElement(By.linkText(text));
+  }
+
+  private static String formatView(String name, String source, String featureFields) {
+    return "  - {name: %s, source: %s, max_staleness: never, features: [{name: time, type: float64, %s}]}\n"
+        .formatted(name, source, featureFields);
+  }
+
+  private static @Nullable File findProgram(String name) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static void signIn(String role) throws IOException {
+    waitUntilShown("Sign in");
+    browser
+        .findElement(By.id("token"))
+        .sendKeys(Files.readString(gateway.issueToken(role)), Keys.ENTER);
+  }
+
+  private static void openLink(String text) {
+    waitUntilAsserted(() -> waitForLink(text).click());
+  }
+
+  /** Reads all rows in one script, so that a refresh cannot replace them in between. */
+  private static List<String> getRows(String title) {
+    String script =
+        """
+        const heading = [...document.querySelectorAll("h2")].find((h) => h.textContent === arguments[0]);
+        return [...heading?.closest("section").querySelectorAll("tbody tr") ?? []].map((row) => row.innerText);
+        """;
+    return ((List<?>) browser.executeScript(script, title))
+        .stream().map(row -> row.toString().replaceAll("\\s+", " ").strip()).toList();
+  }
+
+  private static void waitUntilShown(String text) {
+    waitUntilAsserted(
+        () ->
+            assertThat(
+                    browser
+                        .executeScript("return document.body.innerText")
+                        .toString()
+                        .replaceAll("\\s+", " "))
+                .contains(text));
+  }
+
+  private static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await()
+        .pollInSameThread()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(StaleElementReferenceException.class)
+        .untilAsserted(assertion);
+  }
+}

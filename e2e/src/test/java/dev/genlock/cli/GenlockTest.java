@@ -1,0 +1,270 @@
+package dev.genlock.cli;
+
+import static dev.genlock.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.genlock.cli.command.Output;
+import dev.genlock.core.definition.DefinitionChange;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.protocol.admin.DefinitionsReply;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Tests argument handling, exit codes and error output against a stub gateway. */
+class GenlockTest {
+  private record Request(String uri, String idempotencyKey, String body) {}
+
+  @TempDir Path directory;
+  private final List<Request> requests = new CopyOnWriteArrayList<>();
+  private HttpServer gateway;
+  private String urlOption;
+  private volatile int replyStatus = 200;
+  private volatile String replyBody = "{}";
+
+  @BeforeEach
+  void startGateway() throws IOException {
+    gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    gateway.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            requests.add(
+                new Request(
+                    exchange.getRequestURI().toString(),
+                    exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+                    new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+            exchange.sendResponseHeaders(replyStatus, 0);
+            exchange.getResponseBody().write(replyBody.getBytes(UTF_8));
+          }
+        });
+    gateway.start();
+    urlOption = "--url=localhost:" + gateway.getAddress().getPort();
+  }
+
+  @AfterEach
+  void stopGateway() {
+    gateway.stop(0);
+  }
+
+  @Test
+  void everyCommandHasHelp() {
+    assertHelpIsShown(Genlock.createCommandLine(), List.of());
+  }
+
+  @Test
+  void pushNamesTheFileAndLineOfARefusedRow() throws IOException {
+    Path first = Files.writeString(directory.resolve("first.json"), "[{}, {}]");
+    Path second = Files.writeString(directory.resolve("second.jsonl"), "\uFEFF{}\r\n\r\n{}\r\n");
+    String errorFormat =
+        "{\"error\": {\"code\": \"INVALID_ARGUMENT\", \"message\": \"rows[%d]: field x\"}}";
+    replyStatus = 400;
+
+    replyBody = errorFormat.formatted(3);
+    runCommand("push", "stats@1", first, second, urlOption)
+        .assertFailure(1, "second.jsonl, line 3: field x");
+    replyBody = errorFormat.formatted(1);
+    runCommand("push", "stats@1", first, second, urlOption)
+        .assertFailure(1, "first.json, line 1, rows[1]: field x");
+  }
+
+  @Test
+  void promotionThatMovesNoRouteIsNotReportedAsDone() {
+    replyBody = "{\"epoch\": 7, \"deployments\": []}";
+
+    assertThat(runCommand("promote", "prep@2", urlOption).assertSuccess().stdout())
+        .startsWith("promote prep@2: no route changed.")
+        .doesNotContain("done");
+    assertThat(runCommand("promote", "prep@2", "--dry-run", urlOption).assertSuccess().stdout())
+        .startsWith("promote prep@2: no route would change.");
+  }
+
+  @Test
+  void planAndApplyWarnWhenAnOwnerChanges() throws IOException {
+    Path file = Files.writeString(directory.resolve("features.yaml"), "views: []");
+    replyBody =
+        Output.MAPPER.writeValueAsString(
+            new DefinitionsReply(
+                7,
+                List.of(
+                    new DefinitionsReply.Source(
+                        "stats", 1, "", true, createOwnerChange("data", null), List.of())),
+                List.of(createViewReply("taken", "pricing"), createViewReply("adopted", null)),
+                0,
+                0));
+
+    CommandResult plan = runCommand("plan", file, urlOption).assertSuccess();
+    assertThat(plan.stderr())
+        .contains("owner of view taken would change from pricing to search", "source stats")
+        .doesNotContain("adopted");
+    assertThat(plan.stdout()).contains("~ view taken@1: updated", "owner: pricing -> search");
+    assertThat(runCommand("apply", file, "--json", urlOption).assertSuccess().stderr())
+        .contains("owner of view taken changed from pricing to search");
+  }
+
+  private static DefinitionsReply.View createViewReply(
+      String name, @Nullable String previousOwner) {
+    return new DefinitionsReply.View(
+        name,
+        1,
+        "",
+        false,
+        GenerationState.READY,
+        "stats@1",
+        null,
+        createOwnerChange(previousOwner, "search"),
+        List.of(),
+        0);
+  }
+
+  private static List<DefinitionChange> createOwnerChange(
+      @Nullable String before, @Nullable String after) {
+    return List.of(new DefinitionChange("owner", before, after, false));
+  }
+
+  @Test
+  void truncatedJsonIsReportedWithoutParserInternals() {
+    CommandResult result = runCommand("push", "stats@1", "{\"x\": 1", urlOption);
+
+    result.assertFailure(1, "invalid JSON at line 1", "expected close marker");
+    assertThat(result.stderr()).doesNotContain("REDACTED");
+  }
+
+  @Test
+  void usageErrorsExitWith2AndSendNothing() {
+    runCommand().assertFailure(2, "subcommand");
+    runCommand("promot").assertFailure(2, "genlock promote");
+    runCommand("rollback", urlOption).assertFailure(2, "DEPLOYMENT");
+    runCommand("promote", "eta", urlOption).assertFailure(2, "DEPLOYMENT=MANIFEST", "'eta'");
+    runCommand("promote", "eta=a", "eta=b", urlOption).assertFailure(2, "'eta' is named twice");
+    runCommand("get", "prep@1", "7", urlOption).assertFailure(2, "KEY=VALUE", "'7'");
+
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void refusalExitsWith1AndIsPrintedAsJson() {
+    replyStatus = 409;
+    replyBody = "{\"error\":{\"code\":\"GENERATION_IN_USE\",\"message\":\"eta reads prep@1\"}}";
+
+    CommandResult result = runCommand("generation", "stop", "prep@1", "--json", urlOption);
+
+    result.assertFailure(1, "GENERATION_IN_USE: eta reads prep@1");
+    assertThat(result.parseJson()).isEqualTo(Output.MAPPER.readTree(replyBody));
+  }
+
+  @Test
+  void unknownOutcomeExitsWith3AndNamesTheKeyForARetry() {
+    replyStatus = 503;
+    replyBody = "{\"error\":{\"code\":\"OUTCOME_UNKNOWN\",\"message\":\"no leader\"}}";
+
+    CommandResult result = runCommand("rollback", "eta", urlOption);
+
+    assertThat(requests).hasSize(1);
+    result.assertFailure(3, "--idempotency-key " + requests.getFirst().idempotencyKey());
+  }
+
+  @Test
+  void stoppedGatewayExitsWith3() {
+    gateway.stop(0);
+
+    runCommand("status", urlOption).assertFailure(3, "cannot connect", "cluster up");
+  }
+
+  @Test
+  void replyFromAnotherServerIsNotTakenForSuccess() {
+    replyBody = "<html></html>";
+
+    runCommand("gc", urlOption).assertFailure(3, "no Genlock reply");
+  }
+
+  @Test
+  void pushSendsEveryRowFormatWithItsDigitsUnchanged() throws IOException {
+    replyBody = "{\"row_count\":4}";
+    Path lines =
+        Files.writeString(directory.resolve("rows.jsonl"), "\uFEFF{\"a\":1}\r\n\r\n{\"a\":2}");
+
+    runCommand(
+            "push",
+            "stats@1",
+            lines,
+            "[{\"a\":9007199254740993.5}]",
+            "{\"rows\":[{\"a\":4}]}",
+            urlOption)
+        .assertSuccess();
+
+    assertThat(requests.getFirst().body())
+        .isEqualTo("{\"rows\":[{\"a\":1},{\"a\":2},{\"a\":9007199254740993.5},{\"a\":4}]}");
+  }
+
+  @Test
+  void invalidInputFileIsNamedAndNothingIsSent() throws IOException {
+    Path rows = Files.writeString(directory.resolve("rows.jsonl"), "{\"a\":1}\n{\"a\":}");
+
+    runCommand("push", "stats@1", rows, urlOption).assertFailure(1, "rows.jsonl", "line 2");
+    runCommand("promote", "eta", rows, urlOption).assertFailure(1, "rows.jsonl");
+    runCommand("apply", directory.resolve("absent.yaml"), urlOption)
+        .assertFailure(1, "absent.yaml");
+    runCommand("apply", directory, urlOption).assertFailure(1, "is a directory");
+
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void initNeverOverwritesAFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("features.yaml"), "views: []");
+
+    runCommand("init", file).assertFailure(1, "already exists");
+
+    assertThat(file).hasContent("views: []");
+  }
+
+  @Test
+  void clusterUpNamesAPortThatIsInUseAndCreatesNoCluster() throws IOException {
+    int basePort = ClusterOptions.DEFAULT.withFreeBasePort().basePort();
+    try (ServerSocket _ = new ServerSocket(basePort, 1, InetAddress.getLoopbackAddress())) {
+      runCommand("cluster", "up", "--data-dir", directory, "--base-port", basePort)
+          .assertFailure(1, "port " + basePort);
+    }
+
+    runCommand("cluster", "status", "--data-dir", directory).assertFailure(1, "holds no cluster");
+  }
+
+  @Test
+  void serverRefusesInvalidOptionsBeforeItStarts() {
+    runCommand("server", "--role=store", "--data-dir", directory).assertFailure(2, "--registry");
+    runCommand("server", "--role=gateway", "--stores=localhost").assertFailure(2, "host:port");
+    runCommand("server", "--role=gateway", "--memory=lots").assertFailure(2, "--memory", "lots");
+    runCommand("server", "--role=gateway", "--memory=1.5m").assertFailure(1, "--memory", "1.5 MiB");
+    runCommand("server", "--role=gateway", "--host=0.0.0.0").assertFailure(1, "--insecure");
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private static void assertHelpIsShown(CommandLine command, List<String> path) {
+    Object[] arguments = Stream.concat(path.stream(), Stream.of("--help")).toArray();
+    assertThat(runCommand(arguments).assertSuccess().stdout())
+        .contains("genlock " + String.join(" ", path));
+    command
+        .getSubcommands()
+        .forEach(
+            (name, subcommand) ->
+                assertHelpIsShown(
+                    subcommand, Stream.concat(path.stream(), Stream.of(name)).toList()));
+  }
+}

@@ -1,0 +1,178 @@
+package dev.genlock.cli;
+
+import static dev.genlock.cli.TestCluster.formatRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.client.GenlockClient;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.JavaCommand;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.security.ClientCredentials;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code server --role ingest} as a process: its options, log, metrics and exit code. */
+class IngestRoleEndToEndTest extends KafkaFixture {
+  @Test
+  void serverRoleReportsUndecodableRecordsAndExitsWhenItIsReplaced() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 10);
+    sendValue(0, "not json");
+    sendValue(0, formatRow(2, now.plus(Duration.ofDays(1)), 20));
+    ProducerRecord<String, String> revised = new ProducerRecord<>(topic, formatRow(2, now, 20));
+    revised.headers().add("genlock-revision", "job-2".getBytes(UTF_8));
+    producer.send(revised).get();
+    producer
+        .send(
+            new ProducerRecord<>(
+                topic, 0, now.plusSeconds(1200).toEpochMilli(), null, formatRow(2, now, 20)))
+        .get();
+    sendValue(0, formatRow(2, now, "\"slow\""));
+    sendValue(
+        0,
+        "{\"restaurant_id\": 3, \"event_time\": %d, \"prep_seconds\": 30, \"extra\": 1}"
+            .formatted(now.toEpochMilli()));
+    Path properties =
+        Files.writeString(
+            directory.resolve("client.properties"),
+            "\uFEFFbootstrap.servers=" + broker.getAddress());
+    Path log = directory.resolve("ingest.log");
+    int metricsPort = TestBroker.findFreePort();
+    Process process =
+        startServer(
+            cluster.getProcesses(),
+            Map.of(),
+            log,
+            "--kafka-properties=" + properties,
+            "--epoch-unit=ms",
+            "--metrics-port=" + metricsPort);
+    try {
+      waitUntilCaughtUp(7);
+      assertThat(readValue(1)).isEqualTo(10.0);
+      assertThat(readValue(2)).isEqualTo(FeatureStatus.NOT_FOUND);
+      assertThat(readValue(3)).isEqualTo(30.0);
+      assertThat(readVector(3).getEventTimeMicros(0)).isEqualTo(Timestamps.toMicros(now));
+      assertThat(cluster.runCommand("status").stdout())
+          .contains("rejected 5 records", "partition 0 offset 5", "prep_seconds")
+          .doesNotContain("slow");
+      assertThat(Files.readString(log))
+          .contains(
+              "partition 0 offset 1: invalid JSON",
+              "offset 2: field event_time",
+              "offset 3: header",
+              "offset 4: created time",
+              "\"extra\"");
+      try (InputStream metrics =
+          URI.create("http://127.0.0.1:" + metricsPort + "/metrics").toURL().openStream()) {
+        assertThat(new String(metrics.readAllBytes(), UTF_8))
+            .containsPattern("genlock_ingest_rejected_records_total\\{.*} 5")
+            .containsPattern("genlock_ingest_rows_total\\{.*} 2");
+      }
+
+      startIngester(null);
+      assertThat(process.waitFor(TIMEOUT)).isTrue();
+      assertThat(process.exitValue()).isEqualTo(1);
+      assertThat(Files.readString(log)).contains("WRITER_FENCED").doesNotContain("\tat ");
+    } finally {
+      process.destroyForcibly();
+    }
+    sendRow(0, 4, 40);
+    waitUntilCaughtUp(8);
+    assertThat(readValue(4)).isEqualTo(40.0);
+    assertThat(getSourceStatus().at("/writers/0/rejected_record_count").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void serverRoleWritesToAClusterWithTlsUnderAWriterToken() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 10);
+    String definitions = Files.readString(cluster.writeDefinitions(topic, "s"));
+    ClusterOptions options =
+        ClusterOptions.DEFAULT
+            .withFreeBasePort()
+            .withStoreNodeCount(1)
+            .withSecure(true)
+            .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
+    try (LocalCluster secure = LocalCluster.startTemporary(options);
+        GenlockClient operator =
+            GenlockClient.connect(secure.getStoreAddresses(), secure.getClientOptions())) {
+      operator.callAdmin(
+          new AdminRequest.Apply(
+              List.of(new AdminRequest.DefinitionFile("view.yaml", definitions))));
+      Path token = directory.resolve("token");
+      CommandResult.runCommand(
+              "token",
+              "issue",
+              "--credentials=" + secure.getDirectory().resolve("credentials"),
+              "--name=ingest",
+              "--role=writer:" + topic + "_stats",
+              "-o",
+              token)
+          .assertSuccess();
+      Map<String, String> environment = new HashMap<>(secure.getClientEnvironment());
+      environment.put(ClientCredentials.TOKEN_FILE_VARIABLE, token.toString());
+
+      Process process =
+          startServer(
+              secure,
+              environment,
+              directory.resolve("secure.log"),
+              "--kafka-servers=" + broker.getAddress(),
+              "--metrics-port=" + TestBroker.findFreePort());
+      try {
+        waitUntil(
+            () ->
+                assertThat(
+                        operator
+                            .callAdmin(new AdminRequest.GetStatus(null, null, null))
+                            .sources()
+                            .getFirst()
+                            .writers())
+                    .anyMatch(writer -> writer.positions().containsValue(1L)));
+        waitUntil(
+            () -> assertThat(operator.getView(topic, 1).state()).isEqualTo(GenerationState.READY));
+        assertThat(
+                operator
+                    .openViewReader(topic, 1)
+                    .getVector(Map.of("restaurant_id", 1))
+                    .getDouble(0))
+            .isEqualTo(10);
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  private Process startServer(
+      LocalCluster target, Map<String, String> environment, Path log, String... options)
+      throws IOException {
+    List<String> command =
+        JavaCommand.createCommand(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
+    command.addAll(
+        List.of(
+            "server",
+            "--role=ingest",
+            "--source=" + topic + "_stats@1",
+            "--topic=" + topic,
+            "--stores=" + target.getStoreAddresses().getFirst()));
+    command.addAll(List.of(options));
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+    builder.environment().putAll(environment);
+    return builder.start();
+  }
+}

@@ -1,0 +1,375 @@
+package dev.genlock.cli;
+
+import static dev.genlock.cli.TestCluster.formatRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.EpochUnit;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.launcher.cluster.NodeRole;
+import dev.genlock.ingest.kafka.IngestSettings;
+import dev.genlock.ingest.kafka.KafkaIngester;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+
+/** Tests the rows, positions and gaps that ingestion from a real broker produces. */
+class KafkaEndToEndTest extends KafkaFixture {
+  @Test
+  void idleTopicStaysContinuousButAnUnreachableBrokerMakesTheSourceLag() throws Exception {
+    createTopic(2, Map.of());
+    KafkaIngester ingester = startIngester(null);
+    waitUntilCaughtUp(0);
+    waitUntilWatermarkPasses(Instant.now().plusSeconds(3));
+    assertThat(getSourceStatus().path("gaps")).isEmpty();
+
+    broker.stopServer();
+    Instant stopTime = Instant.now();
+    try {
+      waitUntil(() -> assertThat(ingester.isReady()).isFalse());
+      cluster
+          .runCommand("promote", topic, manifest)
+          .assertFailure(1, "GENERATION_NOT_MAINTAINED", "lagging");
+      assertThat(getWatermark()).isBefore(stopTime);
+    } finally {
+      broker.startServer();
+    }
+
+    sendRow(1, 1, 10);
+    waitUntilCaughtUp(1);
+    assertThat(readValue(1)).isEqualTo(10.0);
+    assertPromotable();
+  }
+
+  @Test
+  void recordsLostToRetentionAreAGapUntilALoad() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 10);
+    sendRow(0, 2, 20);
+    deleteRecordsBefore(1);
+    KafkaIngester first = startIngester(null);
+    waitUntilCaughtUp(2);
+    first.close();
+    deleteRecordsBefore(2);
+    KafkaIngester second = startIngester(null);
+    waitUntilCaughtUp(2);
+    assertThat(getSourceStatus().path("gaps"))
+        .as("only records that were read or predate the writer expired")
+        .isEmpty();
+    second.close();
+
+    sendRow(0, 3, 30);
+    sendRow(0, 4, 40);
+    deleteRecordsBefore(3);
+    startIngester(null);
+    waitUntilCaughtUp(4);
+
+    assertThat(readValue(4)).isEqualTo(40.0);
+    cluster
+        .runCommand("promote", topic, manifest)
+        .assertFailure(1, "gap", "skipped positions 2 to 3");
+    Path snapshot = Files.writeString(directory.resolve("snapshot.jsonl"), formatRow(3, now, 30));
+    cluster.runForJson(
+        "load",
+        topic + "_stats@1",
+        snapshot,
+        "--mode=replace",
+        "--max-delete-fraction=1",
+        "--as-of=" + Instant.now());
+    assertPromotable();
+  }
+
+  @Test
+  void recreatedTopicIsAGapAndIsReadFromItsStart() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 10);
+    startIngester(null);
+    waitUntilCaughtUp(1);
+
+    producer.close();
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(1, Map.of());
+    producer = broker.createProducer(Map.of());
+    sendRow(0, 2, 20);
+    sendRow(0, 3, 30);
+
+    waitUntil(() -> assertThat(List.of(readValue(2), readValue(3))).containsExactly(20.0, 30.0));
+    waitUntilWatermarkPasses(Instant.now());
+    cluster.runCommand("promote", topic, manifest).assertFailure(1, "gap");
+  }
+
+  @Test
+  void logThatEndsBeforeTheCheckpointIsAGapAndIsReadFromItsStart() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 10);
+    client
+        .openSession(client.openWriter(topic + "_stats", 1, null), "kafka")
+        .checkpoint(Map.of(getFirstPartitionName(), 5L), null);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(1);
+    assertThat(readValue(1)).isEqualTo(10.0);
+    cluster.runCommand("promote", topic, manifest).assertFailure(1, "skipped positions 1 to 5");
+  }
+
+  @Test
+  void addedPartitionWhoseRecordsExpiredUnreadIsAGap() throws Exception {
+    createTopic(1, Map.of());
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(0);
+    }
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    sendRow(1, 1, 10);
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 1), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+
+    startIngester(null);
+
+    waitUntilCaughtUp(1);
+    cluster.runCommand("promote", topic, manifest).assertFailure(1, "skipped positions 0 to 1");
+  }
+
+  @Test
+  void addedPartitionsAndTransactionsMakeNoGapAndAnOpenTransactionIsLag() throws Exception {
+    createTopic(1, Map.of());
+    startIngester(null);
+    waitUntilCaughtUp(0);
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+    try (KafkaProducer<String, String> transactional =
+        broker.createProducer(Map.of("transactional.id", topic))) {
+      transactional.initTransactions();
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>(topic, 2, null, formatRow(1, now, 10))).get();
+      transactional.commitTransaction();
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>(topic, 2, null, formatRow(2, now, 20))).get();
+      Instant openTime = Instant.now();
+      sendRow(2, 3, 30);
+      waitUntil(
+          () -> assertThat(getSourceStatus().path("lag_seconds").asDouble()).isGreaterThan(2));
+      assertThat(getWatermark()).isBefore(openTime);
+      transactional.abortTransaction();
+    }
+
+    waitUntilCaughtUp(5);
+    assertThat(List.of(readValue(1), readValue(2), readValue(3)))
+        .containsExactly(10.0, FeatureStatus.NOT_FOUND, 30.0);
+    assertPromotable();
+  }
+
+  @Test
+  void compactionMakesNoGapAndARecordWithoutAValueDeletesItsKey() throws Exception {
+    createTopic(
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    producer.send(new ProducerRecord<>(topic, "2", formatRow(2, now, 20))).get();
+    KafkaIngester first = startIngester(null);
+    waitUntilCaughtUp(1);
+    first.close();
+    long startMillis = System.currentTimeMillis();
+    for (int version = 1; version <= 10; version++) {
+      producer
+          .send(
+              new ProducerRecord<>(
+                  topic, 0, startMillis + 10L * version, "1", formatRow(1, now, version)))
+          .get();
+    }
+    producer.send(new ProducerRecord<>(topic, 0, startMillis + 200, "2", (String) null)).get();
+    producer
+        .send(new ProducerRecord<>(topic, 0, startMillis + 300, "3", formatRow(3, now, 30)))
+        .get();
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(firstPartition));
+      waitUntil(
+          () -> {
+            consumer.seekToBeginning(List.of(firstPartition));
+            assertThat(consumer.poll(TIMEOUT).records(firstPartition).getFirst().offset())
+                .isGreaterThan(1);
+          });
+    }
+
+    startIngester(null);
+
+    waitUntilCaughtUp(13);
+    assertThat(List.of(readValue(1), readValue(2), readValue(3)))
+        .containsExactly(10.0, FeatureStatus.NOT_FOUND, 30.0);
+    assertPromotable();
+  }
+
+  @Test
+  void laterOffsetWinsWithinAMillisecondAcrossRestartsAndAReplayChangesNothing() throws Exception {
+    createTopic(1, Map.of());
+    long timestampMillis = now.toEpochMilli() - 1000;
+    List<Integer> values = List.of(5, 9, 1, 7, 3);
+    for (int index = 0; index < values.size(); index++) {
+      producer
+          .send(
+              new ProducerRecord<>(
+                  topic, 0, timestampMillis, null, formatRow(1, now, values.get(index))))
+          .get();
+      try (KafkaIngester _ = startIngester(null)) {
+        waitUntilCaughtUp(index + 1);
+      }
+      assertThat(readValue(1)).isEqualTo((double) values.get(index));
+    }
+    cluster.runForJson("push", topic + "_stats@1", formatRow(1, now, 2));
+
+    ingesters.add(KafkaIngester.start(client, createSettings("replay", null), meters));
+
+    waitUntil(() -> assertThat(meters.get("genlock.ingest.rows").counter().count()).isEqualTo(10));
+    waitUntil(
+        () ->
+            assertThat(meters.get("genlock.ingest.superseded.rows").counter().count())
+                .isEqualTo(5));
+    assertThat(readValue(1)).isEqualTo(2.0);
+  }
+
+  @Test
+  void laterOffsetWinsDespiteEarlierTimestampsAndRemovedRecords() throws Exception {
+    createTopic(1, Map.of());
+    sendRowAt(-5000, 1, 9);
+    sendRowAt(-4000, 2, 9);
+    sendRowAt(-5000, 1, 8);
+    sendRowAt(600_000, 3, 9);
+    sendRowAt(-60_000, 2, 7);
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(5);
+    }
+    assertThat(List.of(readValue(1), readValue(2))).containsExactly(8.0, 7.0);
+    cluster.runForJson("push", topic + "_stats@1", formatRow(2, now, 1));
+    try (KafkaIngester _ = KafkaIngester.start(client, createSettings("replay", null), meters)) {
+      waitUntil(() -> assertThat(meters.get("genlock.ingest.rows").counter().count()).isEqualTo(8));
+    }
+    assertThat(List.of(readValue(1), readValue(2))).containsExactly(8.0, 1.0);
+
+    deleteRecordsBefore(5);
+    sendRowAt(-90_000, 1, 6);
+    startIngester(null);
+
+    waitUntil(() -> assertThat(readValue(1)).isEqualTo(6.0));
+  }
+
+  @Test
+  void laterOffsetWinsOverARowThatWasSavedWithItsTimestampAsCreatedTime() throws Exception {
+    createTopic(1, Map.of());
+    sendRowAt(-1000, 1, 9);
+    sendRowAt(-60_000, 1, 8);
+    String createdTime = now.minusSeconds(1).plusNanos(999_000).toString();
+    cluster.runForJson(
+        "push",
+        topic + "_stats@1",
+        formatRow(1, now, 9).replace("}", ", \"_created_time\": \"" + createdTime + "\"}"));
+    client
+        .openSession(client.openWriter(topic + "_stats", 1, null), "kafka")
+        .checkpoint(Map.of(getFirstPartitionName(), 1L), null);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(2);
+    assertThat(readValue(1)).isEqualTo(8.0);
+  }
+
+  @Test
+  void undecodableTopicStopsTheIngesterBeforeItsPositionPassesTheRecords() throws Exception {
+    createTopic(1, Map.of());
+    for (int key = 0; key < 200; key++) {
+      producer.send(
+          new ProducerRecord<>(
+              topic,
+              "{\"restaurant_id\": %d, \"event_time\": %d.25, \"prep_seconds\": 1}"
+                  .formatted(key, now.getEpochSecond())));
+    }
+    producer.flush();
+
+    assertThat(startIngester(null).getTermination())
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withMessageContainingAll("101 consecutive", "offset 100", "--epoch-unit");
+    startIngester(EpochUnit.S);
+
+    waitUntilCaughtUp(200);
+    assertThat(readVector(0).getEventTimeMicros(0)).isEqualTo(Timestamps.toMicros(now) + 250_000);
+  }
+
+  @Test
+  void noOffsetIsCheckpointedWhileRowsCannotBeSavedAndNoRowIsLost() throws Exception {
+    createTopic(3, Map.of());
+    KafkaIngester first = startIngester(null);
+    waitUntilCaughtUp(0);
+    var stores = cluster.getProcesses().getNodes(NodeRole.STORE);
+    cluster.getProcesses().killNode(stores.get(1).getId());
+    cluster.getProcesses().killNode(stores.get(2).getId());
+    int rowCount = 5000;
+    try {
+      for (int key = 0; key < rowCount; key++) {
+        producer.send(new ProducerRecord<>(topic, key % 3, null, formatRow(key, now, key)));
+      }
+      producer.flush();
+      waitUntil(
+          () -> assertThat(getSourceStatus().path("lag_seconds").asDouble()).isGreaterThan(2));
+      assertThat(sumPositions(getSourceStatus())).isZero();
+      startIngester(null);
+    } finally {
+      cluster.getProcesses().startMissingNodes();
+    }
+
+    waitUntilCaughtUp(rowCount);
+    assertThat(first.getTermination())
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .havingCause()
+        .isInstanceOfSatisfying(
+            GenlockException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.WRITER_FENCED));
+    for (int key = 0; key < rowCount; key++) {
+      assertThat(readValue(key)).isEqualTo((double) key);
+    }
+    cluster.waitUntilReplicated();
+    assertPromotable();
+  }
+
+  @Test
+  void invalidKafkaPropertyIsNamedAndFencesNothing() {
+    GenerationName source = new GenerationName(topic + "_stats", 1);
+    Map<String, String> properties =
+        new HashMap<>(Map.of("bootstrap.servers", broker.getAddress()));
+    Runnable start =
+        () ->
+            KafkaIngester.start(
+                client,
+                new IngestSettings(source, null, "kafka", topic, null, 0, properties),
+                meters);
+
+    properties.put("fetch.min.bytes", "many");
+    assertThatThrownBy(start::run).hasMessageContainingAll("fetch.min.bytes", "many");
+    properties.put("auto.offset.reset", "latest");
+    assertThatThrownBy(start::run).hasMessageContainingAll("auto.offset.reset", "latest");
+    properties.remove("auto.offset.reset");
+    properties.put("isolation.level", "read_uncommitted");
+    assertThatThrownBy(start::run).hasMessageContainingAll("isolation.level", "read_committed");
+
+    assertThat(getSourceStatus().path("writers")).isEmpty();
+  }
+}

@@ -1,0 +1,151 @@
+package dev.genlock.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.client.ClientOptions;
+import dev.genlock.harness.bench.BenchFault;
+import dev.genlock.harness.bench.BenchOptions;
+import dev.genlock.harness.bench.BenchReport;
+import dev.genlock.harness.bench.Benchmark;
+import dev.genlock.harness.bench.ClusterSetup;
+import dev.genlock.harness.bench.DistributedBench;
+import dev.genlock.harness.bench.HistoryCheck;
+import dev.genlock.harness.bench.RunRecord;
+import dev.genlock.harness.bench.RunSummary;
+import dev.genlock.harness.bench.WorkerShare;
+import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.LocalCluster;
+import dev.genlock.harness.workload.Workload;
+import dev.genlock.harness.workload.WorkloadFile;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the benchmark against real node processes. It asserts results, never speed. */
+class BenchmarkTest {
+  private static final Workload WORKLOAD =
+      new Workload(
+          WorkloadFile.readBundled(
+              "tiny.yaml",
+              "reads.timeout_seconds=10",
+              "reads.vectors_per_call=2",
+              "measurement.warmup_seconds=2"));
+
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.startTemporary(
+            ClusterOptions.DEFAULT.withFreeBasePort().withRegistryNodeCount(1));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void runWithWritesAndRolloutsHasNoWrongAnswerAndAValidHistory() {
+    BenchOptions options =
+        new BenchOptions(
+            cluster.getStoreAddresses(),
+            List.of(200.0),
+            false,
+            true,
+            List.of(),
+            null,
+            false,
+            ClusterOptions.DEFAULT);
+    BenchReport report = new Benchmark(WORKLOAD, options, _ -> {}).run();
+    RunSummary run = report.runs().getFirst();
+
+    assertThat(run.examples()).isEmpty();
+    assertThat(run.wrongAnswerCount()).isZero();
+    assertThat(run.vectorsPerSecond()).isBetween(150.0, 250.0);
+    assertThat(run.writes().rowsPerSecond()).isPositive();
+    assertThat(run.events()).isNotEmpty().allMatch(RunRecord.Event::succeeded);
+    HistoryCheck.Result history = Objects.requireNonNull(report.history());
+    assertThat(history.callCount()).isPositive();
+    assertThat(history.violations()).isEmpty();
+  }
+
+  @Test
+  void runLastsUntilTheAddedStoresHaveTheirReplicas() {
+    RunSummary run = runWithFault(BenchFault.DOUBLE_STORES).runs().getFirst();
+
+    assertThat(run.wrongAnswerCount()).isZero();
+    assertThat(run.events())
+        .filteredOn(event -> event.description().startsWith("3 stores added"))
+        .singleElement()
+        .satisfies(
+            event -> assertThat(event.description()).contains("6 stores, each with 6 to 6 voters"));
+    assertThat(run.measuredSeconds())
+        .isGreaterThan(WORKLOAD.getSpec().measurement().durationSeconds());
+  }
+
+  @Test
+  void refusesADrainBelowTheReplicationFactor() {
+    assertThatThrownBy(() -> runWithFault(BenchFault.DRAIN))
+        .hasMessageContaining("would leave 2 store nodes for 3 replicas");
+  }
+
+  @Test
+  void workersMergeIntoOneRunAtTheTotalRate(@TempDir Path directory) throws Exception {
+    ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), ClientOptions.DEFAULT, _ -> {});
+    Instant startTime = Instant.now().plusSeconds(10);
+    List<Path> files = List.of(directory.resolve("0.json"), directory.resolve("1.json"));
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      List<Future<?>> workers = new ArrayList<>();
+      for (int index = 0; index < files.size(); index++) {
+        WorkerShare share = new WorkerShare(index, files.size());
+        workers.add(
+            threads.submit(
+                () -> {
+                  DistributedBench.runWorker(
+                      WORKLOAD,
+                      cluster.getStoreAddresses(),
+                      share,
+                      startTime,
+                      List.of(200.0),
+                      files.get(share.index()),
+                      _ -> {});
+                  return null;
+                }));
+      }
+      for (Future<?> worker : workers) {
+        worker.get();
+      }
+    }
+
+    BenchReport report = DistributedBench.merge(files);
+    assertThat(report.wrongAnswerCount()).isZero();
+    assertThat(report.runs().getFirst().vectorsPerSecond()).isBetween(150.0, 250.0);
+    assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1)))
+        .hasMessageContaining("1 of 2 result files are missing");
+  }
+
+  private static BenchReport runWithFault(BenchFault fault) {
+    BenchOptions options =
+        new BenchOptions(
+            List.of(),
+            List.of(200.0),
+            false,
+            false,
+            List.of(fault),
+            null,
+            false,
+            ClusterOptions.DEFAULT.withFreeBasePort());
+    return new Benchmark(WORKLOAD, options, _ -> {}).run();
+  }
+}

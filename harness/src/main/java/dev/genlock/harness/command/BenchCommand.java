@@ -1,0 +1,217 @@
+package dev.genlock.harness.command;
+
+import dev.genlock.cli.command.ExitCodes;
+import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.ToolCommand;
+import dev.genlock.client.ClientOptions;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
+import dev.genlock.harness.bench.BenchFault;
+import dev.genlock.harness.bench.BenchOptions;
+import dev.genlock.harness.bench.BenchReport;
+import dev.genlock.harness.bench.Benchmark;
+import dev.genlock.harness.bench.ClusterSetup;
+import dev.genlock.harness.bench.DistributedBench;
+import dev.genlock.harness.bench.WorkerShare;
+import dev.genlock.harness.fault.Namespaces;
+import dev.genlock.harness.workload.Workload;
+import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.launcher.cluster.Directories;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code genlock bench}, and the subcommands that spread it over many machines. */
+@Command(
+    name = "bench",
+    description = {
+      "Measure latency and capacity under a workload, and check every answer.",
+      "Exits with 1 if an answer was wrong or the history breaks a promise."
+    },
+    sortOptions = false,
+    subcommands = {BenchCommand.Setup.class, BenchCommand.Worker.class, BenchCommand.Merge.class})
+public final class BenchCommand implements ToolCommand {
+  @Mixin private WorkloadOptions workloadOptions;
+
+  @Option(
+      names = "--find-capacity",
+      description = "Search for the highest rate at which every window meets the limits.")
+  private boolean findCapacity;
+
+  @Option(
+      names = "--check-history",
+      description = "Run the callers of 'verify' beside the load, and check their history.")
+  private boolean checkHistory;
+
+  @Option(
+      names = "--stores",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "Use this cluster instead of a temporary local one. The workload's definitions stay in"
+              + " it.")
+  private List<Address> stores = new ArrayList<>();
+
+  @Option(
+      names = "--fault",
+      paramLabel = "FAULT",
+      split = ",",
+      description = "Make one run with each of these faults: ${COMPLETION-CANDIDATES}.")
+  private List<BenchFault> faults = new ArrayList<>();
+
+  @Option(names = NamespaceLauncher.OPTION, hidden = true)
+  private boolean inNamespaces;
+
+  @Option(
+      names = "--server-jvm-option",
+      paramLabel = "OPTION",
+      description = "Add a JVM option to the local cluster's nodes. Repeatable.")
+  private List<String> serverJvmOptions = new ArrayList<>();
+
+  @Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
+  private boolean secure;
+
+  @Spec private CommandSpec specification;
+  @Mixin private PeerOptions peerOptions;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    Workload workload = workloadOptions.readWorkload();
+    BenchOptions options =
+        new BenchOptions(
+            stores,
+            workloadOptions.getRates(workload),
+            findCapacity,
+            checkHistory,
+            faults,
+            peerOptions.createPeer(),
+            peerOptions.isPeerOnly(),
+            ClusterOptions.DEFAULT
+                .withFreeBasePort()
+                .withJvmOptions(serverJvmOptions)
+                .withSecure(secure));
+    if (options.needsNamespaces(workload.getSpec().cluster()) && !inNamespaces) {
+      return runInNamespaces();
+    }
+    return printReport(new Benchmark(workload, options, output::printMessage).run(), output);
+  }
+
+  private int runInNamespaces() throws IOException {
+    Optional<String> obstacle = Namespaces.findObstacle();
+    if (obstacle.isPresent()) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE, "cannot cut off a node or cap its link: " + obstacle.get());
+    }
+    // An interrupted child is killed, and cannot delete its cluster.
+    Path directory = Files.createTempDirectory("genlock-bench-");
+    List<String> jvmOptions =
+        new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    jvmOptions.add("-Djava.io.tmpdir=" + directory);
+    return NamespaceLauncher.repeatCommand(
+        specification, jvmOptions, List.of(), output, () -> Directories.deleteTree(directory));
+  }
+
+  private static int printReport(BenchReport report, Output output) {
+    output.printResult(report, report::format);
+    return report.isCorrect() ? ExitCodes.SUCCESS : ExitCodes.REFUSED;
+  }
+
+  @Command(name = "setup", description = "Register, load and promote a workload for 'worker'.")
+  static final class Setup implements Runnable {
+    @Mixin private WorkloadOptions workloadOptions;
+    @Mixin private Output output;
+
+    @Option(
+        names = "--stores",
+        paramLabel = "HOST:PORT",
+        split = ",",
+        required = true,
+        description = "Some of the cluster's store nodes.")
+    private List<Address> stores;
+
+    @Override
+    public void run() {
+      Workload workload = workloadOptions.readWorkload();
+      ClusterSetup.run(workload, stores, ClientOptions.fromEnvironment(), output::printMessage);
+      int count = workload.getDeployments().size();
+      output.printResult(Map.of("deployment_count", count), () -> count + " deployments are ready");
+    }
+  }
+
+  @Command(name = "worker", description = "Run one of several load processes, after 'setup'.")
+  static final class Worker implements Callable<Integer> {
+    @Mixin private WorkloadOptions workloadOptions;
+    @Mixin private Output output;
+
+    @Option(
+        names = "--stores",
+        paramLabel = "HOST:PORT",
+        split = ",",
+        required = true,
+        description = "Some of the cluster's store nodes.")
+    private List<Address> stores;
+
+    @Option(names = "--index", required = true, description = "This worker's index, from 0.")
+    private int index;
+
+    @Option(names = "--count", required = true, description = "The number of workers.")
+    private int count;
+
+    @Option(
+        names = "--start-time",
+        paramLabel = "TIME",
+        required = true,
+        description = "When all workers begin the warm-up, for example 2030-01-01T12:00:00Z.")
+    private Instant startTime;
+
+    @Option(
+        names = {"-o", "--output"},
+        paramLabel = "FILE",
+        required = true,
+        description = "The result file, for 'merge'.")
+    private Path resultFile;
+
+    @Override
+    public Integer call() throws IOException {
+      Workload workload = workloadOptions.readWorkload();
+      DistributedBench.runWorker(
+          workload,
+          stores,
+          new WorkerShare(index, count),
+          startTime,
+          workloadOptions.getRates(workload),
+          resultFile,
+          output::printMessage);
+      output.printResult(Map.of("result_file", resultFile.toString()), () -> "wrote " + resultFile);
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  @Command(name = "merge", description = "Combine the result files of all workers.")
+  static final class Merge implements Callable<Integer> {
+    @Mixin private Output output;
+
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "One file for each worker.")
+    private List<Path> resultFiles;
+
+    @Override
+    public Integer call() throws IOException {
+      return printReport(DistributedBench.merge(resultFiles), output);
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** Creates a cluster's certificates and tokens. */
-@NullMarked
-package dev.genlock.harness.credentials;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Runs the production registry, store and client classes from a seed, under faults, and checks the
- * history.
- */
-@NullMarked
-package dev.genlock.harness.simulation;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Benchmarks of one node's tables and disk, without a network or replication. */
-@NullMarked
-package dev.genlock.harness.storage;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,105 @@
+package dev.genlock.launcher.cluster;
+
+import dev.genlock.core.error.GenlockException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The size of a local cluster and how its processes are launched.
+ *
+ * @param basePort the gateway's port, and the first of the cluster's {@link #PORT_COUNT} ports
+ * @param jvmOptions appended to every node's computed JVM options, which they override
+ * @param cpusByRole the CPUs to which {@code taskset} pins each role; an absent role is not pinned
+ * @param secure whether nodes use TLS and tokens, from the cluster's credentials directory
+ * @param tableMemoryBytes the limit of each store node's tables, or null for its share of the
+ *     machine
+ */
+public record ClusterOptions(
+    int basePort,
+    int registryNodeCount,
+    int storeNodeCount,
+    List<String> jvmOptions,
+    Map<NodeRole, List<Integer>> cpusByRole,
+    boolean secure,
+    @Nullable Long tableMemoryBytes) {
+  public static final int PORT_COUNT = 350;
+  public static final int DEFAULT_BASE_PORT = 7700;
+  public static final int MAX_STORE_NODE_COUNT = 100;
+
+  public static final ClusterOptions DEFAULT =
+      new ClusterOptions(DEFAULT_BASE_PORT, 3, 3, List.of(), Map.of(), false, null);
+
+  public ClusterOptions {
+    checkRange("base port", basePort, 1024, 65536 - PORT_COUNT);
+    if (!List.of(1, 3, 5, 7).contains(registryNodeCount)) {
+      throw GenlockException.invalidArgument(
+          "registry node count must be 1, 3, 5 or 7, but is " + registryNodeCount);
+    }
+    checkRange("store node count", storeNodeCount, 1, MAX_STORE_NODE_COUNT);
+    jvmOptions = List.copyOf(jvmOptions);
+    cpusByRole = Map.copyOf(cpusByRole);
+  }
+
+  /** Returns the voters per shard of a cluster that is created with {@code storeNodeCount}. */
+  public static int getReplicationFactor(int storeNodeCount) {
+    return storeNodeCount < 3 ? 1 : 3;
+  }
+
+  public ClusterOptions withBasePort(int port) {
+    return new ClusterOptions(
+        port, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure, tableMemoryBytes);
+  }
+
+  /** Selects a port range that is unused now. */
+  public ClusterOptions withFreeBasePort() {
+    return withBasePort(Ports.findFreeRange(PORT_COUNT));
+  }
+
+  public ClusterOptions withRegistryNodeCount(int count) {
+    return new ClusterOptions(
+        basePort, count, storeNodeCount, jvmOptions, cpusByRole, secure, tableMemoryBytes);
+  }
+
+  public ClusterOptions withStoreNodeCount(int count) {
+    return new ClusterOptions(
+        basePort, registryNodeCount, count, jvmOptions, cpusByRole, secure, tableMemoryBytes);
+  }
+
+  public ClusterOptions withJvmOptions(List<String> options) {
+    return new ClusterOptions(
+        basePort, registryNodeCount, storeNodeCount, options, cpusByRole, secure, tableMemoryBytes);
+  }
+
+  public ClusterOptions withSecure(boolean enabled) {
+    return new ClusterOptions(
+        basePort,
+        registryNodeCount,
+        storeNodeCount,
+        jvmOptions,
+        cpusByRole,
+        enabled,
+        tableMemoryBytes);
+  }
+
+  public ClusterOptions withTableMemoryBytes(long byteCount) {
+    return new ClusterOptions(
+        basePort, registryNodeCount, storeNodeCount, jvmOptions, cpusByRole, secure, byteCount);
+  }
+
+  /** Pins all nodes of {@code role} to {@code cpus}, which they share. Needs {@code taskset}. */
+  public ClusterOptions withCpus(NodeRole role, List<Integer> cpus) {
+    Map<NodeRole, List<Integer>> updated = new HashMap<>(cpusByRole);
+    updated.put(role, List.copyOf(cpus));
+    return new ClusterOptions(
+        basePort, registryNodeCount, storeNodeCount, jvmOptions, updated, secure, tableMemoryBytes);
+  }
+
+  private static void checkRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw GenlockException.invalidArgument(
+          "%s must be between %d and %d, but is %d".formatted(name, minimum, maximum, value));
+    }
+  }
+}

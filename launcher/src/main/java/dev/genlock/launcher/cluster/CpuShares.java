@@ -1,0 +1,16 @@
+package dev.genlock.launcher.cluster;
+
+import java.util.List;
+
+/** Divides CPUs among server processes, as if each had a machine. See journal/cpu-sharing.md. */
+public final class CpuShares {
+  private CpuShares() {}
+
+  /** Returns the CPUs of one process: its own part if {@code cpus} divide evenly, or else all. */
+  public static List<Integer> selectCpus(List<Integer> cpus, int processIndex, int processCount) {
+    int shareSize = cpus.size() / processCount;
+    return cpus.size() % processCount == 0
+        ? cpus.subList(processIndex * shareSize, (processIndex + 1) * shareSize)
+        : cpus;
+  }
+}

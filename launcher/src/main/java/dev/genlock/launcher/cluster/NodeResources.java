@@ -1,0 +1,173 @@
+package dev.genlock.launcher.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The memory and processors that one node may use, and the JVM options that follow from them.
+ *
+ * <p>A store node gives a quarter of its memory to the heap, or from 8 GiB on the greater of 2 GiB
+ * and an eighth. As much again covers network buffers and the JVM itself, and the off-heap tables
+ * get the remainder.
+ */
+public record NodeResources(NodeRole role, long memoryBytes, int processorCount) {
+  private static final long MIB = 1 << 20;
+  private static final long GIB = 1 << 30;
+  private static final String ZGC_OPTION = "-XX:+UseZGC";
+
+  /**
+   * The methods of a store node that run for control work, or once per round of writes. Optimizing
+   * one takes every node up to 300 ms at the same time, far more than it saves. See
+   * journal/rollout-cost.md.
+   */
+  private static final List<String> STORE_CONTROL_METHODS =
+      List.of(
+          "dev.genlock.core.image.*::*",
+          "dev.genlock.protocol.transport.MessageCodec::*",
+          "dev.genlock.protocol.transport.NullCheck::*",
+          "dev.genlock.store.disk.LogWriter*::*",
+          "dev.genlock.store.disk.RecordFileWriter::*",
+          "dev.genlock.store.lease.Registry*::*",
+          "dev.genlock.store.materialization.*::*Backfill*",
+          "dev.genlock.store.materialization.Backfill*::*",
+          "dev.genlock.store.materialization.Background*::*",
+          "dev.genlock.store.materialization.EntryProducer::*",
+          "dev.genlock.store.materialization.GenerationIndex::create*",
+          "dev.genlock.store.materialization.TableReconciler::*",
+          "dev.genlock.store.materialization.WorkReporter::*",
+          "dev.genlock.store.materialization.ShardWriter::appendEntry",
+          "dev.genlock.store.materialization.Materializer::runRound",
+          "dev.genlock.store.materialization.RoundScheduler*::run*",
+          "dev.genlock.store.node.CoverageSampler*::*",
+          "dev.genlock.store.node.SamplingTasks*::*",
+          "dev.genlock.store.node.ShardComparison*::*",
+          "dev.genlock.store.node.SourceComparator*::*",
+          "dev.genlock.store.node.StatusCollector*::*",
+          "dev.genlock.store.replication.*::*Roster*",
+          "dev.genlock.store.replication.ReplicaSet::update*",
+          "dev.genlock.store.replication.RosterChange*::*",
+          "dev.genlock.store.serving.RouteIndex*::*",
+          "dev.genlock.store.serving.RouteStates::*",
+          "dev.genlock.store.serving.Subscriptions*::*",
+          "dev.genlock.store.serving.TopologyUpdates::*",
+          "dev.genlock.store.*::tick",
+          "com.google.common.collect.*::*",
+          "dev.cel.checker.*::*",
+          "dev.cel.common.navigation.*::*",
+          "dev.cel.parser.*::*",
+          "java.lang.invoke.InvokerBytecodeGenerator*::*",
+          "javax.management.*::*",
+          "jdk.internal.classfile.*::*",
+          "org.antlr.*::*",
+          "tools.jackson.databind.*::*");
+
+  /** The smallest {@code memoryBytes} with which a node works. */
+  public static final long MIN_MEMORY_BYTES = 256 * MIB;
+
+  /** Returns 80% of the machine's memory, or of the container's limit. */
+  public static long getUsableMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        / 5
+        * 4;
+  }
+
+  /**
+   * Returns one node's share of a machine on which the whole cluster runs. Half of the processors
+   * and a quarter of {@code usableMemoryBytes} are left for clients.
+   *
+   * @param processorCount the processors on which nodes of this role may run
+   */
+  static NodeResources computeShare(
+      NodeRole role, ClusterOptions options, long usableMemoryBytes, int processorCount) {
+    long clusterBytes = usableMemoryBytes / 4 * 3;
+    long smallNodeBytes = Math.clamp(clusterBytes / 16, MIN_MEMORY_BYTES, 2 * GIB);
+    if (role != NodeRole.STORE) {
+      int processorLimit = role == NodeRole.REGISTRY ? 2 : 4;
+      return new NodeResources(role, smallNodeBytes, Math.min(processorCount, processorLimit));
+    }
+    long allStoresBytes = clusterBytes - smallNodeBytes * (options.registryNodeCount() + 1);
+    boolean pinned = options.cpusByRole().containsKey(role);
+    int storeProcessorCount = pinned ? processorCount : processorCount / 2;
+    return new NodeResources(
+        role,
+        Math.max(MIN_MEMORY_BYTES, allStoresBytes / options.storeNodeCount()),
+        Math.min(processorCount, Math.clamp(storeProcessorCount / options.storeNodeCount(), 2, 8)));
+  }
+
+  public long getHeapBytes() {
+    long share =
+        role == NodeRole.STORE
+            ? Math.clamp(2 * GIB, memoryBytes / 8, memoryBytes / 4)
+            : memoryBytes / 5 * 3;
+    return Math.clamp(share, 128 * MIB, 8 * GIB);
+  }
+
+  public long getTableMemoryBytes() {
+    return Math.max(memoryBytes / 2, memoryBytes - 2 * getHeapBytes());
+  }
+
+  /** Returns the options that precede the user's {@code overrides} on the command line. */
+  public List<String> createJvmOptions(List<String> overrides) {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + getHeapBytes() / MIB + "m",
+                "-XX:ActiveProcessorCount=" + processorCount,
+                selectGarbageCollector(),
+                "-XX:+ExitOnOutOfMemoryError",
+                // Writes to the memory-mapped counter file can block a safepoint behind a busy
+                // disk.
+                "-XX:+PerfDisableSharedMem",
+                // Loading classes must not trigger full collections.
+                "-XX:MetaspaceSize=128m",
+                "-Dio.netty.leakDetection.level=disabled",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+    if (role != NodeRole.REGISTRY) {
+      // Compiled code then covers branches that have not run yet. Otherwise the first rollout or
+      // fault
+      // discards it, and reads run in the interpreter; see journal/read-batching.md.
+      options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    }
+    if (role == NodeRole.STORE) {
+      // With this limit C2 abandons a method at once, and C1 compiles it without profiling.
+      options.add("-XX:CompileCommand=quiet");
+      options.add("-XX:CompileCommand=dontinline,dev.genlock.protocol.transport.MessageCodec::*");
+      for (String pattern : STORE_CONTROL_METHODS) {
+        options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ",1000");
+      }
+    }
+    if (options.contains(ZGC_OPTION)) {
+      // ZGC otherwise spreads over the whole heap, and each first touch of a page is a fault.
+      options.add("-XX:SoftMaxHeapSize=" + Math.max(GIB, getHeapBytes() / 3) / MIB + "m");
+    }
+    if (processorCount == 1) {
+      // The compiler shares the only processor with requests, and a first touch of a page can take
+      // tens of microseconds in a virtual machine.
+      options.addAll(
+          List.of(
+              "-XX:ThreadPriorityPolicy=1",
+              "-XX:CompilerThreadPriority=10",
+              "-Xms" + getHeapBytes() / 2 / MIB + "m",
+              "-Xmn32m",
+              "-XX:+AlwaysPreTouch",
+              "-XX:+UseTransparentHugePages"));
+    }
+    if (overrides.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+      // The JVM refuses to start if one of these is above the overriding maximum.
+      options.removeIf(
+          option -> option.startsWith("-XX:SoftMaxHeapSize=") || option.startsWith("-Xms"));
+    }
+    return options;
+  }
+
+  /** A concurrent collector needs a spare processor, and ZGC also needs spare heap. */
+  private String selectGarbageCollector() {
+    if (processorCount == 1) {
+      return "-XX:+UseSerialGC";
+    }
+    return role != NodeRole.REGISTRY && getHeapBytes() >= GIB ? ZGC_OPTION : "-XX:+UseG1GC";
+  }
+}

@@ -1,0 +1,203 @@
+package dev.genlock.launcher.credentials;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.security.ClientCredentials;
+import dev.genlock.protocol.security.NodeCredentials;
+import dev.genlock.protocol.security.PemFiles;
+import dev.genlock.protocol.security.Principal;
+import dev.genlock.protocol.security.Token;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.Key;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's credentials directory. Only {@code node/} is copied to the nodes, so a node can
+ * verify certificates and tokens, but issue neither.
+ *
+ * <pre>
+ * ca.pem       the certificate that clients trust
+ * admin.token  a first token
+ * authority/   the keys that sign certificates and tokens
+ * node/        the files of {@link NodeCredentials}
+ * </pre>
+ */
+public record Authority(Path directory) {
+  private static final Duration ADMIN_TOKEN_VALIDITY = Duration.ofDays(365);
+  private static final List<String> DEFAULT_HOSTS =
+      List.of(NodeCredentials.NODE_NAME, "localhost", "127.0.0.1", "::1");
+
+  /** A token's claims and its secret text. */
+  public record IssuedToken(Token claims, String text) {
+    @Override
+    public String toString() {
+      return claims.toString();
+    }
+  }
+
+  private interface Change {
+    void apply() throws IOException, GeneralSecurityException;
+  }
+
+  /**
+   * Fills a directory that is absent or empty.
+   *
+   * @param hosts the names by which HTTP and gRPC clients reach nodes, besides loopback
+   */
+  public static Authority create(Path directory, List<String> hosts) {
+    Authority authority = new Authority(directory);
+    hosts.forEach(Certificates::convertHost);
+    authority.applyChange(() -> authority.createFiles(hosts));
+    return authority;
+  }
+
+  public Path getCaFile() {
+    return directory.resolve(NodeCredentials.CA_FILE);
+  }
+
+  public Path getAdminTokenFile() {
+    return directory.resolve("admin.token");
+  }
+
+  public Path getNodeDirectory() {
+    return directory.resolve("node");
+  }
+
+  public ClientCredentials getAdminCredentials() {
+    return ClientCredentials.fromFiles(getCaFile(), getAdminTokenFile());
+  }
+
+  public IssuedToken issueToken(String name, List<String> roles, Duration validity) {
+    Token claims =
+        new Token(
+            UUID.randomUUID().toString(),
+            name,
+            Instant.now().plus(validity).getEpochSecond(),
+            roles);
+    return new IssuedToken(
+        claims, claims.sign(PemFiles.readPrivateKey(getTokenKeyFile(), Token.ALGORITHM)));
+  }
+
+  public void revokeToken(UUID tokenId) {
+    Path file = getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
+    // An append keeps the id of a concurrent revocation.
+    applyChange(
+        () ->
+            Files.writeString(
+                file, tokenId + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC));
+  }
+
+  /** Signs later tokens with a new key. Earlier tokens stay valid if {@code keepOldKeys}. */
+  public void rotateTokenKey(boolean keepOldKeys) {
+    String oldKeys = PemFiles.readText(getNodeDirectory().resolve(NodeCredentials.TOKEN_KEYS_FILE));
+    applyChange(() -> createTokenKey(keepOldKeys ? oldKeys : ""));
+  }
+
+  /** Replaces the node key and certificate. Nodes with the old and the new one trust each other. */
+  public void renewNodeCertificate(List<String> hosts) {
+    applyChange(() -> createNodeCertificate(hosts));
+  }
+
+  /** Replaces {@code file} atomically with one that only its owner can read. */
+  public static void writePrivateFile(Path file, String text) throws IOException {
+    Path temporary =
+        Files.createTempFile(
+            file.toAbsolutePath().getParent(),
+            ".genlock",
+            ".tmp",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  private void createFiles(List<String> hosts) throws IOException, GeneralSecurityException {
+    try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
+      if (entries.findAny().isPresent()) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT, directory + " is not empty; credentials are never overwritten");
+      }
+    }
+    for (Path child : List.of(directory.resolve("authority"), getNodeDirectory())) {
+      Files.createDirectory(
+          child,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+    KeyPair keys = generateCertificateKeys();
+    writePrivateKey(getCaKeyFile(), keys.getPrivate());
+    String certificate = Certificates.createAuthority(keys);
+    for (Path file : List.of(getCaFile(), getNodeDirectory().resolve(NodeCredentials.CA_FILE))) {
+      Files.writeString(file, certificate, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    }
+    createNodeCertificate(hosts);
+    createTokenKey("");
+    writePrivateFile(getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE), "");
+    writePrivateFile(
+        getAdminTokenFile(),
+        issueToken("admin", List.of(Principal.ADMIN), ADMIN_TOKEN_VALIDITY).text() + "\n");
+  }
+
+  private void createNodeCertificate(List<String> hosts)
+      throws IOException, GeneralSecurityException {
+    KeyPair keys = generateCertificateKeys();
+    String certificate =
+        Certificates.createNode(
+            PemFiles.readCertificates(getCaFile()).getFirst(),
+            PemFiles.readPrivateKey(getCaKeyFile(), "EC"),
+            keys.getPublic(),
+            Stream.concat(DEFAULT_HOSTS.stream(), hosts.stream()).distinct().toList());
+    writePrivateKey(getNodeDirectory().resolve(NodeCredentials.KEY_FILE), keys.getPrivate());
+    writePrivateFile(getNodeDirectory().resolve(NodeCredentials.CERTIFICATE_FILE), certificate);
+  }
+
+  private void createTokenKey(String otherPublicKeys) throws IOException, GeneralSecurityException {
+    KeyPair keys = KeyPairGenerator.getInstance(Token.ALGORITHM).generateKeyPair();
+    writePrivateFile(
+        getNodeDirectory().resolve(NodeCredentials.TOKEN_KEYS_FILE),
+        PemFiles.format(PemFiles.PUBLIC_KEY, keys.getPublic().getEncoded()) + otherPublicKeys);
+    writePrivateKey(getTokenKeyFile(), keys.getPrivate());
+  }
+
+  private Path getCaKeyFile() {
+    return directory.resolve("authority").resolve("ca.key");
+  }
+
+  private Path getTokenKeyFile() {
+    return directory.resolve("authority").resolve("token.key");
+  }
+
+  private static KeyPair generateCertificateKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static void writePrivateKey(Path file, Key key) throws IOException {
+    writePrivateFile(file, PemFiles.format(PemFiles.PRIVATE_KEY, key.getEncoded()));
+  }
+
+  private void applyChange(Change change) {
+    try {
+      change.apply();
+    } catch (IOException | GeneralSecurityException e) {
+      throw GenlockException.invalidArgument(
+          "cannot write the credentials in " + directory + ": " + e);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.genlock.simulator;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * The dimensions of one simulated cluster.
+ *
+ * @param maxLogLength the entries after which a shard's disk asks for a checkpoint
+ * @param snapshotInterval the entries between two snapshots of the registry
+ * @param readTimeout a long one lets replies that outlived their lease reach a waiting call
+ * @param batchBytes the rows in one backfill batch; the other batch limits are small multiples
+ */
+record ClusterShape(
+    int registryNodeCount,
+    int storeNodeCount,
+    int replicationFactor,
+    int readLoopCount,
+    long maxLatencyNanos,
+    long maxSyncNanos,
+    int maxLogLength,
+    int snapshotInterval,
+    int batchBytes,
+    Duration replacementDelay,
+    Duration readTimeout) {
+
+  static ClusterShape draw(RandomGenerator random) {
+    int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
+    return new ClusterShape(
+        random.nextInt(6) == 0 ? 5 : 3,
+        replicationFactor + random.nextInt(replicationFactor == 3 ? 3 : 2),
+        replicationFactor,
+        1 + random.nextInt(2),
+        200_000L << random.nextInt(7),
+        500_000L << random.nextInt(7),
+        2 << random.nextInt(6),
+        random.nextInt(40, 200),
+        64 << random.nextInt(6),
+        Duration.ofSeconds(random.nextInt(1, 10)),
+        Duration.ofSeconds(random.nextBoolean() ? 1 : 12));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.genlock.simulator;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.Roster;
+import dev.genlock.registry.placement.ReshardStep;
+import dev.genlock.registry.placement.TargetChange;
+import dev.genlock.registry.state.Command;
+import dev.genlock.registry.state.LogEntry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Commits the commands of a placement planner with arbitrary goals. Every one must be safe, and the
+ * real planner would rarely issue them under a load this small.
+ */
+final class ErraticPlacement {
+  private static final int MAX_SHARD_COUNT = 8;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+
+  ErraticPlacement(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    random = cluster.scheduler.splitRandom();
+  }
+
+  /** Gives about half of the shards a random primary and caches, and some of them other voters. */
+  void moveShards() {
+    replaceTargets(_ -> random.nextBoolean(), List.of());
+  }
+
+  /** Moves every replica off a node, if enough other nodes exist. */
+  void evictNode(String nodeId) {
+    replaceTargets(target -> target.contains(nodeId), List.of(nodeId));
+  }
+
+  /** Starts to reshard a random keyspace, and returns its id, or 0 if there is none. */
+  int startReshard() {
+    List<Integer> ids = List.copyOf(cluster.getImage().keyspaces().keySet());
+    int keyspaceId = ids.isEmpty() ? 0 : ids.get(random.nextInt(ids.size()));
+    startReshard(keyspaceId);
+    return keyspaceId;
+  }
+
+  void startReshard(int keyspaceId) {
+    Keyspace keyspace = cluster.getImage().keyspaces().get(keyspaceId);
+    if (keyspace != null) {
+      int shardCount = 1 + random.nextInt(MAX_SHARD_COUNT);
+      submitCommand(
+          new Command.ChangeShards(
+              new ReshardStep.Start(keyspace.id(), keyspace.shardIds().getFirst(), shardCount)));
+    }
+  }
+
+  private void replaceTargets(Predicate<Roster.Target> isSelected, List<String> excludedIds) {
+    ClusterImage image = cluster.getImage();
+    List<String> nodeIds = new ArrayList<>(image.nodes().keySet());
+    nodeIds.removeAll(excludedIds);
+    int voterCount = cluster.shape.replicationFactor();
+    List<TargetChange> changes = new ArrayList<>();
+    for (Roster roster : image.rosters().values()) {
+      if (nodeIds.size() < voterCount || !isSelected.test(roster.target())) {
+        continue;
+      }
+      Collections.shuffle(nodeIds, random);
+      List<String> voters =
+          random.nextBoolean() && nodeIds.containsAll(roster.target().voters())
+              ? roster.target().voters()
+              : nodeIds.stream().limit(voterCount).sorted().toList();
+      List<String> caches =
+          nodeIds.stream()
+              .filter(id -> !voters.contains(id) && random.nextInt(3) > 0)
+              .sorted()
+              .toList();
+      Roster.Target target =
+          new Roster.Target(voters.get(random.nextInt(voters.size())), voters, caches);
+      changes.add(new TargetChange(roster.shardId(), roster.target(), target));
+    }
+    submitCommand(new Command.SetTargets(changes));
+  }
+
+  private void submitCommand(Command command) {
+    cluster.consensus.submit(new LogEntry(0, 0, 0, command).encode());
+  }
+}

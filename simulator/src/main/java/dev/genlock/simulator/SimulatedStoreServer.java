@@ -1,0 +1,228 @@
+package dev.genlock.simulator;
+
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.simulator.machine.SimulatedDisk;
+import dev.genlock.simulator.machine.SimulatedHost;
+import dev.genlock.simulator.machine.SimulatedLoop;
+import dev.genlock.simulator.machine.SimulatedProcess;
+import dev.genlock.simulator.machine.WriteFault;
+import dev.genlock.protocol.control.NodeCapabilities;
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.store.archive.MemoryArchiveFiles;
+import dev.genlock.store.materialization.TransformCompiler;
+import dev.genlock.store.materialization.WorkerPool;
+import dev.genlock.store.node.StoreNode;
+import dev.genlock.store.node.StoreNodeSettings;
+import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.table.RowTable;
+import dev.genlock.store.table.TableMemory;
+import dev.genlock.transform.ViewTransform;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a production {@link StoreNode}, with its real off-heap tables, on a simulated disk. */
+final class SimulatedStoreServer implements Server {
+  private static final int CLIENT_PORT = 1;
+  private static final int PEER_PORT = 2;
+  private static final int ZONE_COUNT = 3;
+  private static final int BALLAST_ROW_BYTES = 32 << 10;
+  private static final long MAX_COMPILE_NANOS = 100_000_000;
+  private static final long MAX_WORKER_NANOS = 20_000_000;
+  private static final long RESTART_DELAY_NANOS = 100_000_000;
+
+  /** Compiled transforms are immutable, so all simulations share them. */
+  private static final Map<ViewDefinition, ViewTransform> TRANSFORMS = new ConcurrentHashMap<>();
+
+  private final SimulatedCluster cluster;
+  private final SimulatedHost host;
+  private StoreNodeSettings settings;
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+
+  /** A killed process may still be suspended inside a call, so its tables are freed at the end. */
+  private final List<TableMemory> memories = new ArrayList<>();
+
+  private SimulatedDisk disk;
+  private SimulatedDisk oldDisk;
+  private int diskCount;
+  private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
+  private Collection<byte[]> archivedBlocks = List.of();
+
+  SimulatedStoreServer(SimulatedCluster cluster, int number) {
+    this.cluster = cluster;
+    String name = "store-" + number;
+    host = cluster.network.createHost(name);
+    int batchBytes = cluster.shape.batchBytes();
+    settings =
+        new StoreNodeSettings(
+            name,
+            "zone-" + number % ZONE_COUNT,
+            new Address(name, CLIENT_PORT),
+            new Address(name, PEER_PORT),
+            cluster.registryAddresses,
+            cluster.memoryLimitBytes,
+            new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
+            CAPABILITIES);
+    disk = createDisk();
+    oldDisk = disk.copy();
+  }
+
+  @Override
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  @Override
+  public void setCapabilities(NodeCapabilities capabilities) {
+    settings =
+        new StoreNodeSettings(
+            settings.nodeId(),
+            settings.zone(),
+            settings.clientAddress(),
+            settings.peerAddress(),
+            settings.registryAddresses(),
+            settings.memoryLimitBytes(),
+            settings.batchLimits(),
+            capabilities);
+  }
+
+  @Override
+  public void start() {
+    SimulatedProcess process = host.startProcess();
+    SimulatedLoop loop = process.createLoop();
+    List<EventLoop> readLoops =
+        Stream.<EventLoop>generate(process::createLoop)
+            .limit(cluster.shape.readLoopCount())
+            .toList();
+    Network sockets = cluster.network.attach(process);
+    TableMemory memory = new TableMemory();
+    memories.add(memory);
+    MemoryArchiveFiles archiveFiles = new MemoryArchiveFiles(loop);
+    archivedBlocks = archiveFiles.getBlocks();
+    TransformCompiler compiler =
+        (view, onCompiled) ->
+            loop.schedule(
+                loop.getRandom().nextLong(MAX_COMPILE_NANOS),
+                () ->
+                    onCompiled.accept(
+                        TRANSFORMS.computeIfAbsent(view, ViewTransform::compile), null));
+    WorkerPool workers =
+        (task, onDone) ->
+            loop.schedule(
+                loop.getRandom().nextLong(MAX_WORKER_NANOS),
+                () -> {
+                  task.run();
+                  onDone.run();
+                });
+    StoreNode.Host environment =
+        new StoreNode.Host(
+            loop,
+            loop::execute,
+            sockets,
+            disk.open(loop),
+            memory,
+            archiveFiles,
+            compiler,
+            workers,
+            meters,
+            this::restartRejected);
+    loop.execute(
+        () -> {
+          StoreNode node = new StoreNode(settings, environment);
+          node.start();
+          if (process.isRunning()) {
+            newestImage = node::getImage;
+            sockets.listen(settings.peerAddress(), List.of(loop), node::acceptPeer);
+            sockets.listen(settings.clientAddress(), readLoops, node::acceptClient);
+          }
+        });
+  }
+
+  @Override
+  public void setWriteFault(@Nullable WriteFault fault) {
+    disk.setWriteFault(fault);
+  }
+
+  Address getClientAddress() {
+    return settings.clientAddress();
+  }
+
+  /** Returns the epoch of the newest process's image. */
+  long getEpoch() {
+    return newestImage.get().epoch();
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Adds a table of no shard until the running process uses {@code fraction} of its memory. */
+  void fillMemory(double fraction, long durationNanos) {
+    TableMemory memory = memories.getLast();
+    RowTable ballast = memory.createTable(0);
+    byte[] row = new byte[BALLAST_ROW_BYTES];
+    for (long index = 0; memory.getUsedBytes() < fraction * cluster.memoryLimitBytes; index++) {
+      byte[] key = KeyCodec.encodeInt64(index);
+      ballast.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
+    }
+    cluster.scheduler.trace(host.getName(), () -> "uses " + memory.getUsedBytes() + " bytes");
+    cluster.scheduler.schedule(durationNanos, ballast::drop);
+  }
+
+  /** Returns the contents of the node's log, checkpoints and archive files. */
+  List<byte[]> listFileContents() {
+    return Stream.concat(disk.listContents().stream(), archivedBlocks.stream()).toList();
+  }
+
+  /** Remembers the present contents of the disk for {@link #replaceDisk}. */
+  void copyDisk() {
+    oldDisk = disk.copy();
+  }
+
+  /** Gives the next process an empty disk or the last copy. No process may be running. */
+  void replaceDisk(boolean empty) {
+    disk = empty ? createDisk() : oldDisk.copy();
+  }
+
+  /** Frees the tables, and adds the node's own counters to those of the run. */
+  void close() {
+    memories.forEach(TableMemory::close);
+    meters.forEachMeter(
+        meter -> {
+          if (meter instanceof Counter counter && counter.count() > 0) {
+            String code = meter.getId().getTag("code");
+            String name = meter.getId().getName().replace("genlock.", "");
+            cluster.scheduler.addToCounter(
+                code == null ? name : name + "." + code, (long) counter.count());
+          }
+        });
+  }
+
+  /** A service manager restarts a process that the registry told to stop. */
+  private void restartRejected(String reason) {
+    cluster.scheduler.incrementCounter("store.rejected");
+    cluster.scheduler.trace(host.getName(), () -> "is rejected: " + reason);
+    crash(false, RESTART_DELAY_NANOS);
+  }
+
+  private SimulatedDisk createDisk() {
+    return new SimulatedDisk(
+        cluster.scheduler,
+        host.getName() + "-disk-" + ++diskCount,
+        cluster.shape.maxSyncNanos(),
+        cluster.shape.maxLogLength());
+  }
+}

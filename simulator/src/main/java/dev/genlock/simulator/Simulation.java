@@ -1,0 +1,272 @@
+package dev.genlock.simulator;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.harness.history.DataCall;
+import dev.genlock.harness.history.History;
+import dev.genlock.harness.history.HistoryChecker;
+import dev.genlock.harness.history.Operation;
+import dev.genlock.harness.history.Operation.Admin;
+import dev.genlock.harness.history.Operation.Call;
+import dev.genlock.harness.history.Operation.Read;
+import dev.genlock.harness.history.Violation;
+import dev.genlock.harness.scenario.Caller;
+import dev.genlock.harness.scenario.DataSettings;
+import dev.genlock.harness.scenario.Scenario;
+import dev.genlock.harness.scenario.ScenarioSchema;
+import dev.genlock.harness.scenario.ScenarioSettings;
+import dev.genlock.simulator.machine.Scheduler;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run: a scenario on a simulated cluster, a period of faults, a period of recovery, the
+ * scenario's final calls, and the check of the history. The seed determines all of it.
+ */
+public final class Simulation {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  /** The time after the last fault from which every call must succeed. */
+  private static final long RECOVERY_NANOS = 15 * SECOND_NANOS;
+
+  /** The limit on the setup without faults, and on the final calls. */
+  private static final long PHASE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
+
+  /** The limit on the two last purges together. The promise is 10 minutes for each. */
+  private static final long PURGE_TIMEOUT_NANOS = 120 * SECOND_NANOS;
+
+  /** With more keys, a poll too rarely meets a write of its key. */
+  private static final int MAX_POLLED_KEY_COUNT = 16;
+
+  /** Far more than the scenario's rows need, and little enough to fill quickly. */
+  private static final long MEMORY_LIMIT_BYTES = 32 << 20;
+
+  private final Scheduler scheduler;
+  private final ScenarioSchema schema = new ScenarioSchema("sim");
+  private final List<Operation> operations = new ArrayList<>();
+  private BooleanSupplier hasExhaustedMemory = () -> false;
+
+  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+    scheduler = new Scheduler(seed, traceOutput);
+  }
+
+  /**
+   * Runs one seed on the calling thread.
+   *
+   * @param traceOutput receives a line for each fault, frame, roster change and call, if not null
+   */
+  public static SimulationResult run(long seed, @Nullable Consumer<String> traceOutput) {
+    Simulation simulation = new Simulation(seed, traceOutput);
+    simulation.runCluster();
+    History history = new History(0, simulation.operations);
+    return new SimulationResult(
+        seed, simulation.listFailures(history), history, simulation.scheduler.getCounters());
+  }
+
+  private void runCluster() {
+    RandomGenerator random = scheduler.splitRandom();
+    ClusterShape shape = ClusterShape.draw(random);
+    ScenarioSettings settings =
+        new ScenarioSettings(
+            4 << random.nextInt(5),
+            Duration.ofMillis(random.nextInt(50, 200)),
+            Duration.ofMillis(random.nextInt(60, 300)),
+            Duration.ofMillis(random.nextInt(200, 1500)));
+    scheduler.trace("simulator", () -> shape + " " + settings);
+    try (SimulatedCluster cluster = new SimulatedCluster(scheduler, shape, MEMORY_LIMIT_BYTES)) {
+      cluster.network.setFrameFormatter(FrameFormatter::formatFrame);
+      Scenario scenario = new Scenario(schema, settings);
+      scenario.getCompletion().exceptionally(this::reportFailure);
+      Caller operator = cluster.startCaller("operator", this::recordOperation);
+      CompletableFuture<Void> setup = scenario.startOperator(operator);
+      for (int number = 1; number <= 3; number++) {
+        scenario.startReader(cluster.startCaller("reader-" + number, this::recordOperation));
+      }
+      List<ReplicaProbe> probes = new ArrayList<>();
+      probes.add(
+          new ReplicaProbe(cluster, schema.getDeployment(0), read -> read, this::recordOperation));
+      Function<String, Caller> startProbedCaller =
+          name ->
+              cluster.startCaller(
+                  name,
+                  operation -> {
+                    recordOperation(operation);
+                    probes.forEach(probe -> probeAcknowledgedKey(probe, operation));
+                    if (operation.call() instanceof DataCall.AwaitPurge) {
+                      searchForErasedRows(cluster);
+                    }
+                  });
+      for (int number = 1; number <= 2; number++) {
+        scenario.startWriter(startProbedCaller.apply("writer-" + number));
+      }
+      RandomGenerator optionalActors = scheduler.splitRandom();
+      if (optionalActors.nextInt(3) == 0) {
+        scenario.startPipelines(startProbedCaller.apply("pipelines"));
+      }
+      if (optionalActors.nextInt(3) > 0) {
+        DataSettings dataSettings = drawDataSettings(optionalActors, settings);
+        scheduler.trace("simulator", dataSettings::toString);
+        setup =
+            CompletableFuture.allOf(
+                setup, scenario.startDataActors(startProbedCaller, dataSettings));
+        probes.add(
+            new ReplicaProbe(
+                cluster,
+                schema.getDataDeployment(),
+                read -> new DataCall.Lookup(read.rows()),
+                this::recordOperation));
+      }
+      FaultInjector injector = new FaultInjector(cluster, operator, setup);
+      hasExhaustedMemory = injector::hasExhaustedMemory;
+      new RosterObserver(cluster, injector::handleRosterChange).poll();
+      if (random.nextInt(10) > 0) {
+        runUntilDone(scenario, setup, "the setup");
+      }
+      long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
+      injector.start(faultNanos);
+      if (settings.keyCount() <= MAX_POLLED_KEY_COUNT) {
+        probes.forEach(probe -> probe.pollHotKeys(scheduler.getNowNanos() + faultNanos));
+      }
+      if (random.nextInt(4) > 0) {
+        scheduler.schedule(
+            faultNanos + random.nextLong(5 * SECOND_NANOS), scenario::stopRandomCalls);
+      }
+      scheduler.runUntil(scheduler.getNowNanos() + faultNanos + RECOVERY_NANOS);
+      scheduler.trace("simulator", () -> "the quiet period begins");
+      long quietEpoch = cluster.getImage().epoch();
+      runUntilDone(scenario, scenario.finish(), "the final calls");
+      checkEpochs(cluster, quietEpoch);
+    }
+  }
+
+  /** Corrections and erasures conceal lost rows, so some seeds have few of them. */
+  private static DataSettings drawDataSettings(RandomGenerator random, ScenarioSettings settings) {
+    return new DataSettings(
+        settings.keyCount(),
+        settings.readInterval().dividedBy(2),
+        settings.writeInterval(),
+        Duration.ofMillis(400 << random.nextInt(4)),
+        Duration.ofMillis(300 << 3 * random.nextInt(3)),
+        Duration.ofMillis(600 << 3 * random.nextInt(3)),
+        Duration.ofMillis(500 << random.nextInt(4)));
+  }
+
+  private static void probeAcknowledgedKey(ReplicaProbe probe, Operation operation) {
+    if (operation.succeeded()) {
+      switch (operation.call()) {
+        case Operation.Write write ->
+            probe.readAcknowledgedKey(write.source().name(), write.rows().getFirst().key());
+        case DataCall.Push push ->
+            probe.readAcknowledgedKey(push.source().name(), push.rows().getFirst().key());
+        case DataCall.Correction correction ->
+            probe.readAcknowledgedKey(correction.source().name(), correction.row().key());
+        case DataCall.Replace load ->
+            probe.readAcknowledgedKey(load.source().name(), load.rows().getLast().key());
+        default -> {}
+      }
+    }
+  }
+
+  /** Clients avoid a node that has not rejoined, so no call would show it. */
+  private void checkEpochs(SimulatedCluster cluster, long expectedEpoch) {
+    for (SimulatedStoreServer server : cluster.storeServers) {
+      if (server.getEpoch() < expectedEpoch) {
+        reportFailure(
+            new IllegalStateException(
+                "LIVENESS: %s is at epoch %d, expected %d or later"
+                    .formatted(server.getHost().getName(), server.getEpoch(), expectedEpoch)));
+      }
+    }
+  }
+
+  private void searchForErasedRows(SimulatedCluster cluster) {
+    ErasedRowSearch search = new ErasedRowSearch(schema, operations);
+    for (SimulatedStoreServer server : cluster.storeServers) {
+      for (byte[] contents : server.listFileContents()) {
+        Operation.RowWrite row = search.findRow(contents);
+        if (row != null) {
+          String name = server.getHost().getName();
+          reportFailure(new IllegalStateException("PURGE: the disk of " + name + " holds " + row));
+        }
+      }
+    }
+  }
+
+  private void runUntilDone(Scenario scenario, CompletableFuture<Void> phase, String name) {
+    long callNanos = 0;
+    long purgeNanos = 0;
+    while (!phase.isDone() && scheduler.getFailure() == null) {
+      long startNanos = scheduler.getNowNanos();
+      scheduler.runUntil(startNanos + SECOND_NANOS / 10);
+      if (scenario.isAwaitingPurge()) {
+        purgeNanos += scheduler.getNowNanos() - startNanos;
+      } else {
+        callNanos += scheduler.getNowNanos() - startNanos;
+      }
+      if (callNanos > PHASE_TIMEOUT_NANOS) {
+        reportFailure(new IllegalStateException("LIVENESS: " + name + " did not end in 30 s"));
+      } else if (purgeNanos > PURGE_TIMEOUT_NANOS) {
+        reportFailure(new IllegalStateException("LIVENESS: the purges did not end in 120 s"));
+      }
+    }
+  }
+
+  private @Nullable Void reportFailure(Throwable failure) {
+    scheduler.reportFailure(failure);
+    return null;
+  }
+
+  private void recordOperation(Operation operation) {
+    operations.add(operation);
+    scheduler.trace(operation.caller(), operation::toString);
+    String kind =
+        switch (operation.call()) {
+          case Admin admin -> admin.request().getClass().getSimpleName();
+          case Call call -> call.getClass().getSimpleName();
+        };
+    scheduler.incrementCounter("call." + kind + "." + Objects.toString(operation.error(), "OK"));
+    if (operation.call() instanceof Read read) {
+      read.rows().forEach(row -> scheduler.incrementCounter("row." + row.status()));
+    }
+    if (operation.error() == ErrorCode.INTERNAL) {
+      reportFailure(new IllegalStateException("a call failed with INTERNAL: " + operation));
+    }
+    if (operation.error() == ErrorCode.INSUFFICIENT_MEMORY && !mayLackMemory(operation.call())) {
+      reportFailure(new IllegalStateException("MEMORY: a write was refused: " + operation));
+    }
+  }
+
+  /** Streams have memory of their own, and deletes need none. */
+  private boolean mayLackMemory(Call call) {
+    return switch (call) {
+      case Operation.Write write -> mayLackMemory(write.rows());
+      case DataCall.Push push -> mayLackMemory(push.rows());
+      default -> true;
+    };
+  }
+
+  private boolean mayLackMemory(List<Operation.RowWrite> rows) {
+    return hasExhaustedMemory.getAsBoolean()
+        && !rows.stream().allMatch(Operation.RowWrite::deleted);
+  }
+
+  /** After an exception the history may lack writes in flight, so it is not checked. */
+  private List<String> listFailures(History history) {
+    Throwable failure = scheduler.getFailure();
+    if (failure == null) {
+      return HistoryChecker.check(history, schema).stream().map(Violation::toString).toList();
+    }
+    StringWriter stackTrace = new StringWriter();
+    failure.printStackTrace(new PrintWriter(stackTrace));
+    return List.of(stackTrace.toString());
+  }
+}

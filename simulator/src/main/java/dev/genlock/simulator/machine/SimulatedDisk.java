@@ -1,0 +1,340 @@
+package dev.genlock.simulator.machine;
+
+import dev.genlock.store.disk.ShardDisk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The durable contents of one disk, which outlive processes. A change becomes durable after a
+ * random delay, and a crash keeps a random prefix of each shard's changes that were not yet
+ * durable. A torn change is lost, and after a failed sync nothing more becomes durable or is
+ * reported until the next process recovers the disk. Logs are kept short, so that checkpoints and
+ * snapshots are frequent.
+ */
+public final class SimulatedDisk {
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final String diskId;
+  private final long maxSyncNanos;
+  private final int maxLogLength;
+  private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
+  private @Nullable String clusterId;
+  private long stalledUntilNanos;
+  private @Nullable WriteFault writeFault;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Checkpoint(long index, byte[] header, List<byte[]> chunks) {}
+
+  private record ShardState(@Nullable Checkpoint checkpoint, PSortedMap<Long, byte[]> entries) {
+    static final ShardState EMPTY = new ShardState(null, TreePMap.empty());
+
+    long getLastIndex() {
+      return entries.isEmpty() ? (checkpoint == null ? 0 : checkpoint.index) : entries.lastKey();
+    }
+  }
+
+  private record Change(Runnable persist, Runnable onDurable) {}
+
+  /** Creates an empty disk. */
+  public SimulatedDisk(Scheduler scheduler, String diskId, long maxSyncNanos, int maxLogLength) {
+    this.scheduler = scheduler;
+    this.random = scheduler.splitRandom();
+    this.diskId = diskId;
+    this.maxSyncNanos = maxSyncNanos;
+    this.maxLogLength = maxLogLength;
+  }
+
+  /** Returns a disk with the same id and the current durable contents, like a restored backup. */
+  public SimulatedDisk copy() {
+    SimulatedDisk copy = new SimulatedDisk(scheduler, diskId, maxSyncNanos, maxLogLength);
+    copy.shards.putAll(shards);
+    copy.clusterId = clusterId;
+    return copy;
+  }
+
+  /** Returns every durable entry and checkpoint chunk. */
+  public List<byte[]> listContents() {
+    List<byte[]> contents = new ArrayList<>();
+    for (ShardState shard : shards.values()) {
+      contents.addAll(shard.entries.values());
+      contents.addAll(shard.checkpoint == null ? List.of() : shard.checkpoint.chunks);
+    }
+    return contents;
+  }
+
+  /** Delays every sync until {@code durationNanos} from now. */
+  public void stall(long durationNanos) {
+    stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + durationNanos);
+  }
+
+  /** Sets or, with null, cancels the fault of a later write. */
+  public void setWriteFault(@Nullable WriteFault fault) {
+    writeFault = fault;
+  }
+
+  /** Opens the disk for the process of {@code loop}, until that process stops. */
+  public ShardDisk open(SimulatedLoop loop) {
+    Handle handle = new Handle(loop);
+    loop.process.addStopAction(handle::crash);
+    return handle;
+  }
+
+  private ShardState getShard(int shardId) {
+    return shards.getOrDefault(shardId, ShardState.EMPTY);
+  }
+
+  private long drawDelayNanos() {
+    return Math.max(0, stalledUntilNanos - scheduler.getNowNanos())
+        + random.nextLong(maxSyncNanos / 10, maxSyncNanos);
+  }
+
+  private final class Handle implements ShardDisk {
+    private final SimulatedLoop loop;
+    private final SortedMap<Integer, ArrayDeque<Change>> unsyncedChanges = new TreeMap<>();
+    private final Map<Integer, Writer> writers = new HashMap<>();
+    private boolean failed;
+    private boolean torn;
+
+    /** For each shard that a purge waits for, the last index that must leave its log. */
+    private final Map<Integer, Long> purgeIndexes = new HashMap<>();
+
+    private @Nullable Runnable onPurged;
+
+    Handle(SimulatedLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public String getDiskId() {
+      return diskId;
+    }
+
+    @Override
+    public @Nullable String getClusterId() {
+      return clusterId;
+    }
+
+    @Override
+    public void saveClusterId(String newClusterId) {
+      if (beginWrite(WriteFault.Kind.IDENTITY)) {
+        clusterId = newClusterId;
+      }
+    }
+
+    @Override
+    public void recover(RecoveryVisitor visitor) {
+      shards.forEach(
+          (shardId, shard) -> {
+            Checkpoint checkpoint = shard.checkpoint;
+            if (checkpoint != null) {
+              scheduler.incrementCounter("disk.checkpoint_recovered");
+              visitor.onCheckpoint(shardId, checkpoint.index, checkpoint.header);
+              checkpoint.chunks.forEach(chunk -> visitor.onChunk(shardId, chunk));
+            }
+            shard.entries.forEach((index, entry) -> visitor.onEntry(shardId, index, entry));
+          });
+    }
+
+    @Override
+    public void append(int shardId, long index, byte[] entry, Runnable onDurable) {
+      submitChange(
+          WriteFault.Kind.ENTRY,
+          shardId,
+          new Change(() -> persistEntry(shardId, index, entry), onDurable));
+    }
+
+    private void persistEntry(int shardId, long index, byte[] entry) {
+      ShardState shard = getShard(shardId);
+      long checkpointIndex = shard.checkpoint == null ? 0 : shard.checkpoint.index;
+      if (index <= checkpointIndex || index > shard.getLastIndex() + 1) {
+        throw new IllegalStateException(
+            "%s: shard %d appends index %d, but its checkpoint is at %d and its log ends at %d"
+                .formatted(diskId, shardId, index, checkpointIndex, shard.getLastIndex()));
+      }
+      PSortedMap<Long, byte[]> entries = shard.entries;
+      if (index <= shard.getLastIndex()) {
+        scheduler.incrementCounter("disk.log_truncated");
+        entries = entries.headMap(index);
+      }
+      shards.put(shardId, new ShardState(shard.checkpoint, entries.plus(index, entry)));
+    }
+
+    @Override
+    public void readEntries(
+        int shardId, long firstIndex, long lastIndex, int maxBytes, Consumer<List<byte[]>> onRead) {
+      scheduler.incrementCounter("disk.log_read");
+      scheduler.schedule(
+          drawDelayNanos(),
+          () -> {
+            List<byte[]> entries = new ArrayList<>();
+            int remainingBytes = maxBytes;
+            for (long index = firstIndex; index <= lastIndex; index++) {
+              byte[] entry = getShard(shardId).entries.get(index);
+              if (entry == null || (entry.length > remainingBytes && !entries.isEmpty())) {
+                break;
+              }
+              entries.add(entry);
+              remainingBytes -= entry.length;
+            }
+            runCallback(() -> onRead.accept(entries));
+          });
+    }
+
+    @Override
+    public CheckpointWriter beginCheckpoint(int shardId, long index, byte[] header) {
+      Writer writer = new Writer(shardId, new Checkpoint(index, header, new ArrayList<>()));
+      if (writers.put(shardId, writer) != null) {
+        throw new IllegalStateException(diskId + ": shard " + shardId + " has two checkpoints");
+      }
+      return writer;
+    }
+
+    @Override
+    public List<Integer> listShardsToCheckpoint() {
+      List<Integer> shardIds = new ArrayList<>();
+      shards.forEach(
+          (shardId, shard) -> {
+            if (shard.entries.size() > maxLogLength || purgeIndexes.containsKey(shardId)) {
+              shardIds.add(shardId);
+            }
+          });
+      return shardIds;
+    }
+
+    @Override
+    public void purge(Runnable newOnPurged) {
+      Set<Integer> shardIds = new TreeSet<>(shards.keySet());
+      shardIds.addAll(unsyncedChanges.keySet());
+      for (int shardId : shardIds) {
+        purgeIndexes.put(shardId, Long.MAX_VALUE);
+        Runnable recordIndex = () -> purgeIndexes.put(shardId, getShard(shardId).getLastIndex());
+        submitChange(WriteFault.Kind.DELETION, shardId, new Change(recordIndex, () -> {}));
+      }
+      onPurged = newOnPurged;
+      checkPurge();
+    }
+
+    private void checkPurge() {
+      purgeIndexes
+          .entrySet()
+          .removeIf(
+              last ->
+                  last.getValue() < Long.MAX_VALUE
+                      && getShard(last.getKey()).entries.floorKey(last.getValue()) == null);
+      if (onPurged != null && purgeIndexes.isEmpty()) {
+        scheduler.incrementCounter("disk.purged");
+        loop.execute(onPurged);
+        onPurged = null;
+      }
+    }
+
+    @Override
+    public void deleteShard(int shardId) {
+      scheduler.incrementCounter("disk.shard_deleted");
+      writers.remove(shardId);
+      submitChange(
+          WriteFault.Kind.DELETION, shardId, new Change(() -> shards.remove(shardId), () -> {}));
+    }
+
+    /** Returns whether the write is complete, although its sync may fail. */
+    private boolean beginWrite(WriteFault.Kind kind) {
+      if (!loop.process.isRunning()) {
+        return false;
+      }
+      WriteFault fault = writeFault;
+      if (fault != null && !failed && fault.kinds().contains(kind)) {
+        writeFault = null;
+        failed = true;
+        torn = fault.torn();
+        fault.inject(scheduler, "disk", kind);
+      }
+      return !torn;
+    }
+
+    private void runCallback(Runnable callback) {
+      if (!failed) {
+        loop.execute(callback);
+      }
+    }
+
+    private void submitChange(WriteFault.Kind kind, int shardId, Change change) {
+      if (!beginWrite(kind)) {
+        return;
+      }
+      ArrayDeque<Change> queue = unsyncedChanges.computeIfAbsent(shardId, _ -> new ArrayDeque<>());
+      queue.add(change);
+      scheduler.schedule(
+          drawDelayNanos(),
+          () -> {
+            Change oldest = failed ? null : queue.poll();
+            if (oldest != null) {
+              oldest.persist.run();
+              loop.execute(oldest.onDurable);
+              checkPurge();
+            }
+          });
+    }
+
+    private void crash() {
+      for (ArrayDeque<Change> queue : unsyncedChanges.values()) {
+        // After a failed sync, recovery rewrites whatever the page cache still holds.
+        while (!queue.isEmpty() && random.nextInt(3) < (failed && !torn ? 2 : 1)) {
+          queue.remove().persist.run();
+        }
+        queue.forEach(_ -> scheduler.incrementCounter("disk.unsynced_change_lost"));
+        queue.clear();
+      }
+    }
+
+    private final class Writer implements CheckpointWriter {
+      private final int shardId;
+      private final Checkpoint checkpoint;
+
+      Writer(int shardId, Checkpoint checkpoint) {
+        this.shardId = shardId;
+        this.checkpoint = checkpoint;
+      }
+
+      @Override
+      public void write(byte[] chunk, Runnable onWritten) {
+        if (beginWrite(WriteFault.Kind.CHECKPOINT_CHUNK)) {
+          checkpoint.chunks.add(chunk);
+          scheduler.schedule(drawDelayNanos(), () -> runCallback(onWritten));
+        }
+      }
+
+      @Override
+      public void finish(Runnable onDurable) {
+        if (writers.remove(shardId, this)) {
+          submitChange(
+              WriteFault.Kind.CHECKPOINT_END, shardId, new Change(this::persist, onDurable));
+        }
+      }
+
+      @Override
+      public void abort() {
+        writers.remove(shardId, this);
+      }
+
+      private void persist() {
+        ShardState shard = getShard(shardId);
+        boolean isSnapshot = checkpoint.index > shard.getLastIndex();
+        scheduler.incrementCounter(isSnapshot ? "disk.snapshot_installed" : "disk.checkpoint");
+        shards.put(
+            shardId, new ShardState(checkpoint, shard.entries.tailMap(checkpoint.index + 1)));
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.genlock.simulator.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One start of a program: its event loops and its monotonic clock. */
+public final class SimulatedProcess {
+  final SimulatedHost host;
+  private final long startNanos;
+  private final long originNanos;
+  private final double clockRate;
+  private final List<SimulatedLoop> loops = new ArrayList<>();
+  private final List<Runnable> stopActions = new ArrayList<>();
+  private boolean running = true;
+  private long pausedUntilNanos;
+
+  SimulatedProcess(SimulatedHost host, long originNanos, double clockRate) {
+    this.host = host;
+    this.startNanos = host.scheduler.getNowNanos();
+    this.originNanos = originNanos;
+    this.clockRate = clockRate;
+  }
+
+  public SimulatedLoop createLoop() {
+    SimulatedLoop loop = new SimulatedLoop(this);
+    loops.add(loop);
+    return loop;
+  }
+
+  public List<SimulatedLoop> getLoops() {
+    return loops;
+  }
+
+  public boolean isRunning() {
+    return running;
+  }
+
+  /** Stops every loop for {@code durationNanos}, as SIGSTOP or a garbage collection does. */
+  public void pause(long durationNanos) {
+    pausedUntilNanos = Math.max(pausedUntilNanos, host.scheduler.getNowNanos() + durationNanos);
+    loops.forEach(loop -> loop.pause(durationNanos));
+  }
+
+  boolean isPaused() {
+    return host.scheduler.getNowNanos() < pausedUntilNanos;
+  }
+
+  void addStopAction(Runnable action) {
+    stopActions.add(action);
+  }
+
+  void stop() {
+    running = false;
+    stopActions.forEach(Runnable::run);
+  }
+
+  long getNanoTime() {
+    return originNanos + (long) ((host.scheduler.getNowNanos() - startNanos) * clockRate);
+  }
+
+  long toTrueDuration(long localNanos) {
+    return (long) (localNanos / clockRate) + 2;
+  }
+}
