@@ -68,6 +68,14 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <!-- Armeria and the tests' Kafka broker use Jackson 2. The tests must run the released version. -->
+      <dependency>
+        <groupId>com.fasterxml.jackson</groupId>
+        <artifactId>jackson-bom</artifactId>
+        <version>2.21.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
       <dependency>
         <groupId>io.micrometer</groupId>
         <artifactId>micrometer-bom</artifactId>
