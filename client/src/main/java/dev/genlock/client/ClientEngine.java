@@ -1,5 +1,15 @@
 package dev.genlock.client;
 
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.read.ReadDispatcher;
+import dev.genlock.client.read.ReadPlan;
+import dev.genlock.client.read.RouteBinding;
+import dev.genlock.client.topology.MetadataSubscription;
+import dev.genlock.client.topology.RequestRetrier;
+import dev.genlock.client.topology.RouteTable;
+import dev.genlock.client.topology.Topology;
+import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.ViewDefinition;
@@ -23,12 +33,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Connects the parts of one client, and passes the events of its links to them. Loop only. */
-final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener {
+final class ClientEngine implements NodeLink.Listener, MetadataSubscription.Listener {
   private static final long MAINTENANCE_INTERVAL_NANOS = 500_000_000L;
 
   final ClientContext context;
   final Topology topology;
-  final HomeSubscription home;
+  final MetadataSubscription subscription;
   final RouteTable routes;
   final ReadDispatcher reads;
   final WriteDispatcher writes;
@@ -39,16 +49,17 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
   ClientEngine(List<Address> seeds, ClientContext context, Network network) {
     this.context = context;
     topology = new Topology(seeds, address -> new NodeLink(address, context, network, this));
-    home = new HomeSubscription(context, topology, this);
+    subscription = new MetadataSubscription(context, topology, this);
     routes =
-        new RouteTable(context, home, this::resumeReads, this::getReadCount, this::isCongested);
+        new RouteTable(
+            context, subscription, this::resumeReads, this::getReadCount, this::isCongested);
     reads = new ReadDispatcher(context, topology, routes);
-    writes = new WriteDispatcher(context, topology, home);
-    retrier = new RequestRetrier(context, home);
+    writes = new WriteDispatcher(context, topology, subscription);
+    retrier = new RequestRetrier(context, subscription);
   }
 
   void start() {
-    home.start();
+    subscription.start();
     maintainLinks();
   }
 
@@ -68,7 +79,7 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
   }
 
   void awaitConnection(CompletableFuture<Void> future) {
-    if (home.isConnected()) {
+    if (subscription.isConnected()) {
       future.complete(null);
     } else {
       connectionWaiters.removeIf(CompletableFuture::isDone);
@@ -78,7 +89,8 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
   }
 
   void openReader(RouteKey key, ReadPlan plan, CompletableFuture<FeatureReader> future) {
-    FeatureReader reader = createReader(routes.acquire(key), plan);
+    RouteBinding binding = new RouteBinding(routes.acquire(key), plan);
+    FeatureReader reader = createReader(binding);
     failAtTimeout(future, "cannot resolve the route of deployment " + key.deployment());
     CompletableFuture<FeatureReader> unused =
         future.whenComplete(
@@ -88,10 +100,10 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
               }
             });
     routes.resolve(
-        reader.route,
+        binding.route,
         () -> {
           try {
-            reader.bindRoute(reader.route.state, topology);
+            binding.bindRoute(binding.route.state, topology);
             future.complete(reader);
           } catch (RuntimeException e) {
             future.completeExceptionally(e);
@@ -118,12 +130,13 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
     RouteState state =
         new RouteState(new RouteKey("", name), epoch, null, view.id(), List.of(served), null);
     return createReader(
-        new RouteTable.Entry(state, /* fixed= */ true),
-        ReadPlan.create(new Manifest(name, features, List.of(binding))));
+        new RouteBinding(
+            new RouteTable.Entry(state, /* fixed= */ true),
+            ReadPlan.create(new Manifest(name, features, List.of(binding)))));
   }
 
-  private FeatureReader createReader(RouteTable.Entry route, ReadPlan plan) {
-    return new FeatureReader(context, reads, routes, route, plan, null);
+  private FeatureReader createReader(RouteBinding binding) {
+    return new FeatureReader(context, reads, routes, binding, null);
   }
 
   private void failAtTimeout(CompletableFuture<?> future, String summary) {
@@ -136,7 +149,9 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
                     summary
                         + " within "
                         + Durations.format(timeout)
-                        + (home.isConnected() ? "" : "; " + home.getLastFailure())));
+                        + (subscription.isConnected()
+                            ? ""
+                            : "; " + subscription.getLastFailure())));
     EventLoop.Timer timer = context.loop.schedule(timeout.toNanos(), fail);
     CompletableFuture<?> unused = future.whenComplete((result, error) -> timer.cancel());
   }
@@ -148,13 +163,13 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
 
   @Override
   public void onUpdate(NodeLink link, ClientReply.Update update) {
-    home.handleUpdate(link, update);
+    subscription.handleUpdate(link, update);
   }
 
   /** Fails calls at once, instead of at their deadlines, until a node accepts a subscription. */
   @Override
   public void onUnauthenticated(NodeLink link, String reason) {
-    if (!home.isConnected()) {
+    if (!subscription.isConnected()) {
       GenlockException error =
           new GenlockException(ErrorCode.UNAUTHENTICATED, link.describeFailure(reason));
       context.setClusterRefusal(error);
@@ -164,7 +179,7 @@ final class ClientEngine implements NodeLink.Listener, HomeSubscription.Listener
 
   @Override
   public void onClosed(NodeLink link, String reason) {
-    home.handleClosed(link, reason);
+    subscription.handleClosed(link, reason);
     reads.handleClosed(link, reason);
   }
 

@@ -5,33 +5,24 @@ import dev.genlock.protocol.security.ClientCredentials;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The settings of a {@link GenlockClient}.
- *
- * @param zone the zone whose store nodes reads prefer, or null for none
- * @param readTimeout the deadline of a read, hedges and retries included
- * @param writeTimeout the deadline of a write, which must outlast a failover
- * @param requestTimeout the deadline of connecting, opening, an administrative call or a scan page
- * @param maxReadsInFlight the number of unfinished read calls above which reads are OVERLOADED
- * @param credentials null for a cluster without TLS
- */
-public record ClientOptions(
-    @Nullable String zone,
-    Duration readTimeout,
-    Duration writeTimeout,
-    Duration requestTimeout,
-    int maxReadsInFlight,
-    @Nullable ClientCredentials credentials) {
-  public static final ClientOptions DEFAULT =
-      new ClientOptions(
-          null,
-          Duration.ofSeconds(2),
-          Duration.ofSeconds(30),
-          Duration.ofSeconds(30),
-          16_384,
-          null);
+/** The settings of a {@link GenlockClient}. Immutable. */
+public final class ClientOptions {
+  public static final ClientOptions DEFAULT = builder().build();
 
-  public ClientOptions {
+  private final @Nullable String zone;
+  private final Duration readTimeout;
+  private final Duration writeTimeout;
+  private final Duration requestTimeout;
+  private final int maxReadsInFlight;
+  private final @Nullable ClientCredentials credentials;
+
+  private ClientOptions(Builder builder) {
+    zone = builder.zone;
+    readTimeout = builder.readTimeout;
+    writeTimeout = builder.writeTimeout;
+    requestTimeout = builder.requestTimeout;
+    maxReadsInFlight = builder.maxReadsInFlight;
+    credentials = builder.credentials;
     checkTimeout("readTimeout", readTimeout);
     checkTimeout("writeTimeout", writeTimeout);
     checkTimeout("requestTimeout", requestTimeout);
@@ -39,6 +30,21 @@ public record ClientOptions(
       throw GenlockException.invalidArgument(
           "maxReadsInFlight must be positive, but is " + maxReadsInFlight);
     }
+  }
+
+  /** Returns a builder that holds the defaults. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  public Builder toBuilder() {
+    return builder()
+        .setZone(zone)
+        .setReadTimeout(readTimeout)
+        .setWriteTimeout(writeTimeout)
+        .setRequestTimeout(requestTimeout)
+        .setMaxReadsInFlight(maxReadsInFlight)
+        .setCredentials(credentials);
   }
 
   /**
@@ -59,33 +65,103 @@ public record ClientOptions(
     }
   }
 
-  public ClientOptions withZone(@Nullable String newZone) {
-    return new ClientOptions(
-        newZone, readTimeout, writeTimeout, requestTimeout, maxReadsInFlight, credentials);
+  /** The zone whose store nodes reads prefer, or null for none. */
+  public @Nullable String zone() {
+    return zone;
   }
 
-  public ClientOptions withReadTimeout(Duration timeout) {
-    return new ClientOptions(
-        zone, timeout, writeTimeout, requestTimeout, maxReadsInFlight, credentials);
+  /** The deadline of a read, hedges and retries included. */
+  public Duration readTimeout() {
+    return readTimeout;
   }
 
-  public ClientOptions withWriteTimeout(Duration timeout) {
-    return new ClientOptions(
-        zone, readTimeout, timeout, requestTimeout, maxReadsInFlight, credentials);
+  /** The deadline of a write, which must outlast a failover. */
+  public Duration writeTimeout() {
+    return writeTimeout;
   }
 
-  public ClientOptions withRequestTimeout(Duration timeout) {
-    return new ClientOptions(
-        zone, readTimeout, writeTimeout, timeout, maxReadsInFlight, credentials);
+  /** The deadline of connecting, opening, an administrative call or a scan page. */
+  public Duration requestTimeout() {
+    return requestTimeout;
   }
 
-  public ClientOptions withMaxReadsInFlight(int callCount) {
-    return new ClientOptions(
-        zone, readTimeout, writeTimeout, requestTimeout, callCount, credentials);
+  /** The number of unfinished read calls above which reads are OVERLOADED. */
+  public int maxReadsInFlight() {
+    return maxReadsInFlight;
   }
 
-  public ClientOptions withCredentials(@Nullable ClientCredentials newCredentials) {
-    return new ClientOptions(
-        zone, readTimeout, writeTimeout, requestTimeout, maxReadsInFlight, newCredentials);
+  /** Null for a cluster without TLS. */
+  public @Nullable ClientCredentials credentials() {
+    return credentials;
+  }
+
+  public ClientOptions withZone(@Nullable String zone) {
+    return toBuilder().setZone(zone).build();
+  }
+
+  public ClientOptions withReadTimeout(Duration readTimeout) {
+    return toBuilder().setReadTimeout(readTimeout).build();
+  }
+
+  public ClientOptions withWriteTimeout(Duration writeTimeout) {
+    return toBuilder().setWriteTimeout(writeTimeout).build();
+  }
+
+  public ClientOptions withRequestTimeout(Duration requestTimeout) {
+    return toBuilder().setRequestTimeout(requestTimeout).build();
+  }
+
+  public ClientOptions withMaxReadsInFlight(int maxReadsInFlight) {
+    return toBuilder().setMaxReadsInFlight(maxReadsInFlight).build();
+  }
+
+  public ClientOptions withCredentials(@Nullable ClientCredentials credentials) {
+    return toBuilder().setCredentials(credentials).build();
+  }
+
+  /** Collects settings, which {@link #build} validates. Not thread-safe. */
+  public static final class Builder {
+    private @Nullable String zone;
+    private Duration readTimeout = Duration.ofSeconds(2);
+    private Duration writeTimeout = Duration.ofSeconds(30);
+    private Duration requestTimeout = Duration.ofSeconds(30);
+    private int maxReadsInFlight = 16_384;
+    private @Nullable ClientCredentials credentials;
+
+    private Builder() {}
+
+    public Builder setZone(@Nullable String zone) {
+      this.zone = zone;
+      return this;
+    }
+
+    public Builder setReadTimeout(Duration readTimeout) {
+      this.readTimeout = readTimeout;
+      return this;
+    }
+
+    public Builder setWriteTimeout(Duration writeTimeout) {
+      this.writeTimeout = writeTimeout;
+      return this;
+    }
+
+    public Builder setRequestTimeout(Duration requestTimeout) {
+      this.requestTimeout = requestTimeout;
+      return this;
+    }
+
+    public Builder setMaxReadsInFlight(int maxReadsInFlight) {
+      this.maxReadsInFlight = maxReadsInFlight;
+      return this;
+    }
+
+    public Builder setCredentials(@Nullable ClientCredentials credentials) {
+      this.credentials = credentials;
+      return this;
+    }
+
+    public ClientOptions build() {
+      return new ClientOptions(this);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import dev.genlock.client.connection.ClientContext;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;

@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import dev.genlock.client.connection.ClientContext;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureReply;

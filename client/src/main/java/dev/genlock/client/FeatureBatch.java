@@ -1,5 +1,9 @@
 package dev.genlock.client;
 
+import dev.genlock.client.read.KeyLookup;
+import dev.genlock.client.read.ReadCall;
+import dev.genlock.client.read.RoutePlan;
+import dev.genlock.client.read.ViewDecoder;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.NumberDecoder;
@@ -24,8 +28,8 @@ public final class FeatureBatch {
   private final int[] rowOffsets;
   private final byte[] rowStatuses;
 
-  FeatureBatch(ReadCall call, byte[] rowStatuses) {
-    this.plan = call.getPlan();
+  FeatureBatch(ReadCall call, RoutePlan plan, byte[] rowStatuses) {
+    this.plan = plan;
     this.leaseEndNanos = call.leaseEndNanos;
     this.vectorCount = call.vectorCount;
     this.epoch = call.epoch;

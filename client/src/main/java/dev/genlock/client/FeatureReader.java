@@ -1,9 +1,16 @@
 package dev.genlock.client;
 
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.read.KeyTable;
+import dev.genlock.client.read.ReadCall;
+import dev.genlock.client.read.ReadDispatcher;
+import dev.genlock.client.read.ReadPlan;
+import dev.genlock.client.read.RouteBinding;
+import dev.genlock.client.read.RoutePlan;
+import dev.genlock.client.topology.RouteTable;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
-import dev.genlock.protocol.serving.RouteState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,35 +29,29 @@ import org.jspecify.annotations.Nullable;
  * be reached is such a failure, never a missing value.
  */
 public final class FeatureReader implements AutoCloseable {
-  final RouteTable.Entry route;
-
   private final ClientContext context;
   private final ReadDispatcher dispatcher;
   private final RouteTable routes;
   private final ReadPlan plan;
+  final RouteBinding binding;
 
   /** The reader that holds the route: this one, unless it came from {@link #select}. */
   private final FeatureReader owner;
 
-  private volatile boolean closed;
-
   // Loop only.
   private final List<Consumer<String>> listeners = new ArrayList<>();
-  private @Nullable RouteState boundState;
-  private @Nullable RoutePlan boundPlan;
 
   FeatureReader(
       ClientContext context,
       ReadDispatcher dispatcher,
       RouteTable routes,
-      RouteTable.Entry route,
-      ReadPlan plan,
+      RouteBinding binding,
       @Nullable FeatureReader owner) {
     this.context = context;
     this.dispatcher = dispatcher;
     this.routes = routes;
-    this.route = route;
-    this.plan = plan;
+    this.binding = binding;
+    this.plan = binding.plan;
     this.owner = owner == null ? this : owner;
   }
 
@@ -69,7 +70,7 @@ public final class FeatureReader implements AutoCloseable {
   }
 
   public KeyBatch createKeyBatch(int vectorCount) {
-    return new KeyBatch(plan, vectorCount);
+    return new KeyBatch(new KeyTable(plan, vectorCount));
   }
 
   /**
@@ -80,7 +81,7 @@ public final class FeatureReader implements AutoCloseable {
    * accepted one makes reads fail with CONFLICT while the deployment serves another.
    */
   public FeatureReader select(List<String> features) {
-    return new FeatureReader(context, dispatcher, routes, route, plan.select(features), owner);
+    return new FeatureReader(context, dispatcher, routes, binding.select(features), owner);
   }
 
   /** Reads one vector. Entries of {@code keys} that are no key columns are ignored. */
@@ -180,11 +181,7 @@ public final class FeatureReader implements AutoCloseable {
   }
 
   private void submitCall(KeyBatch keys, ReadCallback callback) {
-    if (keys.plan != plan && !keys.plan.keyColumns.equals(plan.keyColumns)) {
-      throw GenlockException.invalidArgument(
-          "the KeyBatch has columns " + keys.plan.keyColumns + ", expected " + plan.keyColumns);
-    }
-    dispatcher.submit(new ReadCall(this, plan, keys, callback));
+    dispatcher.submit(new CallbackReadCall(binding, keys.table, callback));
   }
 
   /** Returns the keys of one vector for each map. Entries that are no key columns are ignored. */
@@ -206,7 +203,7 @@ public final class FeatureReader implements AutoCloseable {
 
   /** Returns the deployment's active manifest as last heard, or null if it has none. */
   public @Nullable String getActiveManifestId() {
-    return route.state.activeManifestId();
+    return binding.route.state.activeManifestId();
   }
 
   /**
@@ -216,11 +213,11 @@ public final class FeatureReader implements AutoCloseable {
   public void addActiveManifestListener(Consumer<String> listener) {
     context.loop.execute(
         () -> {
-          if (isClosed()) {
+          if (binding.isClosed()) {
             return;
           }
           owner.listeners.add(listener);
-          route.activeManifestListeners.add(listener);
+          binding.route.activeManifestListeners.add(listener);
           String activeId = getActiveManifestId();
           if (activeId != null) {
             RouteTable.notifyListener(listener, activeId);
@@ -228,33 +225,40 @@ public final class FeatureReader implements AutoCloseable {
         });
   }
 
-  /** Returns the plan for {@code state}, or throws why it cannot be read. Loop only. */
-  @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost more than a read.
-  RoutePlan bindRoute(RouteState state, Topology topology) {
-    if (boundPlan != null && state == boundState) {
-      return boundPlan;
-    }
-    if (boundPlan == null || state.refusal() != null || state.routeId() != boundPlan.routeId) {
-      boundPlan = new RoutePlan(plan, state, topology);
-    }
-    boundState = state;
-    return boundPlan;
-  }
-
-  boolean isClosed() {
-    return owner.closed;
-  }
-
   /** Stops counting this process as a user of the manifest. No effect on a selected reader. */
   @Override
   public synchronized void close() {
-    if (owner == this && !closed) {
-      closed = true;
+    if (owner == this && !binding.isClosed()) {
+      binding.markClosed();
       context.loop.execute(
           () -> {
-            listeners.forEach(route.activeManifestListeners::remove);
-            routes.release(route);
+            listeners.forEach(binding.route.activeManifestListeners::remove);
+            routes.release(binding.route);
           });
+    }
+  }
+
+  private static final class CallbackReadCall extends ReadCall {
+    private final ReadCallback callback;
+
+    CallbackReadCall(RouteBinding binding, KeyTable keys, ReadCallback callback) {
+      super(binding, keys);
+      this.callback = callback;
+    }
+
+    @Override
+    protected void onSuccess(RoutePlan routePlan, byte[] rowStatuses) {
+      callback.onSuccess(new FeatureBatch(this, routePlan, rowStatuses));
+    }
+
+    @Override
+    protected void onFailure(GenlockException error) {
+      callback.onFailure(error);
+    }
+
+    @Override
+    protected void onRowsReceived(long byteCount) {
+      callback.onRowsReceived(byteCount);
     }
   }
 }

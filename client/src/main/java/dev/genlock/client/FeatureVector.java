@@ -1,5 +1,7 @@
 package dev.genlock.client;
 
+import dev.genlock.client.read.KeyLookup;
+import dev.genlock.client.read.ViewDecoder;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.NumberDecoder;

@@ -1,24 +1,22 @@
 package dev.genlock.client;
 
+import dev.genlock.client.admin.AdminClient;
+import dev.genlock.client.bulk.BulkClient;
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.read.ReadDispatcher;
+import dev.genlock.client.read.ReadPlan;
+import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.GenerationState;
-import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
-import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.protocol.admin.DataChangeReply;
-import dev.genlock.protocol.admin.DefinitionsReply;
-import dev.genlock.protocol.admin.EpochReply;
-import dev.genlock.protocol.admin.GarbageReply;
-import dev.genlock.protocol.admin.RolloutReply;
-import dev.genlock.protocol.admin.SealLoadReply;
-import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -27,11 +25,8 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class GenlockClient implements AutoCloseable {
   private final ClientContext context;
   private final ClientEngine engine;
+  private final AdminClient admin;
+  private final BulkClient bulk;
   private final @Nullable NettyNetwork ownedNetwork;
 
   private GenlockClient(
@@ -63,6 +60,8 @@ public final class GenlockClient implements AutoCloseable {
             options.credentials() == null
                 ? network
                 : network.withCredentials(options.credentials()));
+    this.admin = new AdminClient(context, engine.topology, engine.subscription, engine.retrier);
+    this.bulk = new BulkClient(context, engine.topology, engine.retrier, engine.writes);
     this.ownedNetwork = ownedNetwork;
     loop.execute(engine::start);
   }
@@ -112,7 +111,7 @@ public final class GenlockClient implements AutoCloseable {
 
   /** Returns whether the client receives updates from a store node that holds a lease. */
   public boolean isConnected() {
-    return engine.home.isConnected();
+    return engine.subscription.isConnected();
   }
 
   /** Returns the newest epoch that the client has heard of. */
@@ -135,20 +134,8 @@ public final class GenlockClient implements AutoCloseable {
 
   /** Returns the store node from which this client takes its updates, or null between two. */
   public @Nullable Address findHomeAddress() {
-    NodeLink link = engine.home.findLink();
+    NodeLink link = engine.subscription.findLink();
     return link == null ? null : link.address;
-  }
-
-  /** Looks up the store node to which this client sends the writes of a key, if it knows one. */
-  public Optional<Address> findPrimaryAddress(int keyspaceId, long keyHash) {
-    return context.await(
-        () ->
-            context.submit(
-                ErrorCode.UNAVAILABLE,
-                future -> {
-                  Topology.Shard shard = engine.topology.getShardMap(keyspaceId).getShard(keyHash);
-                  future.complete(Optional.ofNullable(shard.primary).map(NodeInfo::clientAddress));
-                }));
   }
 
   public ClientCounters getCounters() {
@@ -190,7 +177,7 @@ public final class GenlockClient implements AutoCloseable {
   }
 
   public CompletableFuture<FeatureReader> openViewReaderAsync(String view, int generation) {
-    return resolve(
+    return engine.retrier.sendLookup(
         new ClientRequest.ResolveView(view, generation),
         ClientReply.View.class,
         ClientReply.View::epoch,
@@ -204,7 +191,7 @@ public final class GenlockClient implements AutoCloseable {
   public FeatureReader openReadyViewReader(String view, int generation) {
     return context.await(
         () ->
-            resolve(
+            engine.retrier.sendLookup(
                 new ClientRequest.ResolveView(view, generation),
                 ClientReply.View.class,
                 ClientReply.View::epoch,
@@ -234,7 +221,7 @@ public final class GenlockClient implements AutoCloseable {
 
   public CompletableFuture<SourceWriter> openWriterAsync(
       String source, int generation, @Nullable String revision) {
-    return resolve(
+    return engine.retrier.sendLookup(
         new ClientRequest.ResolveSource(source, generation),
         ClientReply.Source.class,
         ClientReply.Source::epoch,
@@ -254,88 +241,12 @@ public final class GenlockClient implements AutoCloseable {
             reply -> new WriterSession(this, context, engine.writes, writer, writerName, reply));
   }
 
-  public SourceGeneration getSource(String name, int number) {
-    return context.await(() -> getSourceAsync(name, number));
+  public AdminClient getAdminClient() {
+    return admin;
   }
 
-  public CompletableFuture<SourceGeneration> getSourceAsync(String name, int number) {
-    return resolve(
-        new ClientRequest.ResolveSource(name, number),
-        ClientReply.Source.class,
-        ClientReply.Source::epoch,
-        ClientReply.Source::source);
-  }
-
-  public ViewGeneration getView(String name, int number) {
-    return context.await(() -> getViewAsync(name, number));
-  }
-
-  public CompletableFuture<ViewGeneration> getViewAsync(String name, int number) {
-    return resolve(
-        new ClientRequest.ResolveView(name, number),
-        ClientReply.View.class,
-        ClientReply.View::epoch,
-        ClientReply.View::view);
-  }
-
-  /**
-   * Asks the home, and repeats the request while it answers for an epoch below the required one.
-   */
-  private <R extends ClientReply.Body, T> CompletableFuture<T> resolve(
-      ClientRequest.Body request,
-      Class<R> replyType,
-      Function<R, Long> getEpoch,
-      Function<R, T> convertReply) {
-    long requiredEpoch = context.getRequiredEpoch();
-    return engine.retrier.send(
-        ErrorCode.UNAVAILABLE,
-        engine.home::findLink,
-        () -> request,
-        reply -> {
-          long epoch =
-              reply instanceof ClientReply.Failure failure && failure.code() == ErrorCode.NOT_FOUND
-                  ? failure.epoch()
-                  : getEpoch.apply(RequestRetrier.expectReply(reply, replyType));
-          if (epoch < requiredEpoch) {
-            throw new GenlockException(
-                ErrorCode.UNAVAILABLE,
-                "the store node is at epoch " + epoch + ", before epoch " + requiredEpoch);
-          }
-          context.observeEpoch(epoch);
-          return convertReply.apply(RequestRetrier.expectReply(reply, replyType));
-        });
-  }
-
-  /** Like {@link #writeBlockAsync}, but waits for buffer space and for the result. */
-  public WriteResult writeBlock(
-      int keyspaceId,
-      byte[] rowBlock,
-      ClientRequest.WriteKind kind,
-      ClientRequest.@Nullable Writer writer) {
-    return context.await(
-        () -> engine.writes.submit(keyspaceId, rowBlock, new WriteMode(kind, writer), true));
-  }
-
-  /**
-   * Writes encoded source rows of any sources of one keyspace. The caller sets the created times,
-   * has checked the revision, and leaves {@code rowBlock} unchanged until the future completes.
-   */
-  public CompletableFuture<Void> writeBlockAsync(
-      int keyspaceId,
-      byte[] rowBlock,
-      ClientRequest.WriteKind kind,
-      ClientRequest.@Nullable Writer writer) {
-    return ClientContext.discardResult(writeBlockAndCountAsync(keyspaceId, rowBlock, kind, writer));
-  }
-
-  /** Like {@link #writeBlockAsync}, with the result of {@link #writeBlock}. */
-  public CompletableFuture<WriteResult> writeBlockAndCountAsync(
-      int keyspaceId,
-      byte[] rowBlock,
-      ClientRequest.WriteKind kind,
-      ClientRequest.@Nullable Writer writer) {
-    return ClientContext.catchFailure(
-        () -> engine.writes.submit(keyspaceId, rowBlock, new WriteMode(kind, writer), false));
+  public BulkClient getBulkClient() {
+    return bulk;
   }
 
   /** Returns the calls that replace and roll back the data of source generations. */
@@ -348,82 +259,47 @@ public final class GenlockClient implements AutoCloseable {
     return new ErasureClient(this, context);
   }
 
-  /**
-   * Passes the rows of a source or view table to {@code consumer} as row blocks, on the calling
-   * thread. Tombstones are included, and after a failover a row may be seen twice.
-   */
+  /** See {@link BulkClient#writeBlock}. */
+  public WriteResult writeBlock(
+      int keyspaceId,
+      byte[] rowBlock,
+      ClientRequest.WriteKind kind,
+      ClientRequest.@Nullable Writer writer) {
+    return bulk.writeBlock(keyspaceId, rowBlock, kind, writer);
+  }
+
+  public CompletableFuture<Void> writeBlockAsync(
+      int keyspaceId,
+      byte[] rowBlock,
+      ClientRequest.WriteKind kind,
+      ClientRequest.@Nullable Writer writer) {
+    return bulk.writeBlockAsync(keyspaceId, rowBlock, kind, writer);
+  }
+
+  /** See {@link BulkClient#scan}. */
   public void scan(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
-    TableScan scan = new TableScan(engine.topology, engine.retrier, keyspaceId, tableId);
-    while (scan.hasNextPage()) {
-      consumer.accept(context.await(scan::fetchNextPage));
-    }
+    bulk.scan(keyspaceId, tableId, consumer);
   }
 
-  /** Like {@link #scan}, with {@code consumer} on the loop. */
   public CompletableFuture<Void> scanAsync(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
-    TableScan scan = new TableScan(engine.topology, engine.retrier, keyspaceId, tableId);
-    return context.submit(ErrorCode.UNAVAILABLE, future -> scan.forEachPage(consumer, future));
+    return bulk.scanAsync(keyspaceId, tableId, consumer);
   }
 
+  /** See {@link AdminClient#callAdminAsync(AdminRequest, AdminOptions)}. */
   public <R> R callAdmin(AdminRequest<R> request) {
-    return callAdmin(request, AdminOptions.DEFAULT);
+    return admin.callAdmin(request);
   }
 
   public <R> R callAdmin(AdminRequest<R> request, AdminOptions options) {
-    return context.await(() -> callAdminAsync(request, options));
+    return admin.callAdmin(request, options);
   }
 
   public <R> CompletableFuture<R> callAdminAsync(AdminRequest<R> request) {
-    return callAdminAsync(request, AdminOptions.DEFAULT);
+    return admin.callAdminAsync(request);
   }
 
-  /**
-   * Sends a request to the registry leader, and repeats it across failovers. A change gets a random
-   * idempotency key unless {@code options} has one. At the deadline it fails with OUTCOME_UNKNOWN.
-   */
   public <R> CompletableFuture<R> callAdminAsync(AdminRequest<R> request, AdminOptions options) {
-    boolean query = request instanceof AdminRequest.Query;
-    boolean checkpoint = request instanceof AdminRequest.CheckpointWriter;
-    return engine.retrier.send(
-        query ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
-        engine.home::findLink,
-        () ->
-            new ClientRequest.Admin(
-                AdminCodec.encodeRequest(
-                    request,
-                    query || checkpoint || options.idempotencyKey() != null
-                        ? options
-                        : options.withIdempotencyKey(createIdempotencyKey()))),
-        reply -> {
-          byte[] bytes = RequestRetrier.expectReply(reply, ClientReply.Admin.class).reply();
-          R result = AdminCodec.decodeReply(request, bytes);
-          if (!query && !checkpoint && !options.dryRun()) {
-            context.requireEpoch(getEpochOfChange(result));
-          }
-          return result;
-        });
-  }
-
-  String createIdempotencyKey() {
-    RandomGenerator random = context.loop.getRandom();
-    return "%016x%016x".formatted(random.nextLong(), random.nextLong());
-  }
-
-  private static long getEpochOfChange(Object reply) {
-    if (reply instanceof RolloutReply rollout) {
-      return rollout.epoch();
-    } else if (reply instanceof EpochReply change) {
-      return change.epoch();
-    } else if (reply instanceof DefinitionsReply definitions) {
-      return definitions.epoch();
-    } else if (reply instanceof WriterReply writer) {
-      return writer.epoch();
-    } else if (reply instanceof DataChangeReply change) {
-      return change.epoch();
-    } else if (reply instanceof SealLoadReply load) {
-      return load.epoch();
-    }
-    return reply instanceof GarbageReply garbage ? garbage.epoch() : 0;
+    return admin.callAdminAsync(request, options);
   }
 
   /** Fails the unfinished calls and closes the connections. Writes in flight may still be saved. */

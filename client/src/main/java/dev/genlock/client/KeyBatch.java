@@ -1,8 +1,6 @@
 package dev.genlock.client;
 
-import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.row.KeyCodec;
-import java.util.Objects;
+import dev.genlock.client.read.KeyTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,53 +9,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyBatch {
   /** The limit on the vectors of one read. */
-  public static final int MAX_VECTOR_COUNT = 65_536;
+  public static final int MAX_VECTOR_COUNT = KeyTable.MAX_VECTOR_COUNT;
 
-  final ReadPlan plan;
-  private final int vectorCount;
-  private final int columnCount;
-  private final long[] longs;
-  private final @Nullable String[] strings;
-  private final boolean[] assigned;
+  final KeyTable table;
 
-  KeyBatch(ReadPlan plan, int vectorCount) {
-    if (vectorCount < 0 || vectorCount > MAX_VECTOR_COUNT) {
-      throw GenlockException.limitExceeded(
-          "a read has " + vectorCount + " vectors; the limit is " + MAX_VECTOR_COUNT);
-    }
-    this.plan = plan;
-    this.vectorCount = vectorCount;
-    columnCount = plan.keyColumns.size();
-    longs = new long[vectorCount * columnCount];
-    strings = new String[longs.length];
-    assigned = new boolean[longs.length];
+  KeyBatch(KeyTable table) {
+    this.table = table;
   }
 
   public int getVectorCount() {
-    return vectorCount;
+    return table.getVectorCount();
   }
 
   /** Sets a key. A string column takes the decimal text of {@code value}. */
   public KeyBatch setLong(int vectorIndex, int columnIndex, long value) {
-    if (!plan.int64Columns[columnIndex]) {
-      return set(vectorIndex, columnIndex, value);
-    }
-    int index = getIndex(vectorIndex, columnIndex);
-    longs[index] = value;
-    assigned[index] = true;
+    table.setLong(vectorIndex, columnIndex, value);
     return this;
   }
 
   /** Sets one key column of every vector. */
   public KeyBatch setLongs(int columnIndex, long[] values) {
-    if (values.length != vectorCount) {
-      throw GenlockException.invalidArgument(
-          "key %s has %d values, but the batch has %d vectors"
-              .formatted(plan.keyColumns.get(columnIndex).name(), values.length, vectorCount));
-    }
-    for (int i = 0; i < vectorCount; i++) {
-      setLong(i, columnIndex, values[i]);
-    }
+    table.setLongs(columnIndex, values);
     return this;
   }
 
@@ -68,44 +40,12 @@ public final class KeyBatch {
 
   /** Sets a key from a number or text. A value that does not convert exactly is refused. */
   public KeyBatch set(int vectorIndex, int columnIndex, @Nullable Object value) {
-    boolean int64 = plan.int64Columns[columnIndex];
-    int index = getIndex(vectorIndex, columnIndex);
-    if (int64 && value instanceof Long number) {
-      longs[index] = number;
-    } else if (!int64 && value instanceof String text) {
-      strings[index] = text;
-    } else {
-      KeyCodec codec = plan.columnCodecs[columnIndex];
-      byte[] key = codec.encodeParts(new Object[] {value});
-      return set(vectorIndex, columnIndex, codec.decode(key, 0, key.length).get(0));
-    }
-    assigned[index] = true;
+    table.set(vectorIndex, columnIndex, value);
     return this;
-  }
-
-  long getLong(int vectorIndex, int columnIndex) {
-    return longs[getAssignedIndex(vectorIndex, columnIndex)];
   }
 
   /** Returns a key in its column's type: a Long or a String. */
   public Object getValue(int vectorIndex, int columnIndex) {
-    int index = getAssignedIndex(vectorIndex, columnIndex);
-    return plan.int64Columns[columnIndex]
-        ? (Object) longs[index]
-        : Objects.requireNonNull(strings[index]);
-  }
-
-  private int getIndex(int vectorIndex, int columnIndex) {
-    return Objects.checkIndex(vectorIndex, vectorCount) * columnCount + columnIndex;
-  }
-
-  private int getAssignedIndex(int vectorIndex, int columnIndex) {
-    int index = vectorIndex * columnCount + columnIndex;
-    if (!assigned[index]) {
-      throw GenlockException.invalidArgument(
-          "key %s of vector %d is not set"
-              .formatted(plan.keyColumns.get(columnIndex).name(), vectorIndex));
-    }
-    return index;
+    return table.getValue(vectorIndex, columnIndex);
   }
 }

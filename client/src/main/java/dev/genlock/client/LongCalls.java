@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import dev.genlock.client.connection.ClientContext;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -37,7 +38,7 @@ final class LongCalls {
           AdminOptions keyed =
               options.idempotencyKey() != null
                   ? options
-                  : options.withIdempotencyKey(client.createIdempotencyKey());
+                  : options.withIdempotencyKey(context.createIdempotencyKey());
           failOnError(call(change, keyed, 1).thenAccept(reply::complete), reply);
         });
   }

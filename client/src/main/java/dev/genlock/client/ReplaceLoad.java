@@ -1,5 +1,7 @@
 package dev.genlock.client;
 
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -92,8 +94,10 @@ public final class ReplaceLoad implements AutoCloseable {
   public CompletableFuture<WriteResult> writeBlockAsync(byte[] rowBlock) {
     return trackWrite(
         () ->
-            client.writeBlockAndCountAsync(
-                writer.getSource().keyspaceId(), rowBlock, mode.kind(), mode.writer()));
+            client
+                .getBulkClient()
+                .writeBlockAndCountAsync(
+                    writer.getSource().keyspaceId(), rowBlock, mode.kind(), mode.writer()));
   }
 
   private CompletableFuture<WriteResult> trackWrite(

@@ -1,5 +1,8 @@
 package dev.genlock.client;
 
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.write.WriteDispatcher;
+import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;

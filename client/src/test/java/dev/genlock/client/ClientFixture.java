@@ -93,8 +93,11 @@ abstract class ClientFixture {
     return cluster.nodes.get(id);
   }
 
-  FakeNode findHome() {
-    return cluster.nodes.values().stream().filter(FakeNode::isHome).findFirst().orElseThrow();
+  FakeNode findMetadataNode() {
+    return cluster.nodes.values().stream()
+        .filter(FakeNode::isMetadataNode)
+        .findFirst()
+        .orElseThrow();
   }
 
   <T> T awaitResult(CompletableFuture<T> future) {

@@ -46,21 +46,21 @@ class ConnectionTest extends ClientFixture {
   @Test
   void movesItsSubscriptionAndRoutesAwayFromASilentHome() {
     FeatureReader reader = openReader();
-    FakeNode firstHome = findHome();
+    FakeNode firstHome = findMetadataNode();
     firstHome.silent = true;
     cluster.admit("eta", manifest, "prep@2", "zone@1");
     cluster.publish();
 
     loop.runForMillis(2000);
 
-    assertThat(firstHome.isHome()).isFalse();
+    assertThat(firstHome.isMetadataNode()).isFalse();
     assertThat(readVector(reader).getGeneration(0)).isEqualTo(2);
   }
 
   @Test
   void subscribesAgainAfterALostUpdate() {
     FeatureReader reader = openReader();
-    findHome().dropUpdates = true;
+    findMetadataNode().dropUpdates = true;
     cluster.admit("eta", manifest, "prep@2", "zone@1");
     cluster.publish();
 
@@ -74,7 +74,7 @@ class ConnectionTest extends ClientFixture {
   void refusesToUseAnotherClusterAtTheSameAddresses() {
     FeatureReader reader = openReader();
     cluster.clusterId = "second";
-    findHome().kill();
+    findMetadataNode().kill();
     loop.runForMillis(100);
 
     assertThat(awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.CONFLICT))

@@ -94,7 +94,7 @@ final class FakeNode {
     List.copyOf(connections).forEach(FakeConnection::close);
   }
 
-  boolean isHome() {
+  boolean isMetadataNode() {
     return connections.stream().anyMatch(connection -> connection.updateEpoch > 0);
   }
 

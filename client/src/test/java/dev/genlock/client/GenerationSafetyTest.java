@@ -124,7 +124,7 @@ class GenerationSafetyTest extends ClientFixture {
     awaitFailure(connect().openReaderAsync("unknown", manifest), ErrorCode.MANIFEST_NOT_ADMITTED);
 
     loop.runForMillis(1);
-    assertThat(findHome().connections.get(0).routeKeys).isEmpty();
+    assertThat(findMetadataNode().connections.get(0).routeKeys).isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.genlock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.client.read.PendingKeyRouter;
 import dev.genlock.core.row.KeyCodec;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;

@@ -108,7 +108,7 @@ class ReadRoutingTest extends ClientFixture {
   @Test
   void probesANodeWithoutALeaseAtGrowingIntervals() {
     FeatureReader reader = openReader();
-    FakeNode node = getNode(findHome().id.equals("c") ? "d" : "c");
+    FakeNode node = getNode(findMetadataNode().id.equals("c") ? "d" : "c");
     cluster.setReaders(3, node.id);
     cluster.publish();
     loop.runForMillis(10);

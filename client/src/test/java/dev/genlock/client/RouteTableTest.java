@@ -45,7 +45,7 @@ class RouteTableTest extends ClientFixture {
     FeatureReader reader = openReader();
     List<CompletableFuture<FeatureReader>> opened = openAllReaders();
     readForMillis(reader, 10);
-    long oldRouteId = reader.route.state.routeId();
+    long oldRouteId = reader.binding.route.state.routeId();
     cluster.admit("eta", manifest, "prep@2", "zone@1");
     cluster.servedRoutes.remove(oldRouteId);
 
@@ -56,7 +56,7 @@ class RouteTableTest extends ClientFixture {
   @Test
   void routeThatAnIsolatedHomeCannotResolveIsResolvedAtAnotherNode() {
     connect();
-    findHome().isolatedAtEpoch = cluster.epoch;
+    findMetadataNode().isolatedAtEpoch = cluster.epoch;
     cluster.admit("promoted", manifest, "prep@1", "zone@1");
     cluster.publish();
 

@@ -2,6 +2,8 @@ package dev.genlock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.client.write.ShardWriteQueue;
+import dev.genlock.client.write.WriteBuffer;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.row.KeyHash;
@@ -85,7 +87,7 @@ class WriteTest extends ClientFixture {
         .isEqualTo(LongStream.range(0, 30_000).boxed().toList());
     assertThat(getNode("a").savedWrites)
         .hasSizeBetween(6, 8)
-        .allMatch(write -> write.rows().length <= WriteLane.MAX_MESSAGE_BYTES + 16);
+        .allMatch(write -> write.rows().length <= ShardWriteQueue.MAX_MESSAGE_BYTES + 16);
   }
 
   @Test
@@ -215,20 +217,20 @@ class WriteTest extends ClientFixture {
   @Test
   void learnsOfANewPrimaryThatItsIsolatedHomeCannotReport() {
     SourceWriter writer = openWriter();
-    FakeNode home = findHome();
-    String successorId = home.id.equals("b") ? "c" : "b";
-    home.isolatedAtEpoch = cluster.epoch;
+    FakeNode metadataNode = findMetadataNode();
+    String successorId = metadataNode.id.equals("b") ? "c" : "b";
+    metadataNode.isolatedAtEpoch = cluster.epoch;
     cluster.setReaders(1, successorId);
     cluster.setReaders(2, successorId);
     CompletableFuture<Void> write = writer.writeAsync(createRows(10));
     loop.runForMillis(1000);
-    assertThat(findHome()).isSameAs(home);
+    assertThat(findMetadataNode()).isSameAs(metadataNode);
 
     cluster.publish();
     loop.runForMillis(210);
 
     assertThat(write).isCompleted();
-    assertThat(client.findHomeAddress()).isNotEqualTo(home.getAddress());
+    assertThat(client.findHomeAddress()).isNotEqualTo(metadataNode.getAddress());
   }
 
   @Test

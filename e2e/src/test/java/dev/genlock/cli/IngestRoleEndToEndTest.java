@@ -144,7 +144,9 @@ class IngestRoleEndToEndTest extends KafkaFixture {
                             .writers())
                     .anyMatch(writer -> writer.positions().containsValue(1L)));
         waitUntil(
-            () -> assertThat(operator.getView(topic, 1).state()).isEqualTo(GenerationState.READY));
+            () ->
+                assertThat(operator.getAdminClient().getView(topic, 1).state())
+                    .isEqualTo(GenerationState.READY));
         assertThat(
                 operator
                     .openViewReader(topic, 1)

@@ -87,7 +87,8 @@ class LargeCatalogTest {
             view ->
                 assertThat(view.definition().source())
                     .isSameAs(cluster.getImage().sources().get(view.sourceId()).definition()));
-    ViewGeneration served = fixture.awaitResult(fixture.client.getViewAsync("v0", 1));
+    ViewGeneration served =
+        fixture.awaitResult(fixture.client.getAdminClient().getViewAsync("v0", 1));
     assertThat(served.definition().source().columns().getFirst().description()).isEqualTo("new");
   }
 

@@ -106,8 +106,8 @@ class SecureClusterTest {
         new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("test", DEFINITIONS))));
     await()
         .atMost(TIMEOUT)
-        .until(() -> admin.getView("labels", 1).state() == GenerationState.READY);
-    view = admin.getView("labels", 1);
+        .until(() -> admin.getAdminClient().getView("labels", 1).state() == GenerationState.READY);
+    view = admin.getAdminClient().getView("labels", 1);
     admin.openWriter("own", 1, null).write(List.of(createRow(7, "seven")));
     manifest = admin.callAdmin(new AdminRequest.CreateManifest(List.of("labels@1:*"), false));
     admin.callAdmin(

@@ -55,7 +55,9 @@ public final class AdminCalls {
   /** Resolves all sources at once, because each resolution waits for a renewal of a lease. */
   List<SourceGeneration> getSources(List<WorkloadView> views) {
     List<CompletableFuture<SourceGeneration>> sources =
-        views.stream().map(view -> client.getSourceAsync(view.getSourceName(), 1)).toList();
+        views.stream()
+            .map(view -> client.getAdminClient().getSourceAsync(view.getSourceName(), 1))
+            .toList();
     return sources.stream().map(CompletableFuture::join).toList();
   }
 

@@ -63,6 +63,7 @@ final class GenlockTarget implements Target {
             new AdminCalls(adminClient).getSources(List.of(view)).getFirst().keyspaceId();
         byte[] key = KeyCodec.encodeInt64(0);
         return adminClient
+            .getAdminClient()
             .findPrimaryAddress(keyspaceId, KeyHash.compute(key, 0, key.length))
             .orElseThrow();
       }

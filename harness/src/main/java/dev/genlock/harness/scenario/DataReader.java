@@ -60,7 +60,7 @@ final class DataReader {
     List<RowRead> rows = new ArrayList<>();
     return caller
         .retryCall(
-            () -> caller.client().getSourceAsync(source.name(), source.number()),
+            () -> caller.client().getAdminClient().getSourceAsync(source.name(), source.number()),
             code -> code.isRetryable() || code == ErrorCode.NOT_FOUND)
         .thenCompose(
             table ->

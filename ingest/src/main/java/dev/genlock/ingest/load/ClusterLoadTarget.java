@@ -48,7 +48,9 @@ public final class ClusterLoadTarget implements LoadTarget {
 
   @Override
   public CompletableFuture<WriteResult> writeBlock(byte[] rowBlock) {
-    return client.writeBlockAndCountAsync(source.keyspaceId(), rowBlock, WriteKind.LOAD, null);
+    return client
+        .getBulkClient()
+        .writeBlockAndCountAsync(source.keyspaceId(), rowBlock, WriteKind.LOAD, null);
   }
 
   @Override

@@ -1,0 +1,81 @@
+package dev.genlock.client.bulk;
+
+import dev.genlock.client.WriteResult;
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.topology.RequestRetrier;
+import dev.genlock.client.topology.Topology;
+import dev.genlock.client.write.WriteDispatcher;
+import dev.genlock.client.write.WriteMode;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and scans encoded rows, for loads, backups and restores. Obtain it from {@code
+ * GenlockClient.getBulkClient}. Thread-safe.
+ */
+public final class BulkClient {
+  private final ClientContext context;
+  private final Topology topology;
+  private final RequestRetrier retrier;
+  private final WriteDispatcher writes;
+
+  public BulkClient(
+      ClientContext context, Topology topology, RequestRetrier retrier, WriteDispatcher writes) {
+    this.context = context;
+    this.topology = topology;
+    this.retrier = retrier;
+    this.writes = writes;
+  }
+
+  /** Like {@link #writeBlockAsync}, but waits for buffer space and for the result. */
+  public WriteResult writeBlock(
+      int keyspaceId,
+      byte[] rowBlock,
+      ClientRequest.WriteKind kind,
+      ClientRequest.@Nullable Writer writer) {
+    return context.await(
+        () -> writes.submit(keyspaceId, rowBlock, new WriteMode(kind, writer), true));
+  }
+
+  /**
+   * Writes encoded source rows of any sources of one keyspace. The caller sets the created times,
+   * has checked the revision, and leaves {@code rowBlock} unchanged until the future completes.
+   */
+  public CompletableFuture<Void> writeBlockAsync(
+      int keyspaceId,
+      byte[] rowBlock,
+      ClientRequest.WriteKind kind,
+      ClientRequest.@Nullable Writer writer) {
+    return ClientContext.discardResult(writeBlockAndCountAsync(keyspaceId, rowBlock, kind, writer));
+  }
+
+  /** Like {@link #writeBlockAsync}, with the result of {@link #writeBlock}. */
+  public CompletableFuture<WriteResult> writeBlockAndCountAsync(
+      int keyspaceId,
+      byte[] rowBlock,
+      ClientRequest.WriteKind kind,
+      ClientRequest.@Nullable Writer writer) {
+    return ClientContext.catchFailure(
+        () -> writes.submit(keyspaceId, rowBlock, new WriteMode(kind, writer), false));
+  }
+
+  /**
+   * Passes the rows of a source or view table to {@code consumer} as row blocks, on the calling
+   * thread. Tombstones are included, and after a failover a row may be seen twice.
+   */
+  public void scan(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
+    TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId);
+    while (scan.hasNextPage()) {
+      consumer.accept(context.await(scan::fetchNextPage));
+    }
+  }
+
+  /** Like {@link #scan}, with {@code consumer} on the loop. */
+  public CompletableFuture<Void> scanAsync(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
+    TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId);
+    return context.submit(ErrorCode.UNAVAILABLE, future -> scan.forEachPage(consumer, future));
+  }
+}

@@ -1,0 +1,217 @@
+package dev.genlock.client.connection;
+
+import dev.genlock.client.ClientOptions;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns what all parts of one client share: the loop, the known epochs, the estimate of cluster time
+ * and the unfinished futures, which closing the client fails. Thread-safe.
+ */
+@SuppressWarnings("UndefinedEquals") // A CompletableFuture is equal only to itself.
+public final class ClientContext {
+  /** A wall clock that is within this of cluster time counts as correct. */
+  public static final long MAX_CLOCK_SKEW_MICROS = 250_000;
+
+  public final EventLoop loop;
+  public final ClientOptions options;
+
+  private final AtomicLong newestEpoch = new AtomicLong();
+  private final AtomicLong requiredEpoch = new AtomicLong();
+  private final AtomicLong lastCreatedTimeMicros = new AtomicLong();
+  private final Map<CompletableFuture<?>, ErrorCode> codesOnClose = new LinkedHashMap<>();
+  private volatile long clusterTimeOffsetMicros;
+  private volatile @Nullable GenlockException clusterRefusal;
+  private volatile boolean closed;
+
+  public ClientContext(EventLoop loop, ClientOptions options) {
+    this.loop = loop;
+    this.options = options;
+    clusterTimeOffsetMicros = loop.getWallTimeMicros() - loop.getNanoTime() / 1000;
+  }
+
+  public long getNewestEpoch() {
+    return newestEpoch.get();
+  }
+
+  public void observeEpoch(long epoch) {
+    newestEpoch.accumulateAndGet(epoch, Math::max);
+  }
+
+  public long getRequiredEpoch() {
+    return requiredEpoch.get();
+  }
+
+  public void requireEpoch(long epoch) {
+    observeEpoch(epoch);
+    requiredEpoch.accumulateAndGet(epoch, Math::max);
+  }
+
+  public void observeClusterTime(long clusterTimeMicros) {
+    clusterTimeOffsetMicros = clusterTimeMicros - loop.getNanoTime() / 1000;
+  }
+
+  public long getClusterTimeMicros() {
+    return loop.getNanoTime() / 1000 + clusterTimeOffsetMicros;
+  }
+
+  /**
+   * Returns the first of {@code rowCount} consecutive created times, all later than any returned
+   * before. A correct wall clock is preferred, because cluster time lags by a network delay.
+   */
+  public long reserveCreatedTimes(int rowCount) {
+    long wallMicros = loop.getWallTimeMicros();
+    long clusterMicros = getClusterTimeMicros();
+    long nowMicros =
+        Math.abs(wallMicros - clusterMicros) <= MAX_CLOCK_SKEW_MICROS ? wallMicros : clusterMicros;
+    return lastCreatedTimeMicros.updateAndGet(last -> Math.max(last, nowMicros) + rowCount)
+        - rowCount;
+  }
+
+  /**
+   * Returns the error of every call while the store nodes belong to another cluster or refuse the
+   * credentials, or null.
+   */
+  public @Nullable GenlockException getClusterRefusal() {
+    return clusterRefusal;
+  }
+
+  public void setClusterRefusal(@Nullable GenlockException error) {
+    clusterRefusal = error;
+  }
+
+  /** Loop only. */
+  public String createIdempotencyKey() {
+    RandomGenerator random = loop.getRandom();
+    return "%016x%016x".formatted(random.nextLong(), random.nextLong());
+  }
+
+  /** Returns a delay that doubles with {@code failureCount}, with 50% jitter. Loop only. */
+  public long computeBackoffNanos(int failureCount, long firstNanos, long maxNanos) {
+    long limitNanos = Math.min(maxNanos, firstNanos << Math.min(failureCount, 20));
+    return limitNanos / 2 + loop.getRandom().nextLong(limitNanos / 2);
+  }
+
+  /**
+   * Runs {@code operation} on the loop with the future that it must complete. If the client closes
+   * first, the future fails with {@code codeOnClose}.
+   */
+  public <T> CompletableFuture<T> submit(
+      ErrorCode codeOnClose, Consumer<CompletableFuture<T>> operation) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    synchronized (this) {
+      if (closed) {
+        return CompletableFuture.failedFuture(createClosedError(ErrorCode.UNAVAILABLE));
+      }
+      codesOnClose.put(future, codeOnClose);
+    }
+    CompletableFuture<T> unused = future.whenComplete((result, error) -> forgetFuture(future));
+    loop.execute(
+        () -> {
+          try {
+            if (!closed) {
+              operation.accept(future);
+            }
+          } catch (RuntimeException e) {
+            future.completeExceptionally(e);
+          }
+        });
+    return future;
+  }
+
+  private synchronized void forgetFuture(CompletableFuture<?> future) {
+    codesOnClose.remove(future);
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Refuses further operations, and returns false if that was done before. */
+  public synchronized boolean markClosed() {
+    boolean wasOpen = !closed;
+    closed = true;
+    return wasOpen;
+  }
+
+  public void failUnfinishedFutures() {
+    Map<CompletableFuture<?>, ErrorCode> unfinished;
+    synchronized (this) {
+      unfinished = new LinkedHashMap<>(codesOnClose);
+    }
+    unfinished.forEach((future, code) -> future.completeExceptionally(createClosedError(code)));
+  }
+
+  public static GenlockException createClosedError(ErrorCode code) {
+    return new GenlockException(code, "the client is closed");
+  }
+
+  /** Returns a future that completes with null, or fails with the exception of {@code source}. */
+  public static CompletableFuture<Void> discardResult(CompletableFuture<?> source) {
+    return runFirst(source.thenRun(() -> {}), error -> {});
+  }
+
+  /** Starts an operation, and turns a refusal that it throws into a failed future. */
+  public static <T> CompletableFuture<T> catchFailure(Supplier<CompletableFuture<T>> operation) {
+    try {
+      return operation.get();
+    } catch (GenlockException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Returns a future with the outcome of {@code source}, whose dependents run after {@code action}.
+   * Both see the original exception, where {@code whenComplete} would wrap it.
+   */
+  public static <T> CompletableFuture<T> runFirst(
+      CompletableFuture<T> source, Consumer<@Nullable Throwable> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    CompletableFuture<T> unused =
+        source.whenComplete(
+            (value, error) -> {
+              Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+              action.accept(cause);
+              if (cause == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(cause);
+              }
+            });
+    return result;
+  }
+
+  private void checkBlockingAllowed() {
+    if (loop.isCurrentThread()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's event loop would deadlock; use the Async form");
+    }
+  }
+
+  /** Starts an operation, waits for it, and rethrows its failure with the caller's stack trace. */
+  public <T extends @Nullable Object> T await(Supplier<CompletableFuture<T>> operation) {
+    checkBlockingAllowed();
+    try {
+      return operation.get().get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new GenlockException(ErrorCode.OUTCOME_UNKNOWN, "interrupted while waiting", e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof GenlockException cause) {
+        throw new GenlockException(cause.getCode(), cause.getMessage(), cause);
+      }
+      throw new GenlockException(ErrorCode.INTERNAL, String.valueOf(e.getCause()), e.getCause());
+    }
+  }
+}

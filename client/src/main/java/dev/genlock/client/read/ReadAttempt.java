@@ -1,0 +1,37 @@
+package dev.genlock.client.read;
+
+import dev.genlock.client.connection.NodeLink;
+
+/** One read frame in flight: some keys of one call, sent to one node. */
+final class ReadAttempt {
+  final ReadCall call;
+  final int round;
+  final NodeLink link;
+
+  /** In ascending order of key group. */
+  final KeyLookup[] lookups;
+
+  /** Whether the node reports pending keys instead of waiting for them. */
+  final boolean skipsPending;
+
+  final long sentNanos;
+  int requestId;
+
+  /** When the dispatcher next considers hedging or expiring the attempt. */
+  long checkAtNanos;
+
+  ReadAttempt(
+      ReadCall call, NodeLink link, KeyLookup[] lookups, boolean skipsPending, long sentNanos) {
+    this.call = call;
+    this.round = call.round;
+    this.link = link;
+    this.lookups = lookups;
+    this.skipsPending = skipsPending;
+    this.sentNanos = sentNanos;
+  }
+
+  /** Returns false once the call has finished or started again. */
+  boolean isCurrent() {
+    return round == call.round;
+  }
+}

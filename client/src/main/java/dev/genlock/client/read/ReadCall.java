@@ -1,0 +1,246 @@
+package dev.genlock.client.read;
+
+import dev.genlock.client.connection.NodeLink;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.KeyHash;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one read. The caller's thread creates it and deduplicates the keys; afterwards it
+ * belongs to the loop.
+ *
+ * <p>A call runs in rounds. Each round has one route and discards the rows of the one before, so a
+ * vector never mixes routes.
+ */
+public abstract class ReadCall {
+  public static final int NO_ROW = -1;
+
+  private static final long MAX_REPLY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private static final AtomicIntegerFieldUpdater<ReadCall> CALLBACK_CLAIMED =
+      AtomicIntegerFieldUpdater.newUpdater(ReadCall.class, "callbackClaimed");
+
+  final RouteBinding binding;
+  public final int vectorCount;
+
+  /** The distinct keys, in ascending order of key group. */
+  final KeyLookup[] lookups;
+
+  /** The key of each key group, then each vector. */
+  public final KeyLookup[] lookupsByVector;
+
+  /** The offset of each row in its lookup's reply, or {@link #NO_ROW}. */
+  public final int[] rowOffsets;
+
+  private volatile int callbackClaimed;
+  long deadlineNanos;
+  long minimumEpoch;
+  int round;
+  private long replyBytes;
+  boolean finished;
+
+  /** Whether the call counts against the limit of {@link ReadAdmission}. */
+  boolean admitted;
+
+  @Nullable RoutePlan plan;
+  int missingLookupCount;
+
+  /** The lowest epoch of the round's replies. */
+  public long epoch;
+
+  /** The earliest end of the leases of the round's replies. */
+  public long leaseEndNanos;
+
+  /** Cluster time is at least the monotonic clock, in microseconds, plus this. */
+  long clusterTimeOffsetMicros;
+
+  /** The longest round trip of the round's replies, which bounds the error of that offset. */
+  long maxRoundTripNanos;
+
+  /** The resolution of the route that the call waits or has waited for, or 0. */
+  long routeRequestId;
+
+  boolean waiting;
+  long resumeAtNanos;
+
+  /**
+   * The client's count of successful reads when a node that may not read last refused this call.
+   */
+  long readCountAtLeaseRefusal = Long.MAX_VALUE;
+
+  boolean usedFreeRetry;
+  int backoffCount;
+  int forcedHedgeCount;
+  @Nullable String lastFailure;
+  @Nullable List<NodeLink> triedLinks;
+
+  protected ReadCall(RouteBinding binding, KeyTable keys) {
+    ReadPlan readPlan = binding.plan;
+    if (keys.plan != readPlan && !keys.plan.keyColumns.equals(readPlan.keyColumns)) {
+      throw GenlockException.invalidArgument(
+          "the KeyBatch has columns " + keys.plan.keyColumns + ", expected " + readPlan.keyColumns);
+    }
+    this.binding = binding;
+    vectorCount = keys.getVectorCount();
+    ReadPlan.KeyGroup[] groups = readPlan.groups;
+    lookupsByVector = new KeyLookup[groups.length * vectorCount];
+    int rowCount = 0;
+    if (vectorCount == 1) {
+      for (int group = 0; group < groups.length; group++) {
+        lookupsByVector[group] = createLookup(keys, 0, groups, group, rowCount);
+        rowCount += groups[group].bindingIndexes().length;
+      }
+      lookups = lookupsByVector;
+    } else {
+      List<KeyLookup> distinct = new ArrayList<>();
+      @Nullable KeyLookup[] table = new KeyLookup[Integer.highestOneBit(4 * vectorCount + 1)];
+      for (int group = 0; group < groups.length; group++) {
+        Arrays.fill(table, null);
+        for (int vector = 0; vector < vectorCount; vector++) {
+          int index = group * vectorCount + vector;
+          if (vector > 0 && repeatsKey(keys, vector, groups[group])) {
+            lookupsByVector[index] = lookupsByVector[index - 1];
+            continue;
+          }
+          KeyLookup candidate = createLookup(keys, vector, groups, group, rowCount);
+          KeyLookup lookup = internLookup(table, candidate);
+          if (lookup == candidate) {
+            distinct.add(lookup);
+            rowCount += groups[group].bindingIndexes().length;
+          }
+          lookupsByVector[index] = lookup;
+        }
+      }
+      lookups = distinct.toArray(new KeyLookup[0]);
+    }
+    rowOffsets = new int[rowCount];
+  }
+
+  /** Receives the status ordinal of each row. Only one of this and {@link #onFailure} is called. */
+  protected abstract void onSuccess(RoutePlan routePlan, byte[] rowStatuses);
+
+  protected abstract void onFailure(GenlockException error);
+
+  /** Receives the size of each reply that the call keeps, and may throw to fail the call. */
+  protected abstract void onRowsReceived(long byteCount);
+
+  /** Returns true for the shared keys of a ranking call, which need no hashing. */
+  private static boolean repeatsKey(KeyTable keys, int vectorIndex, ReadPlan.KeyGroup group) {
+    return group.singleInt64()
+        && keys.getLong(vectorIndex, group.columnIndexes()[0])
+            == keys.getLong(vectorIndex - 1, group.columnIndexes()[0]);
+  }
+
+  private static KeyLookup createLookup(
+      KeyTable keys,
+      int vectorIndex,
+      ReadPlan.KeyGroup[] groups,
+      int groupIndex,
+      int firstRowIndex) {
+    ReadPlan.KeyGroup group = groups[groupIndex];
+    int[] columnIndexes = group.columnIndexes();
+    if (group.singleInt64()) {
+      long key = keys.getLong(vectorIndex, columnIndexes[0]);
+      return new KeyLookup(groupIndex, firstRowIndex, KeyHash.computeInt64(key), key, null);
+    }
+    @Nullable Object[] parts = new Object[columnIndexes.length];
+    for (int i = 0; i < parts.length; i++) {
+      parts[i] = keys.getValue(vectorIndex, columnIndexes[i]);
+    }
+    byte[] key = group.codec().encodeParts(parts);
+    return new KeyLookup(groupIndex, firstRowIndex, KeyHash.compute(key, 0, key.length), 0, key);
+  }
+
+  /** Returns the equal lookup in the open-addressed {@code table}, adding it if there is none. */
+  private static KeyLookup internLookup(@Nullable KeyLookup[] table, KeyLookup candidate) {
+    int mask = table.length - 1;
+    for (int slot = (int) candidate.hash & mask; ; slot = (slot + 1) & mask) {
+      KeyLookup existing = table[slot];
+      if (existing == null) {
+        table[slot] = candidate;
+        return candidate;
+      }
+      if (existing.int64Key == candidate.int64Key && Arrays.equals(existing.key, candidate.key)) {
+        return existing;
+      }
+    }
+  }
+
+  /** Counts a reply of {@code byteCount} bytes, or throws if the call may not keep it. */
+  void recordReply(int byteCount) {
+    replyBytes += byteCount;
+    if (replyBytes > MAX_REPLY_BYTES) {
+      throw GenlockException.limitExceeded(
+          "the rows of one read exceed "
+              + MAX_REPLY_BYTES
+              + " bytes, an eighth of the heap; read fewer keys");
+    }
+    onRowsReceived(byteCount);
+  }
+
+  /** Returns true to the one thread that may report the result. Thread-safe. */
+  boolean claimCallback() {
+    return CALLBACK_CLAIMED.compareAndSet(this, 0, 1);
+  }
+
+  void reportFailure(GenlockException error) {
+    if (claimCallback()) {
+      onFailure(error);
+    }
+  }
+
+  /** Discards the current round: its attempts no longer count. */
+  void endRound() {
+    round++;
+    plan = null;
+  }
+
+  void beginRound(RoutePlan routePlan, long nowNanos) {
+    plan = routePlan;
+    missingLookupCount = lookups.length;
+    epoch = Long.MAX_VALUE;
+    leaseEndNanos = nowNanos + Long.MAX_VALUE / 2;
+    clusterTimeOffsetMicros = Long.MIN_VALUE;
+    maxRoundTripNanos = 0;
+    routeRequestId = 0;
+    if (round > 0) {
+      triedLinks = null;
+      for (KeyLookup lookup : lookups) {
+        lookup.reply = null;
+        lookup.attempt = null;
+      }
+    }
+  }
+
+  RoutePlan getPlan() {
+    return Objects.requireNonNull(plan);
+  }
+
+  void markTried(NodeLink link) {
+    if (triedLinks == null) {
+      triedLinks = new ArrayList<>(4);
+    }
+    if (!triedLinks.contains(link)) {
+      triedLinks.add(link);
+    }
+  }
+
+  /**
+   * Returns those of {@code candidates} that lack rows and whose newest attempt is {@code owner}.
+   */
+  static KeyLookup[] findMissing(KeyLookup[] candidates, @Nullable ReadAttempt owner) {
+    KeyLookup[] missing = new KeyLookup[candidates.length];
+    int count = 0;
+    for (KeyLookup lookup : candidates) {
+      if (lookup.reply == null && lookup.attempt == owner) {
+        missing[count++] = lookup;
+      }
+    }
+    return Arrays.copyOf(missing, count);
+  }
+}

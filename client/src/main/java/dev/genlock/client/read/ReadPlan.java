@@ -1,0 +1,193 @@
+package dev.genlock.client.read;
+
+import dev.genlock.client.FeatureInfo;
+import dev.genlock.client.KeyColumn;
+import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.FeatureReference;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowLayout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * What a reader reads, independent of the route: its features, and its views grouped by the key
+ * that they share. Immutable.
+ */
+public final class ReadPlan {
+  /**
+   * The views that are read with one key.
+   *
+   * @param columnIndexes the key column of each part of the key
+   * @param bindingIndexes indexes into the manifest's views, and so into the route's
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record KeyGroup(KeyCodec codec, boolean singleInt64, int[] columnIndexes, int[] bindingIndexes) {}
+
+  /**
+   * A selected feature.
+   *
+   * @param generations the only numbers that the caller takes, or empty for any in the manifest
+   */
+  record Selection(int bindingIndex, String name, List<Integer> generations) {}
+
+  public final Manifest manifest;
+  final List<Selection> selections;
+  public final List<FeatureInfo> features;
+  public final List<KeyColumn> keyColumns;
+  final boolean[] int64Columns;
+  final KeyCodec[] columnCodecs;
+  final KeyGroup[] groups;
+
+  /**
+   * The layout of each accepted generation, by fingerprint. Creating one hashes its definition, so
+   * that is done by the thread that opens the reader and not on the loop.
+   */
+  private final Map<String, RowLayout> layouts;
+
+  private ReadPlan(Manifest manifest, Map<String, RowLayout> layouts, List<Selection> selections) {
+    this.layouts = layouts;
+    this.manifest = manifest;
+    this.selections = selections;
+    features = selections.stream().map(this::describeFeature).toList();
+
+    Map<List<?>, Set<Integer>> bindingsByKey = new LinkedHashMap<>();
+    for (Selection selection : selections) {
+      ViewBinding binding = manifest.views().get(selection.bindingIndex);
+      bindingsByKey
+          .computeIfAbsent(
+              List.of(binding.getEntities(), binding.keyFields()), key -> new LinkedHashSet<>())
+          .add(selection.bindingIndex);
+    }
+    List<KeyColumn> columns = new ArrayList<>();
+    List<KeyCodec> codecs = new ArrayList<>();
+    List<KeyGroup> keyGroups = new ArrayList<>();
+    for (Set<Integer> members : bindingsByKey.values()) {
+      int[] bindingIndexes = members.stream().mapToInt(Integer::intValue).toArray();
+      ViewBinding binding = manifest.views().get(bindingIndexes[0]);
+      int[] columnIndexes = new int[binding.keyFields().size()];
+      for (int part = 0; part < columnIndexes.length; part++) {
+        EntityDefinition entity = binding.getEntities().get(part);
+        KeyColumn column = new KeyColumn(binding.keyFields().get(part), entity.type());
+        if (!columns.contains(column)) {
+          columns.add(column);
+          codecs.add(KeyCodec.of(List.of(entity), List.of(column.name())));
+        }
+        columnIndexes[part] = columns.indexOf(column);
+      }
+      KeyCodec codec = KeyCodec.of(binding.getEntities(), binding.keyFields());
+      keyGroups.add(new KeyGroup(codec, codec.isSingleInt64(), columnIndexes, bindingIndexes));
+    }
+    keyColumns = List.copyOf(columns);
+    columnCodecs = codecs.toArray(new KeyCodec[0]);
+    groups = keyGroups.toArray(new KeyGroup[0]);
+    int64Columns = new boolean[columns.size()];
+    for (int i = 0; i < int64Columns.length; i++) {
+      int64Columns[i] = columns.get(i).type() == ValueType.INT64;
+    }
+  }
+
+  private FeatureInfo describeFeature(Selection selection) {
+    ViewBinding binding = manifest.views().get(selection.bindingIndex);
+    ViewDefinition view = binding.getTrainedGeneration().definition();
+    ValueType type = view.features().get(getColumn(view, selection.name)).type();
+    return new FeatureInfo(binding.alias(), binding.view(), selection.name, type);
+  }
+
+  RowLayout getLayout(AcceptedGeneration generation) {
+    return Objects.requireNonNull(layouts.get(generation.fingerprint()));
+  }
+
+  static int getColumn(ViewDefinition view, String featureName) {
+    int column = view.findFeatureIndex(featureName);
+    if (column < 0) {
+      throw GenlockException.invalidArgument(
+          "view " + view.name() + " has no feature " + GenlockException.formatValue(featureName));
+    }
+    return column;
+  }
+
+  /** Returns the plan of all features of {@code manifest}. */
+  public static ReadPlan create(Manifest manifest) {
+    Map<String, RowLayout> layouts = new HashMap<>();
+    for (ViewBinding binding : manifest.views()) {
+      for (AcceptedGeneration generation : binding.generations()) {
+        layouts.computeIfAbsent(
+            generation.fingerprint(), unused -> RowLayout.of(generation.definition()));
+      }
+    }
+    return new ReadPlan(
+        manifest,
+        layouts,
+        manifest.features().stream()
+            .map(f -> new Selection(manifest.getBindingIndex(f), f.name(), List.of()))
+            .toList());
+  }
+
+  /** Returns the plan of those features of this one that {@code references} name, in order. */
+  ReadPlan select(List<String> references) {
+    List<Selection> selected = new ArrayList<>();
+    for (String text : references) {
+      FeatureReference reference = FeatureReference.parse(text);
+      int bindingIndex = getBindingIndex(reference);
+      int previousCount = selected.size();
+      for (Selection candidate : selections) {
+        if (candidate.bindingIndex == bindingIndex
+            && (reference.isWildcard() || candidate.name.equals(reference.feature()))) {
+          selected.add(
+              reference.generations().isEmpty()
+                  ? candidate
+                  : new Selection(bindingIndex, candidate.name, reference.generations()));
+        }
+      }
+      if (selected.size() == previousCount) {
+        throw GenlockException.invalidArgument(
+            "feature " + reference + " is not among those read under manifest " + manifest.id());
+      }
+      if (selected.size() > Manifest.MAX_FEATURE_COUNT) {
+        throw GenlockException.limitExceeded(
+            "more than " + Manifest.MAX_FEATURE_COUNT + " features are selected");
+      }
+    }
+    if (selected.isEmpty()) {
+      throw GenlockException.invalidArgument("features is empty; select at least one");
+    }
+    return new ReadPlan(manifest, layouts, selected);
+  }
+
+  /** Returns the binding that {@code reference} names, or -1 if it names no generation either. */
+  private int getBindingIndex(FeatureReference reference) {
+    List<Integer> acceptedNumbers = List.of();
+    int bindingIndex = -1;
+    for (int i = 0; i < manifest.views().size(); i++) {
+      ViewBinding binding = manifest.views().get(i);
+      if (binding.view().equals(reference.view())
+          && Objects.equals(binding.alias(), reference.alias())
+          && (reference.keyFields().isEmpty()
+              || reference.keyFields().equals(binding.keyFields()))) {
+        bindingIndex = i;
+        acceptedNumbers = binding.generations().stream().map(AcceptedGeneration::number).toList();
+      }
+    }
+    if (!acceptedNumbers.containsAll(reference.generations())) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_NOT_IN_MANIFEST,
+          "%s names a generation outside manifest %s, which accepts %s of that view"
+              .formatted(
+                  reference, manifest.id(), acceptedNumbers.isEmpty() ? "none" : acceptedNumbers));
+    }
+    return bindingIndex;
+  }
+}

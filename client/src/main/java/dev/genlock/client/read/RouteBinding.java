@@ -1,0 +1,57 @@
+package dev.genlock.client.read;
+
+import dev.genlock.client.topology.RouteTable;
+import dev.genlock.client.topology.Topology;
+import dev.genlock.protocol.serving.RouteState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The features and the route of one reader, and the {@link RoutePlan} that combines them. */
+public final class RouteBinding {
+  public final RouteTable.Entry route;
+  public final ReadPlan plan;
+
+  /** The binding that holds the route: this one, unless it came from {@link #select}. */
+  private final RouteBinding owner;
+
+  private volatile boolean closed;
+
+  // Loop only.
+  private @Nullable RouteState boundState;
+  private @Nullable RoutePlan boundPlan;
+
+  public RouteBinding(RouteTable.Entry route, ReadPlan plan) {
+    this(route, plan, null);
+  }
+
+  private RouteBinding(RouteTable.Entry route, ReadPlan plan, @Nullable RouteBinding owner) {
+    this.route = route;
+    this.plan = plan;
+    this.owner = owner == null ? this : owner;
+  }
+
+  public RouteBinding select(List<String> features) {
+    return new RouteBinding(route, plan.select(features), owner);
+  }
+
+  /** Returns the plan for {@code state}, or throws why it cannot be read. Loop only. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost more than a read.
+  public RoutePlan bindRoute(RouteState state, Topology topology) {
+    if (boundPlan != null && state == boundState) {
+      return boundPlan;
+    }
+    if (boundPlan == null || state.refusal() != null || state.routeId() != boundPlan.routeId) {
+      boundPlan = new RoutePlan(plan, state, topology);
+    }
+    boundState = state;
+    return boundPlan;
+  }
+
+  public boolean isClosed() {
+    return owner.closed;
+  }
+
+  public void markClosed() {
+    closed = true;
+  }
+}

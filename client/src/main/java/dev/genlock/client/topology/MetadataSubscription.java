@@ -1,0 +1,294 @@
+package dev.genlock.client.topology;
+
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.NodeLink;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the subscription to one store node, the metadata node, which supplies topology and route
+ * updates and cluster time, and relays administrative calls. Loop only, except where noted.
+ *
+ * <p>The metadata node is replaced by a random node when it fails a ping, and during a stall of
+ * writes by a node that has a newer image. No promise depends on it: a client with outdated routes
+ * is refused by the nodes that it reads from.
+ */
+public final class MetadataSubscription {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataSubscription.class);
+  private static final long PING_INTERVAL_NANOS = 500_000_000L;
+  private static final long PING_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long CATCH_UP_TIMEOUT_NANOS = 100_000_000L;
+  private static final long MAX_SUBSCRIBE_TIMEOUT_NANOS = 8_000_000_000L;
+  private static final long MIN_BACKOFF_NANOS = 20_000_000L;
+  private static final long MAX_BACKOFF_NANOS = 1_000_000_000L;
+
+  /** Receives the subscription's results. */
+  public interface Listener {
+    /** Called after the topology has been updated. */
+    void onUpdateApplied(ClientReply.Update update);
+
+    /** Called when a new metadata node is ready, or updates from the current one were missed. */
+    void onSubscribed();
+
+    /** Returns whether the replies of most nodes are slow. */
+    boolean isCongested();
+  }
+
+  private final ClientContext context;
+  private final Topology topology;
+  private final Listener listener;
+
+  private volatile @Nullable NodeLink link;
+  private @Nullable String clusterId;
+
+  /** Invalidates the replies and timers of earlier subscriptions. */
+  private long subscriptionNumber;
+
+  /** The epoch of the last update, or -1 before the whole one. */
+  private long updateEpoch = -1;
+
+  /** The newest epoch that the metadata node has reported. */
+  private long metadataEpoch;
+
+  private int failureCount;
+  private boolean requestingUpdate;
+  private volatile boolean connected;
+  private String lastFailure = "no store node has replied yet";
+
+  public MetadataSubscription(ClientContext context, Topology topology, Listener listener) {
+    this.context = context;
+    this.topology = topology;
+    this.listener = listener;
+  }
+
+  /** Thread-safe. */
+  public boolean isConnected() {
+    return connected;
+  }
+
+  /** Returns the link to the metadata node, or null while there is none. Thread-safe. */
+  public @Nullable NodeLink findLink() {
+    return connected ? link : null;
+  }
+
+  public String getLastFailure() {
+    return lastFailure;
+  }
+
+  /** Subscribes at the fittest candidate, choosing at random among equals. */
+  public void start() {
+    if (context.isClosed()) {
+      return;
+    }
+    long nowNanos = context.loop.getNanoTime();
+    List<NodeLink> candidates = topology.listMetadataNodeCandidates();
+    // After many failures the health records say little, so every candidate gets a chance.
+    if (failureCount < candidates.size()) {
+      int best = candidates.stream().mapToInt(c -> c.getFitness(nowNanos)).min().orElseThrow();
+      candidates = candidates.stream().filter(c -> c.getFitness(nowNanos) == best).toList();
+    }
+    subscribe(candidates.get(context.loop.getRandom().nextInt(candidates.size())));
+  }
+
+  private void subscribe(NodeLink target) {
+    subscriptionNumber++;
+    link = target;
+    updateEpoch = -1;
+    metadataEpoch = 0;
+    long timeoutNanos =
+        Math.min(MAX_SUBSCRIBE_TIMEOUT_NANOS, PING_TIMEOUT_NANOS * (1 + failureCount / 3));
+    send(
+        new ClientRequest.Subscribe(),
+        timeoutNanos,
+        ClientReply.Update.class,
+        update -> {
+          if (clusterId != null && !clusterId.equals(update.clusterId())) {
+            String message =
+                "it belongs to cluster %s, but this client is bound to cluster %s; create a new client"
+                    .formatted(update.clusterId(), clusterId);
+            context.setClusterRefusal(
+                new GenlockException(ErrorCode.CONFLICT, target.describeFailure(message)));
+            failOver(target.describeFailure(message));
+            return;
+          }
+          clusterId = update.clusterId();
+          context.setClusterRefusal(null);
+          applyUpdate(update);
+          sendPing(target, /* first= */ true);
+        });
+  }
+
+  private void sendPing(NodeLink target, boolean first) {
+    send(
+        new ClientRequest.Ping(),
+        PING_TIMEOUT_NANOS,
+        ClientReply.Pong.class,
+        pong -> {
+          metadataEpoch = Math.max(metadataEpoch, pong.epoch());
+          context.observeEpoch(pong.epoch());
+          context.observeClusterTime(pong.clusterTimeMicros());
+          if (pong.updateEpoch() > updateEpoch) {
+            subscribe(target);
+            return;
+          }
+          failureCount = 0;
+          schedule(PING_INTERVAL_NANOS, () -> sendPing(target, /* first= */ false));
+          if (first) {
+            connected = true;
+            listener.onSubscribed();
+          }
+        });
+  }
+
+  /**
+   * Asks another node for its epoch, and subscribes there if the metadata node does not reach that
+   * epoch. A metadata node that is paused or cut off from the registry would otherwise hide a
+   * change of primary until a ping fails, which takes up to the lease time.
+   */
+  public void replaceIfOutdated() {
+    NodeLink metadataNode = findLink();
+    List<NodeLink> others =
+        topology.listMetadataNodeCandidates().stream()
+            .filter(other -> other != metadataNode && other.isLive() && !other.isSuspect())
+            .toList();
+    if (metadataNode == null || others.isEmpty()) {
+      return;
+    }
+    NodeLink other = others.get(context.loop.getRandom().nextInt(others.size()));
+    long number = subscriptionNumber;
+    other.sendRequest(
+        new ClientRequest.Ping(),
+        PING_TIMEOUT_NANOS,
+        reply -> {
+          if (number == subscriptionNumber
+              && reply instanceof ClientReply.Pong pong
+              && pong.epoch() > metadataEpoch) {
+            awaitMetadataEpoch(pong.epoch(), other);
+          }
+        });
+  }
+
+  /**
+   * Makes the metadata node send the changes of topology that it would defer until the next ping.
+   */
+  public void requestUpdate() {
+    NodeLink metadataNode = findLink();
+    if (metadataNode != null && !requestingUpdate) {
+      requestingUpdate = true;
+      metadataNode.sendRequest(
+          new ClientRequest.Ping(), PING_TIMEOUT_NANOS, reply -> requestingUpdate = false);
+    }
+  }
+
+  private void awaitMetadataEpoch(long epoch, NodeLink successor) {
+    send(
+        new ClientRequest.Ping(),
+        PING_TIMEOUT_NANOS,
+        ClientReply.Pong.class,
+        pong -> metadataEpoch = Math.max(metadataEpoch, pong.epoch()));
+    schedule(
+        CATCH_UP_TIMEOUT_NANOS,
+        () -> {
+          if (metadataEpoch < epoch) {
+            unsubscribe(
+                "the metadata node is at epoch %d, but store node %s is at epoch %d"
+                    .formatted(metadataEpoch, successor.address, epoch));
+            subscribe(successor);
+          }
+        });
+  }
+
+  private <R extends ClientReply.Body> void send(
+      ClientRequest.Body body, long timeoutNanos, Class<R> replyType, Consumer<R> onReply) {
+    long number = subscriptionNumber;
+    Objects.requireNonNull(link)
+        .sendRequest(
+            body,
+            timeoutNanos,
+            reply -> {
+              if (number != subscriptionNumber) {
+                return;
+              }
+              if (replyType.isInstance(reply)) {
+                onReply.accept(replyType.cast(reply));
+              } else if (body instanceof ClientRequest.Ping
+                  && reply instanceof ClientReply.Failure failure
+                  && failure.code() == ErrorCode.TIMEOUT
+                  && timeoutNanos == PING_TIMEOUT_NANOS
+                  && listener.isCongested()) {
+                // Another metadata node would be as slow, and would have to send the whole
+                // topology.
+                send(body, MAX_SUBSCRIBE_TIMEOUT_NANOS, replyType, onReply);
+              } else {
+                failOver(reply instanceof ClientReply.Failure f ? f.message() : reply.toString());
+              }
+            });
+  }
+
+  private void schedule(long delayNanos, Runnable task) {
+    long number = subscriptionNumber;
+    context.loop.schedule(
+        delayNanos,
+        () -> {
+          if (number == subscriptionNumber && !context.isClosed()) {
+            task.run();
+          }
+        });
+  }
+
+  public void handleUpdate(NodeLink source, ClientReply.Update update) {
+    if (source != link || updateEpoch < 0 || update.epoch() <= updateEpoch) {
+      return;
+    }
+    if (update.fromEpoch() == updateEpoch || update.fromEpoch() == 0) {
+      applyUpdate(update);
+    } else {
+      subscribe(source);
+    }
+  }
+
+  private void applyUpdate(ClientReply.Update update) {
+    updateEpoch = update.epoch();
+    metadataEpoch = Math.max(metadataEpoch, update.epoch());
+    context.observeEpoch(update.epoch());
+    topology.applyUpdate(update);
+    listener.onUpdateApplied(update);
+  }
+
+  public void handleClosed(NodeLink source, String reason) {
+    if (source == link) {
+      failOver(source.describeFailure(reason));
+    }
+  }
+
+  private void failOver(String reason) {
+    unsubscribe(reason);
+    schedule(
+        context.computeBackoffNanos(failureCount++, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS),
+        this::start);
+  }
+
+  private void unsubscribe(String reason) {
+    NodeLink previous = link;
+    if (connected && !context.isClosed()) {
+      LOG.info("subscribing at another store node: {}", reason);
+    }
+    subscriptionNumber++;
+    link = null;
+    connected = false;
+    lastFailure = reason;
+    if (previous != null) {
+      // Closing ends the node's subscription, so that it does not count this process twice.
+      previous.close("it failed as the source of updates");
+      previous.markRefusing(context.loop.getNanoTime());
+    }
+  }
+}

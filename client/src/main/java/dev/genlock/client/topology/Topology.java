@@ -1,0 +1,224 @@
+package dev.genlock.client.topology;
+
+import dev.genlock.client.connection.NodeLink;
+import dev.genlock.core.image.Address;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ShardLocation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the client's copy of the nodes, keyspaces and shard locations, and its links to the nodes. A
+ * node has at most two: one for reads and control, and one for writes and scans, whose large
+ * messages would delay reads. Loop only.
+ */
+public final class Topology {
+  private static final NodeLink[] NO_LINKS = new NodeLink[0];
+
+  /** The current location of a shard. It has no readers and no primary while it is unknown. */
+  public static final class Shard {
+    public final int id;
+    public NodeLink[] readers = NO_LINKS;
+    public @Nullable NodeInfo primary;
+
+    private Shard(int id) {
+      this.id = id;
+    }
+
+    /** Returns the read link to the primary, or null if the primary is not among the readers. */
+    public @Nullable NodeLink findPrimaryReader() {
+      for (NodeLink link : readers) {
+        if (primary != null && link.address.equals(primary.clientAddress())) {
+          return link;
+        }
+      }
+      return null;
+    }
+  }
+
+  /** The current shards of a keyspace. */
+  public static final class ShardMap {
+    private Shard[] slots;
+
+    private int version;
+    private boolean removed;
+
+    private ShardMap(int keyspaceId) {
+      // Until the keyspace is known, its keys map to a placeholder with an id that no shard has.
+      slots = new Shard[] {new Shard(-1 - keyspaceId)};
+    }
+
+    public boolean isKnown() {
+      return version > 0;
+    }
+
+    /** Returns whether the keyspace was removed, which happens after its last source is retired. */
+    public boolean isRemoved() {
+      return removed;
+    }
+
+    /** Returns a number that grows whenever keys move between shards. */
+    public int getVersion() {
+      return version;
+    }
+
+    private void replaceSlots(Shard[] newSlots) {
+      removed = false;
+      if (!Arrays.equals(slots, newSlots)) {
+        slots = newSlots;
+        version++;
+      }
+    }
+
+    public Shard getShard(long keyHash) {
+      return slots[Keyspace.getSlotIndex(keyHash, slots.length)];
+    }
+
+    public List<Shard> listShards() {
+      return Arrays.stream(slots).distinct().toList();
+    }
+  }
+
+  private final Function<Address, NodeLink> createLink;
+  private final Set<Address> seeds;
+  private final Map<String, NodeInfo> nodes = new LinkedHashMap<>();
+  private final Map<Integer, ShardLocation> locations = new LinkedHashMap<>();
+  private final Map<Integer, Shard> shards = new LinkedHashMap<>();
+  private final Map<Integer, ShardMap> shardMaps = new LinkedHashMap<>();
+  private final Map<Address, NodeLink> readLinks = new LinkedHashMap<>();
+  private final Map<Address, NodeLink> bulkLinks = new LinkedHashMap<>();
+  private final Map<String, NodeLink> liveLinksByNodeId = new HashMap<>();
+
+  public Topology(List<Address> seeds, Function<Address, NodeLink> createLink) {
+    this.seeds = new LinkedHashSet<>(seeds);
+    this.createLink = createLink;
+  }
+
+  public ShardMap getShardMap(int keyspaceId) {
+    return shardMaps.computeIfAbsent(keyspaceId, ShardMap::new);
+  }
+
+  /** Returns the link for writes and scans to the shard's primary, or null if it has none. */
+  public @Nullable NodeLink findPrimaryLink(Shard shard) {
+    NodeInfo primary = shard.primary;
+    if (primary == null) {
+      return null;
+    }
+    NodeLink link = bulkLinks.computeIfAbsent(primary.clientAddress(), createLink);
+    link.applyNodeInfo(primary);
+    return link;
+  }
+
+  /** Returns the links to the live nodes and to the addresses that the client was given. */
+  List<NodeLink> listMetadataNodeCandidates() {
+    seeds.forEach(this::getReadLink);
+    return readLinks.values().stream()
+        .filter(link -> link.isLive() || seeds.contains(link.address))
+        .toList();
+  }
+
+  void applyUpdate(ClientReply.Update update) {
+    boolean whole = update.fromEpoch() == 0;
+    if (whole) {
+      List.copyOf(nodes.keySet()).forEach(this::removeNode);
+      locations.clear();
+    }
+    update.nodes().removed().forEach(this::removeNode);
+    update.nodes().updated().forEach(node -> removeNode(node.id()));
+    for (NodeInfo node : update.nodes().updated()) {
+      nodes.put(node.id(), node);
+    }
+    update.shards().removed().forEach(locations::remove);
+    update.shards().updated().forEach(location -> locations.put(location.shardId(), location));
+    if (whole) {
+      shardMaps.values().forEach(shardMap -> shardMap.removed = shardMap.isKnown());
+    }
+    update.keyspaces().removed().forEach(keyspaceId -> getShardMap(keyspaceId).removed = true);
+    for (Keyspace keyspace : update.keyspaces().updated()) {
+      getShardMap(keyspace.id())
+          .replaceSlots(keyspace.shardIds().stream().map(this::getShard).toArray(Shard[]::new));
+    }
+    if (whole || !update.nodes().isEmpty()) {
+      liveLinksByNodeId.clear();
+      // A failed node and its replacement can share an address, and the live one describes it.
+      nodes.values().stream().filter(node -> !node.live()).forEach(this::applyNodeInfo);
+      nodes.values().stream().filter(NodeInfo::live).forEach(this::applyNodeInfo);
+      locations.keySet().forEach(this::getShard);
+      shards.values().forEach(this::resolveShard);
+    } else {
+      update.shards().removed().forEach(shardId -> resolveShard(getShard(shardId)));
+      update.shards().updated().forEach(location -> resolveShard(getShard(location.shardId())));
+    }
+  }
+
+  private void applyNodeInfo(NodeInfo node) {
+    NodeLink link = getReadLink(node.clientAddress());
+    link.applyNodeInfo(node);
+    if (node.live()) {
+      liveLinksByNodeId.put(node.id(), link);
+    }
+  }
+
+  private void removeNode(String nodeId) {
+    NodeInfo node = nodes.remove(nodeId);
+    if (node != null) {
+      getReadLink(node.clientAddress()).markRemoved();
+      NodeLink bulkLink = bulkLinks.get(node.clientAddress());
+      if (bulkLink != null) {
+        bulkLink.markRemoved();
+      }
+    }
+  }
+
+  private Shard getShard(int shardId) {
+    return shards.computeIfAbsent(shardId, Shard::new);
+  }
+
+  private NodeLink getReadLink(Address address) {
+    return readLinks.computeIfAbsent(address, createLink);
+  }
+
+  private void resolveShard(Shard shard) {
+    ShardLocation location = locations.get(shard.id);
+    List<NodeLink> readers = new ArrayList<>();
+    for (String nodeId : location == null ? List.<String>of() : location.readers()) {
+      NodeLink link = liveLinksByNodeId.get(nodeId);
+      // The selector counts each link once per key.
+      if (link != null && !readers.contains(link)) {
+        readers.add(link);
+      }
+    }
+    shard.readers = readers.toArray(NO_LINKS);
+    shard.primary = location == null ? null : nodes.get(location.primary());
+  }
+
+  /** Probes suspect nodes, closes idle connections, and forgets the links of removed nodes. */
+  public void maintainLinks(long nowNanos) {
+    Set<Address> knownAddresses = new HashSet<>(seeds);
+    nodes.values().forEach(node -> knownAddresses.add(node.clientAddress()));
+    for (Map<Address, NodeLink> links : List.of(readLinks, bulkLinks)) {
+      for (NodeLink link : new ArrayList<>(links.values())) {
+        if (!link.maintain(nowNanos) && !knownAddresses.contains(link.address)) {
+          links.remove(link.address);
+        }
+      }
+    }
+  }
+
+  public void closeLinks(String reason) {
+    List<NodeLink> links = new ArrayList<>(readLinks.values());
+    links.addAll(bulkLinks.values());
+    links.forEach(link -> link.close(reason));
+  }
+}

@@ -1,0 +1,367 @@
+package dev.genlock.client.write;
+
+import dev.genlock.client.WriteResult;
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.topology.MetadataSubscription;
+import dev.genlock.client.topology.Topology;
+import dev.genlock.core.definition.Durations;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Owns the write calls in flight: it splits their rows by shard, queues them in {@link
+ * ShardWriteQueue}s, bounds their memory and enforces their deadline. Loop only, except where
+ * noted.
+ */
+public final class WriteDispatcher {
+  private static final long SWEEP_INTERVAL_NANOS = 100_000_000L;
+  private static final long STALL_NANOS = 500_000_000L;
+
+  /**
+   * Asynchronous pushes are refused while a shard's backlog exceeds the write timeout over this.
+   */
+  private static final int BACKLOG_TIMEOUT_DIVISOR = 8;
+
+  /**
+   * A busy client flushes all shard queues together at this interval, so that calls share messages.
+   */
+  private static final long FLUSH_INTERVAL_NANOS = 2_000_000L;
+
+  /**
+   * The properties that all rows of one message share.
+   *
+   * @param costlySourceId the shard queue's only source, or 0 if it serves all that are not costly
+   */
+  record QueueKey(int shardId, WriteMode mode, int costlySourceId) {}
+
+  /** One write call. It succeeds when every fragment of it has been saved. */
+  static final class Call {
+    final CompletableFuture<WriteResult> future;
+    final Topology.ShardMap shardMap;
+    final WriteMode mode;
+    final long deadlineNanos;
+    int rowCount;
+    int unsavedFragmentCount;
+    int supersededRowCount;
+    boolean sent;
+    String lastFailure = "the shard's primary is unknown or has not replied";
+
+    private Call(
+        CompletableFuture<WriteResult> future,
+        Topology.ShardMap shardMap,
+        WriteMode mode,
+        long deadlineNanos) {
+      this.future = future;
+      this.shardMap = shardMap;
+      this.mode = mode;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  /** Rows of one call for one shard, which fit in a message. */
+  static final class Fragment {
+    final Call call;
+    final Topology.Shard shard;
+    final RowBlockWriter rows = new RowBlockWriter(0);
+
+    /** The version of the shard map that assigned the rows to {@code shard}. */
+    final int mapVersion;
+
+    /** True once the fragment must travel alone, so that a refusal can be attributed. */
+    boolean isolated;
+
+    private Fragment(Call call, Topology.Shard shard) {
+      this.call = call;
+      this.shard = shard;
+      mapVersion = call.shardMap.getVersion();
+    }
+  }
+
+  private final ClientContext context;
+  private final Topology topology;
+  private final MetadataSubscription subscription;
+  private final Map<QueueKey, ShardWriteQueue> shardQueues = new LinkedHashMap<>();
+
+  /** In order of deadline. */
+  private final Set<Call> calls = new LinkedHashSet<>();
+
+  private final List<ShardWriteQueue> unflushedShardQueues = new ArrayList<>();
+  private final Set<QueueKey> overloadedShardQueues = new HashSet<>();
+  private final BitSet costlySourceIds = new BitSet();
+  private final WriteBuffer buffer = new WriteBuffer();
+  private boolean sweepScheduled;
+  private long nextFlushNanos;
+
+  public long writtenRowCount;
+  public long messageCount;
+  public long retryCount;
+
+  public WriteDispatcher(
+      ClientContext context, Topology topology, MetadataSubscription subscription) {
+    this.subscription = subscription;
+    this.context = context;
+    this.topology = topology;
+    nextFlushNanos = context.loop.getNanoTime();
+  }
+
+  /**
+   * Starts a write. Thread-safe.
+   *
+   * @param waitForSpace true to block while the buffer is full, instead of failing with OVERLOADED
+   */
+  public CompletableFuture<WriteResult> submit(
+      int keyspaceId, byte[] block, WriteMode mode, boolean waitForSpace) {
+    int rowCount = validateBlock(block, "event time");
+    if (rowCount == 0) {
+      return CompletableFuture.completedFuture(new WriteResult(0, 0));
+    }
+    // A block with rows of several sources counts for that of its first row.
+    RowBlockReader firstRow = new RowBlockReader(block);
+    firstRow.next();
+    int sourceId = firstRow.getTableId();
+    buffer.reserveSpace(sourceId, block.length, waitForSpace);
+    CompletableFuture<WriteResult> saved =
+        context.submit(
+            ErrorCode.OUTCOME_UNKNOWN,
+            future -> {
+              if (topology.getShardMap(keyspaceId).isRemoved()) {
+                throw new GenlockException(
+                    ErrorCode.NOT_FOUND,
+                    "the source generation is retired, and its keyspace "
+                        + keyspaceId
+                        + " was removed");
+              }
+              if (mode.kind() == ClientRequest.WriteKind.PUSH && !waitForSpace) {
+                checkBacklogs(keyspaceId, block, mode);
+              }
+              long deadlineNanos =
+                  context.loop.getNanoTime() + context.options.writeTimeout().toNanos();
+              Call call = new Call(future, topology.getShardMap(keyspaceId), mode, deadlineNanos);
+              call.rowCount = rowCount;
+              calls.add(call);
+              enqueueRows(call, new RowBlockReader(block));
+              scheduleSweep();
+            });
+    // The space is free before the caller learns the result, so that its next write finds it.
+    int byteCount = block.length;
+    return ClientContext.runFirst(saved, error -> buffer.releaseSpace(sourceId, byteCount));
+  }
+
+  /**
+   * Checks the framing and the event times, and returns the number of rows.
+   *
+   * @param eventTimeName what an error calls the event time
+   */
+  public int validateBlock(byte[] block, String eventTimeName) {
+    long clusterMicros = context.getClusterTimeMicros();
+    int rowCount = 0;
+    for (RowBlockReader reader = new RowBlockReader(block); reader.next(); rowCount++) {
+      if (reader.getRowLength() < RowHeader.SOURCE_HEADER_SIZE) {
+        throw GenlockException.invalidArgument(
+            "rows[%d]: %d bytes are not a source row".formatted(rowCount, reader.getRowLength()));
+      }
+      long eventMicros = RowHeader.getEventTimeMicros(block, reader.getRowOffset());
+      if (eventMicros > clusterMicros + TimeLimits.MAX_FUTURE_MICROS) {
+        throw GenlockException.invalidArgument(
+            "rows[%d]: %s: %s is more than %s in the future; cluster time is %s"
+                .formatted(
+                    rowCount,
+                    eventTimeName,
+                    Timestamps.format(eventMicros),
+                    Durations.format(Duration.ofMillis(TimeLimits.MAX_FUTURE_MICROS / 1000)),
+                    Timestamps.format(clusterMicros)));
+      }
+    }
+    return rowCount;
+  }
+
+  /** Refuses rows that would only wait until their deadline and delay all later ones. */
+  private void checkBacklogs(int keyspaceId, byte[] block, WriteMode mode) {
+    if (overloadedShardQueues.isEmpty()) {
+      return;
+    }
+    Topology.ShardMap shardMap = topology.getShardMap(keyspaceId);
+    for (RowBlockReader reader = new RowBlockReader(block); reader.next(); ) {
+      int shardId =
+          shardMap.getShard(KeyHash.compute(block, reader.getKeyOffset(), reader.getKeyLength()))
+              .id;
+      if (overloadedShardQueues.contains(getQueueKey(shardId, mode, reader.getTableId()))) {
+        throw new GenlockException(
+            ErrorCode.OVERLOADED,
+            "the write was not sent, because shard "
+                + shardId
+                + " saves fewer rows than are written to it");
+      }
+    }
+  }
+
+  private void enqueueRows(Call call, RowBlockReader reader) {
+    Map<QueueKey, Fragment> openFragments = new LinkedHashMap<>();
+    byte[] block = reader.getBuffer();
+    while (reader.next()) {
+      int keyOffset = reader.getKeyOffset();
+      int keyLength = reader.getKeyLength();
+      Topology.Shard shard = call.shardMap.getShard(KeyHash.compute(block, keyOffset, keyLength));
+      QueueKey queueKey = getQueueKey(shard.id, call.mode, reader.getTableId());
+      Fragment fragment = openFragments.get(queueKey);
+      if (fragment == null
+          || fragment.rows.size() + keyLength + reader.getRowLength()
+              > ShardWriteQueue.MAX_MESSAGE_BYTES) {
+        fragment = new Fragment(call, shard);
+        openFragments.put(queueKey, fragment);
+        call.unsavedFragmentCount++;
+        shardQueues
+            .computeIfAbsent(
+                queueKey, key -> new ShardWriteQueue(key, shard, context, topology, this))
+            .add(fragment);
+      }
+      fragment.rows.append(
+          reader.getTableId(),
+          block,
+          keyOffset,
+          keyLength,
+          block,
+          reader.getRowOffset(),
+          reader.getRowLength());
+    }
+  }
+
+  private QueueKey getQueueKey(int shardId, WriteMode mode, int sourceId) {
+    return new QueueKey(
+        shardId, mode, sourceId > 0 && costlySourceIds.get(sourceId) ? sourceId : 0);
+  }
+
+  /** Gives each of these sources shard queues of its own from now on. */
+  void addCostlySources(List<Integer> sourceIds) {
+    sourceIds.forEach(costlySourceIds::set);
+  }
+
+  /**
+   * Assigns the rows of a fragment again, after its keyspace or its sources' shard queues have
+   * changed.
+   */
+  void reassignFragment(Fragment fragment) {
+    fragment.call.unsavedFragmentCount--;
+    enqueueRows(
+        fragment.call, new RowBlockReader(fragment.rows.getBuffer(), 0, fragment.rows.size()));
+  }
+
+  void markSaved(Fragment fragment, int supersededRowCount) {
+    Call call = fragment.call;
+    call.supersededRowCount += supersededRowCount;
+    if (--call.unsavedFragmentCount == 0 && calls.remove(call)) {
+      writtenRowCount += call.rowCount;
+      call.future.complete(new WriteResult(call.rowCount, call.supersededRowCount));
+    }
+  }
+
+  void failCall(Call call, GenlockException error) {
+    calls.remove(call);
+    call.future.completeExceptionally(error);
+  }
+
+  void handleOutdatedPrimary() {
+    subscription.requestUpdate();
+  }
+
+  public void handleTopologyChange() {
+    new ArrayList<>(shardQueues.values()).forEach(ShardWriteQueue::handleTopologyChange);
+  }
+
+  void scheduleFlush(ShardWriteQueue shardQueue) {
+    if (unflushedShardQueues.isEmpty()) {
+      long delayNanos = nextFlushNanos - context.loop.getNanoTime();
+      if (delayNanos > 0) {
+        context.loop.schedule(delayNanos, this::flushShardQueues);
+      } else {
+        context.loop.execute(this::flushShardQueues);
+      }
+    }
+    unflushedShardQueues.add(shardQueue);
+  }
+
+  private void flushShardQueues() {
+    nextFlushNanos = context.loop.getNanoTime() + FLUSH_INTERVAL_NANOS;
+    List<ShardWriteQueue> flushed = new ArrayList<>(unflushedShardQueues);
+    unflushedShardQueues.clear();
+    flushed.forEach(ShardWriteQueue::flush);
+  }
+
+  private boolean hasLoadStalledSince(long timeNanos) {
+    return shardQueues.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().mode().isBulk()
+                    && entry.getValue().getProgressNanos() - timeNanos <= 0);
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && !context.isClosed()) {
+      sweepScheduled = true;
+      context.loop.schedule(SWEEP_INTERVAL_NANOS, this::checkQueues);
+    }
+  }
+
+  /**
+   * Fails the calls that are past their deadline, drops unused shard queues and finds overloaded
+   * shards.
+   */
+  private void checkQueues() {
+    sweepScheduled = false;
+    long nowNanos = context.loop.getNanoTime();
+    GenlockException refusal = context.getClusterRefusal();
+    long timeoutNanos = context.options.writeTimeout().toNanos();
+    // On a slow link, the blocks of a load wait behind each other for longer than the timeout.
+    boolean loadsMayWait = refusal == null && !hasLoadStalledSince(nowNanos - timeoutNanos);
+    for (Call call :
+        calls.stream()
+            .takeWhile(c -> refusal != null || nowNanos - c.deadlineNanos >= 0)
+            .filter(c -> !(loadsMayWait && c.mode.isBulk()))
+            .toList()) {
+      String timeout = Durations.format(context.options.writeTimeout());
+      String cause =
+          refusal != null
+              ? refusal.getMessage()
+              : "the write was not acknowledged within " + timeout + "; " + call.lastFailure;
+      failCall(
+          call,
+          call.sent
+              ? new GenlockException(
+                  ErrorCode.OUTCOME_UNKNOWN, cause + "; repeating the write is safe")
+              : new GenlockException(ErrorCode.UNAVAILABLE, cause));
+    }
+    if (!calls.isEmpty()
+        && calls.iterator().next().deadlineNanos - nowNanos < timeoutNanos - STALL_NANOS) {
+      subscription.replaceIfOutdated();
+    }
+    shardQueues.values().removeIf(ShardWriteQueue::discardFinishedFragments);
+    overloadedShardQueues.clear();
+    shardQueues.forEach(
+        (key, shardQueue) -> {
+          if (key.mode().kind() == ClientRequest.WriteKind.PUSH
+              && shardQueue.estimateDrainNanos() > timeoutNanos / BACKLOG_TIMEOUT_DIVISOR) {
+            overloadedShardQueues.add(key);
+          }
+        });
+    if (!shardQueues.isEmpty()) {
+      scheduleSweep();
+    }
+  }
+}

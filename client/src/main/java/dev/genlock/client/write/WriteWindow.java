@@ -1,0 +1,52 @@
+package dev.genlock.client.write;
+
+/**
+ * Limits the unacknowledged bytes of one {@link ShardWriteQueue} to what its shard saves in 2 s.
+ * The other rows wait in the client, where they neither fill the link nor time out and get sent
+ * twice. Loop only.
+ */
+final class WriteWindow {
+  /** A shard commits one batch at a time, so a second full message suffices to keep it busy. */
+  private static final int MAX_BYTES = ShardWriteQueue.MAX_MESSAGE_BYTES * 5 / 4;
+
+  private static final int MIN_BYTES = 16 << 10;
+  private static final long TARGET_LATENCY_NANOS = 2_000_000_000L;
+
+  /** A faster reply never reduces the limit, because the shard may have been idle. */
+  private static final long MIN_MEASURED_LATENCY_NANOS = 250_000_000L;
+
+  private int limitBytes = MAX_BYTES;
+  private int bytesInFlight;
+  private long savedBytes;
+
+  /** A message in flight, with the shard queue's saved bytes at the time that it was sent. */
+  record InFlightMessage(int byteCount, long sentNanos, long savedBytesBefore) {}
+
+  int getMaxMessageBytes() {
+    return limitBytes == MAX_BYTES ? ShardWriteQueue.MAX_MESSAGE_BYTES : limitBytes / 4;
+  }
+
+  boolean isOpen() {
+    return bytesInFlight < limitBytes;
+  }
+
+  InFlightMessage recordMessage(int byteCount, long nowNanos) {
+    bytesInFlight += byteCount;
+    return new InFlightMessage(byteCount, nowNanos, savedBytes);
+  }
+
+  void recordReply(InFlightMessage inFlight, boolean saved, long nowNanos) {
+    bytesInFlight -= inFlight.byteCount;
+    savedBytes += saved ? inFlight.byteCount : 0;
+    long latencyNanos = Math.max(1, nowNanos - inFlight.sentNanos);
+    long timelyBytes =
+        (savedBytes - inFlight.savedBytesBefore) * TARGET_LATENCY_NANOS / latencyNanos;
+    int minBytes = latencyNanos < MIN_MEASURED_LATENCY_NANOS ? limitBytes : MIN_BYTES;
+    limitBytes = (int) Math.max(minBytes, Math.min(MAX_BYTES, timelyBytes));
+  }
+
+  /** Forgets the messages in flight, whose replies must not be recorded. */
+  void clear() {
+    bytesInFlight = 0;
+  }
+}
