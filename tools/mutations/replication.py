@@ -117,9 +117,9 @@ MUTATIONS = [
     Mutation(
         "join-wait",
         [
-            ("Primary", "&& awaitedJoiners.keySet().stream().noneMatch(this::isBehind)", ""),
+            ("CommitTracker", ".filter(streams::isBehind)", ".filter(_ -> false)"),
             (
-                "Primary",
+                "CommitTracker",
                 "addBlockingMembers(proposal.durable(), proposal.readers(), blocking);",
                 "",
             ),
@@ -138,11 +138,11 @@ MUTATIONS = [
     ),
     Mutation(
         "confirmation-wait",
-        [("Primary", "if (witnesses.isEmpty()) { commitLog();", "if (true) { commitLog();")],
+        [("CommitTracker", "if (witnesses.isEmpty()) { commitLog();", "if (true) { commitLog();")],
     ),
     Mutation(
         "decided-rows-pending",
-        [("Primary", "state.setPendingKeys(log.collectPendingKeys());", "")],
+        [("CommitTracker", "replica.handleLogChange();", "")],
     ),
     Mutation(
         "decided-read-wait",
@@ -150,13 +150,13 @@ MUTATIONS = [
     ),
     Mutation(
         "decided-query-wait",
-        [("Primary", "if (isCurrent()) {", "if (isEstablished()) {")],
+        [("CommitTracker", "if (isCurrent()) {", "if (isEstablished()) {")],
     ),
     Mutation(
         "decided-join-wait",
         [
             (
-                "Primary",
+                "JoinTracker",
                 "Math.max(waitIndex, decidedIndex)",
                 "Math.max(waitIndex, log.getCommitIndex())",
             )
@@ -168,7 +168,7 @@ MUTATIONS = [
         "poll-all-witnesses",
         [
             (
-                "WitnessPoll",
+                "CommitWitnessPoll",
                 "if (answer == null) { return ReadBarrier.NO_QUERY;",
                 "if (answer == null) { continue;",
             )
@@ -176,37 +176,37 @@ MUTATIONS = [
     ),
     Mutation(
         "poll-after-arrival",
-        [("WitnessPoll", "Math.min(queryId, answer.queryId)", "answer.queryId")],
+        [("CommitWitnessPoll", "Math.min(queryId, answer.queryId)", "answer.queryId")],
     ),
     Mutation(
         "poll-next-entry",
-        [("WitnessPoll", "return !log.contains(index + 1, list.term());", "return true;")],
+        [("CommitWitnessPoll", "return !log.contains(index + 1, list.term());", "return true;")],
         "store",
-        "WitnessPollTest#witnessesDoNotCoverTheNextEntry",
+        "CommitWitnessPollTest#witnessesDoNotCoverTheNextEntry",
     ),
     Mutation(
         "poll-next-primary",
-        [("WitnessPoll", "answer.sender.equals(primaryProcess)", "true")],
+        [("CommitWitnessPoll", "answer.sender.equals(primaryProcess)", "true")],
         "store",
-        "WitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
+        "CommitWitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
     ),
     Mutation(
         "poll-skipped-term",
-        [("WitnessPoll", "|| term > witnesses.term() + 1", "")],
+        [("CommitWitnessPoll", "|| term > witnesses.term() + 1", "")],
         "store",
-        "WitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
+        "CommitWitnessPollTest#witnessesCoverOnlyTheNextTermAndOnlyIfOneLeadsIt",
     ),
     Mutation(
         "poll-commit-term",
-        [("WitnessPoll", "log.getCommitTerm() != list.term() ||", "")],
+        [("CommitWitnessPoll", "log.getCommitTerm() != list.term() ||", "")],
         "store",
-        "WitnessPollTest#witnessesDoNotCoverEntriesAfterTheFirstCommitOfTheNextTerm",
+        "CommitWitnessPollTest#witnessesDoNotCoverEntriesAfterTheFirstCommitOfTheNextTerm",
     ),
     Mutation(
         "poll-previous-entry",
-        [("WitnessPoll", "|| log.getCommitIndex() < index - 1", "")],
+        [("CommitWitnessPoll", "|| log.getCommitIndex() < index - 1", "")],
         "store",
-        "WitnessPollTest#witnessesDoNotCoverThePreviousEntry",
+        "CommitWitnessPollTest#witnessesDoNotCoverThePreviousEntry",
     ),
     Mutation(
         "poll-log-match",
@@ -218,29 +218,29 @@ MUTATIONS = [
             )
         ],
         "store",
-        "WitnessPollTest#commitOfAConflictingEntryIsNotApplied",
+        "CommitWitnessPollTest#commitOfAConflictingEntryIsNotApplied",
     ),
     Mutation(
         "poll-lost-commits",
         [("ShardReplica", "!log.hasLostCommits()", "true")],
         "store",
-        "WitnessPollTest#witnessWhoseLogWasClearedDoesNotDenyItsConfirmation",
+        "CommitWitnessPollTest#witnessWhoseLogWasClearedDoesNotDenyItsConfirmation",
     ),
     Mutation(
         "poll-query-owner",
         [("ShardReplica", "|| !context.isOwnId(reply.queryId())", "")],
         "store",
-        "WitnessPollTest#replyToAnEarlierProcessIsIgnored",
+        "CommitWitnessPollTest#replyToAnEarlierProcessIsIgnored",
     ),
     Mutation(
         "decision-replica",
-        [("ShardReplica", "&& decision.replicaId() == replicaId", "")],
+        [("Follower", "decision.replicaId() == replica.getReplicaId() &&", "")],
         "store",
-        "WitnessPollTest#decisionIsAppliedOnlyByTheReplicaThatItNames",
+        "CommitWitnessPollTest#decisionIsAppliedOnlyByTheReplicaThatItNames",
     ),
     Mutation(
         "fsync-wait",
-        [("replication/ShardLog", "hasDisk ? storedIndex : getLastIndex()", "getLastIndex()")],
+        [("replication/ShardLog", "hasDisk() ? storedIndex : getLastIndex()", "getLastIndex()")],
     ),
     Mutation(
         "fsync-call",
@@ -312,8 +312,8 @@ MUTATIONS = [
     ),
     Mutation(
         "lost-commit-query",
-        [("ShardReplica", "checkForLostCommit();", "")],
+        [("Follower", "checkForLostCommit();", "")],
         "store",
-        "WitnessPollTest#replicaThatMissedTheLastCommitAsksForIt",
+        "CommitWitnessPollTest#replicaThatMissedTheLastCommitAsksForIt",
     ),
 ]

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -18,7 +19,7 @@ import java.util.TreeMap;
  * majority-sized subset, of which one must carry its recorded disk id. Every intact durable disk
  * holds every committed entry, so this tolerates one old or empty disk.
  */
-final class ColdRecovery {
+final class ColdRecovery implements ReplicaRole {
   private static final int RETRY_TICKS = 2;
 
   /**
@@ -40,18 +41,27 @@ final class ColdRecovery {
     handleReply(context.session.getSelf(), ownLog);
   }
 
-  void updateRoster(Roster newRoster) {
+  @Override
+  public void updateRoster(Roster newRoster) {
     roster = newRoster;
   }
 
-  void handleReply(Roster.Reader sender, LogReply reply) {
+  @Override
+  public void receive(Roster.Reader sender, PeerMessage message) {
+    if (message instanceof LogReply reply) {
+      handleReply(sender, reply);
+    }
+  }
+
+  private void handleReply(Roster.Reader sender, LogReply reply) {
     candidates.merge(
         sender.nodeId(),
         new Candidate(sender, reply),
         (old, next) -> next.process.incarnation() >= old.process.incarnation() ? next : old);
   }
 
-  void tick() {
+  @Override
+  public void tick(Set<String> suspects) {
     if (tickCount++ % RETRY_TICKS != 0) {
       return;
     }

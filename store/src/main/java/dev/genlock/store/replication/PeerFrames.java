@@ -94,7 +94,10 @@ public final class PeerFrames {
       }
       case Ack ack -> {
         putHeader(ACK, message).putLong(ack.replicaId()).putLong(ack.rosterVersion());
-        output.put(toByte(ack.hasDisk())).put(toByte(ack.accepted())).putLong(ack.index());
+        output
+            .put(toByte(ack.kind() == ReplicaKind.VOTER))
+            .put(toByte(ack.accepted()))
+            .putLong(ack.index());
       }
       case WitnessList list -> {
         putHeader(WITNESS_LIST, message).putLong(list.index()).putInt(list.members().size());
@@ -185,7 +188,7 @@ public final class PeerFrames {
               term,
               input.getLong(),
               input.getLong(),
-              input.get() != 0,
+              input.get() != 0 ? ReplicaKind.VOTER : ReplicaKind.CACHE,
               input.get() != 0,
               input.getLong());
       case WITNESS_LIST -> new WitnessList(shardId, term, input.getLong(), getWitnesses(input));

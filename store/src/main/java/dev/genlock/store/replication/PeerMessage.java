@@ -40,7 +40,6 @@ public sealed interface PeerMessage {
    *
    * @param replicaId grows whenever the process recreates or demotes its replica
    * @param rosterVersion the newest roster that the sender has seen
-   * @param hasDisk whether the sender keeps source rows and acknowledges only what is on disk
    * @param index if accepted, the sender's log matches up to here; else its commit index
    */
   record Ack(
@@ -48,7 +47,7 @@ public sealed interface PeerMessage {
       long term,
       long replicaId,
       long rosterVersion,
-      boolean hasDisk,
+      ReplicaKind kind,
       boolean accepted,
       long index)
       implements PeerMessage {}

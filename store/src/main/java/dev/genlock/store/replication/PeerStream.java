@@ -37,7 +37,7 @@ final class PeerStream {
 
   private long replicaId;
   private long rosterVersion;
-  private boolean hasDisk = true;
+  private ReplicaKind kind = ReplicaKind.VOTER;
   private long matchIndex = UNKNOWN_INDEX;
   private long sentIndex;
   private long sentTerm;
@@ -100,8 +100,8 @@ final class PeerStream {
     return rosterVersion;
   }
 
-  boolean hasDisk() {
-    return hasDisk;
+  ReplicaKind getKind() {
+    return kind;
   }
 
   /** Returns whether the peer is responsive and still needs committed entries. */
@@ -148,7 +148,7 @@ final class PeerStream {
     }
     if (ack.replicaId() > replicaId) {
       replicaId = ack.replicaId();
-      hasDisk = ack.hasDisk();
+      kind = ack.kind();
       rejectedIndex = UNKNOWN_INDEX;
       matchIndex = UNKNOWN_INDEX;
       endSnapshot();
@@ -201,7 +201,7 @@ final class PeerStream {
             term,
             current.chunk.snapshotId(),
             current.chunk.sequence() + 1,
-            hasDisk,
+            kind == ReplicaKind.VOTER,
             current.scan.isFinished(),
             rows);
     context.links.send(peer.nodeId(), current.chunk);
@@ -287,7 +287,9 @@ final class PeerStream {
         previousIndex,
         previousTerm,
         true,
-        hasDisk ? entries : entries.stream().map(LogEntry::getWithoutSourceRows).toList());
+        kind == ReplicaKind.VOTER
+            ? entries
+            : entries.stream().map(LogEntry::getWithoutSourceRows).toList());
     sendWitnessList();
   }
 
@@ -320,7 +322,7 @@ final class PeerStream {
     if (matchIndex >= sentIndex || !context.tryStartTransfer()) {
       return;
     }
-    StateScan scan = new StateScan(state, sentIndex, sentTerm, hasDisk);
+    StateScan scan = new StateScan(state, sentIndex, sentTerm, kind == ReplicaKind.VOTER);
     snapshot =
         new Snapshot(
             scan,
@@ -329,7 +331,7 @@ final class PeerStream {
                 term,
                 context.createId(),
                 0,
-                hasDisk,
+                kind == ReplicaKind.VOTER,
                 false,
                 scan.getHeader().encode()));
     silentTicks = 0;

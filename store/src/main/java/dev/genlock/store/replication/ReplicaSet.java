@@ -37,19 +37,19 @@ public final class ReplicaSet {
           @Override
           public void onCheckpoint(int shardId, long index, byte[] encodedHeader) {
             CheckpointHeader header = CheckpointHeader.decode(encodedHeader);
-            getOrCreate(shardId, true).getState().restore(header);
-            getOrCreate(shardId, true).getLog().startAfter(header);
+            getOrCreate(shardId, ReplicaKind.VOTER).getState().restore(header);
+            getOrCreate(shardId, ReplicaKind.VOTER).getLog().startAfter(header);
           }
 
           @Override
           public void onChunk(int shardId, byte[] chunk) {
-            getOrCreate(shardId, true).getState().loadChunk(chunk);
+            getOrCreate(shardId, ReplicaKind.VOTER).getState().loadChunk(chunk);
             context.memory.reclaim();
           }
 
           @Override
           public void onEntry(int shardId, long index, byte[] entry) {
-            getOrCreate(shardId, true).getLog().recover(new LogEntry(entry));
+            getOrCreate(shardId, ReplicaKind.VOTER).getLog().recover(new LogEntry(entry));
             context.memory.reclaim();
           }
         });
@@ -124,18 +124,18 @@ public final class ReplicaSet {
       remove(shardId);
       return;
     }
-    if (needsDisk && !mayServe && !getOrCreate(shardId, true).getLog().hasDisk()) {
+    if (needsDisk && !mayServe && !getOrCreate(shardId, ReplicaKind.VOTER).getLog().hasDisk()) {
       remove(shardId);
     }
-    ShardReplica replica = getOrCreate(shardId, needsDisk);
+    ShardReplica replica = getOrCreate(shardId, needsDisk ? ReplicaKind.VOTER : ReplicaKind.CACHE);
     replica.updateRoster(roster);
     if (!needsDisk && replica.getLog().hasDisk()) {
       replica.dropDisk();
     }
   }
 
-  private ShardReplica getOrCreate(int shardId, boolean hasDisk) {
-    return replicas.computeIfAbsent(shardId, id -> new ShardReplica(id, context, hasDisk));
+  private ShardReplica getOrCreate(int shardId, ReplicaKind kind) {
+    return replicas.computeIfAbsent(shardId, id -> new ShardReplica(id, context, kind));
   }
 
   private void remove(int shardId) {

@@ -20,7 +20,7 @@ final class RosterChange {
   private final TreeSet<String> durable;
 
   /** A process that holds the whole log and that commits already wait for. */
-  record Joiner(Roster.Reader process, String diskId, boolean hasDisk) {}
+  record Joiner(Roster.Reader process, String diskId, ReplicaKind kind) {}
 
   private RosterChange(Roster roster, Predicate<String> isLive) {
     this.roster = roster;
@@ -47,7 +47,7 @@ final class RosterChange {
   private void addJoiner(Joiner joiner) {
     String nodeId = joiner.process.nodeId();
     if (voters.containsKey(nodeId) || target.voters().contains(nodeId)) {
-      if (!joiner.hasDisk) {
+      if (joiner.kind != ReplicaKind.VOTER) {
         return;
       }
       voters.put(nodeId, new Roster.Voter(nodeId, joiner.diskId));

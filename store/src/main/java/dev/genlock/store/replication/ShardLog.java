@@ -18,7 +18,7 @@ final class ShardLog {
   private final ReplicaContext context;
   private final Runnable onStored;
   private final List<LogEntry> uncommitted = new ArrayList<>();
-  private boolean hasDisk;
+  private ReplicaKind kind;
   private long commitIndex;
   private long commitTerm;
   private long clearedCommitIndex;
@@ -32,15 +32,19 @@ final class ShardLog {
   /** Grows when the disk content is deleted, which invalidates earlier disk callbacks. */
   private long diskVersion;
 
-  ShardLog(ShardState state, ReplicaContext context, boolean hasDisk, Runnable onStored) {
+  ShardLog(ShardState state, ReplicaContext context, ReplicaKind kind, Runnable onStored) {
     this.state = state;
     this.context = context;
-    this.hasDisk = hasDisk;
+    this.kind = kind;
     this.onStored = onStored;
   }
 
+  ReplicaKind getKind() {
+    return kind;
+  }
+
   boolean hasDisk() {
-    return hasDisk;
+    return kind == ReplicaKind.VOTER;
   }
 
   long getDiskVersion() {
@@ -70,7 +74,7 @@ final class ShardLog {
 
   /** Returns the highest index that this replica may acknowledge. */
   long getStoredIndex() {
-    return hasDisk ? storedIndex : getLastIndex();
+    return hasDisk() ? storedIndex : getLastIndex();
   }
 
   /** {@code index} must lie between the commit index and the last index. */
@@ -101,7 +105,7 @@ final class ShardLog {
       truncationCount++;
     }
     uncommitted.add(entry);
-    if (hasDisk) {
+    if (hasDisk()) {
       long version = diskVersion;
       long truncationsBefore = truncationCount;
       context.purger.recordWrite(state.getErasedEpoch());
@@ -204,13 +208,13 @@ final class ShardLog {
   /** Turns a voter's log into a cache's. */
   void dropDisk() {
     deleteFromDisk();
-    hasDisk = false;
+    kind = ReplicaKind.CACHE;
     state.dropSources();
   }
 
   private void deleteFromDisk() {
     diskVersion++;
-    if (hasDisk) {
+    if (hasDisk()) {
       context.disk.deleteShard(state.getShardId());
     }
   }

@@ -77,9 +77,9 @@ class CommitDecisionTest {
     fixture.startTerm(1, "a", List.of(CACHE_ID));
     acknowledgeByVoters(1);
     // Roster version 0 makes commits wait for the joiner, but prevents its proposal.
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, false, true, 1));
+    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, ReplicaKind.CACHE, true, 1));
     fixture.replica.getPrimary().append(LogEntry.Content.createEmpty());
-    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, false, true, 2));
+    fixture.deliverMessage(CACHE_ID, new Ack(SHARD_ID, 1, 40, 0, ReplicaKind.CACHE, true, 2));
     acknowledgeByVoters(2);
 
     fixture.deliverMessage(CACHE_ID, createAck(41, 1));
@@ -101,7 +101,7 @@ class CommitDecisionTest {
   }
 
   private static Ack createAck(long replicaId, long index) {
-    return new Ack(SHARD_ID, 1, replicaId, 1, true, true, index);
+    return new Ack(SHARD_ID, 1, replicaId, 1, ReplicaKind.VOTER, true, index);
   }
 
   private long getCommitIndex() {

@@ -40,7 +40,7 @@ class OversizedEntryTest {
             null,
             BatchLimits.DEFAULT,
             new ReplicationMetrics(new SimpleMeterRegistry()));
-    ShardLog log = new ShardLog(state, context, false, () -> {});
+    ShardLog log = new ShardLog(state, context, ReplicaKind.CACHE, () -> {});
     RowBlockWriter noRows = new RowBlockWriter();
     TableCommand start = new TableCommand(TableCommand.Kind.START_VIEW, VIEW_ID, SOURCE_ID, 1);
     log.recover(

@@ -35,7 +35,7 @@ class PrimaryApplyTest {
     try (TableMemory memory = new TableMemory()) {
       ShardReplica replica = startOnlyReplica(memory);
       replica.getPrimary().append(createContent(VIEW_ID, new RowBlockWriter()));
-      replica.getPrimary().advance();
+      replica.getPrimary().handleStored();
       byte[] key = {1, 2, 3};
       long keyHash = KeyHash.compute(key, 0, key.length);
       RowBlockWriter rows = new RowBlockWriter();
@@ -47,7 +47,7 @@ class PrimaryApplyTest {
                   replica.getState().getPendingKeys().contains(VIEW_ID, keyHash));
 
       replica.getPrimary().append(createContent(VIEW_ID + 1, rows));
-      replica.getPrimary().advance();
+      replica.getPrimary().handleStored();
 
       assertThat(pendingDuringApply).containsExactly(true);
       assertThat(replica.getState().getPendingKeys().contains(VIEW_ID, keyHash)).isFalse();
@@ -84,7 +84,7 @@ class PrimaryApplyTest {
             session,
             BatchLimits.DEFAULT,
             new ReplicationMetrics(new SimpleMeterRegistry()));
-    ShardReplica replica = new ShardReplica(SHARD_ID, context, false);
+    ShardReplica replica = new ShardReplica(SHARD_ID, context, ReplicaKind.CACHE);
     List<String> nodeIds = List.of(NODE_ID);
     replica.updateRoster(
         new Roster(

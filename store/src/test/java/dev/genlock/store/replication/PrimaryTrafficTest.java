@@ -27,7 +27,7 @@ class PrimaryTrafficTest {
 
     for (int expectedCount = 2; expectedCount < 10; expectedCount++) {
       for (int index = 0; index < 20; index++) {
-        fixture.deliverMessage("b", new Ack(SHARD_ID, 1, 20, 1, true, false, 0));
+        fixture.deliverMessage("b", new Ack(SHARD_ID, 1, 20, 1, ReplicaKind.VOTER, false, 0));
       }
 
       assertThat(fixture.listSent("b", Append.class))
@@ -62,7 +62,10 @@ class PrimaryTrafficTest {
   }
 
   private void acknowledgeFirstEntry(String nodeId, long replicaId, boolean hasDisk) {
-    fixture.deliverMessage(nodeId, new Ack(SHARD_ID, 1, replicaId, 1, hasDisk, true, 1));
+    fixture.deliverMessage(
+        nodeId,
+        new Ack(
+            SHARD_ID, 1, replicaId, 1, hasDisk ? ReplicaKind.VOTER : ReplicaKind.CACHE, true, 1));
   }
 
   private void runTicks(int tickCount) {

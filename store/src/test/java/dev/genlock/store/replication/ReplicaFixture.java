@@ -86,7 +86,7 @@ final class ReplicaFixture implements AutoCloseable {
             session,
             BatchLimits.DEFAULT,
             new ReplicationMetrics(meters));
-    replica = new ShardReplica(SHARD_ID, context, false);
+    replica = new ShardReplica(SHARD_ID, context, ReplicaKind.CACHE);
   }
 
   /** Returns a session that only names the process. */

@@ -72,7 +72,8 @@ class RosterChangeTest {
   }
 
   private static RosterChange.Joiner createJoiner(String nodeId, boolean hasDisk) {
-    return new RosterChange.Joiner(new Roster.Reader(nodeId, 1), "disk", hasDisk);
+    return new RosterChange.Joiner(
+        new Roster.Reader(nodeId, 1), "disk", hasDisk ? ReplicaKind.VOTER : ReplicaKind.CACHE);
   }
 
   /** Each letter is a node. Node a is the primary, and the voters that are readers are durable. */

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A reader holds the uncommitted entry 2 of term 1 from the primary "a". Its witnesses are "b" and
  * "c", with the replica ids 20 and 30.
  */
-class WitnessPollTest {
+class CommitWitnessPollTest {
   private final ReplicaFixture fixture = new ReplicaFixture(CACHE_ID);
 
   @BeforeEach

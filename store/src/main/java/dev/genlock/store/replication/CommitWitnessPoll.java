@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>A term that this replica has not entered cannot commit.
  * </ul>
  */
-final class WitnessPoll {
+final class CommitWitnessPoll {
   private final ShardLog log;
   private final Map<Long, Answer> answersByReplicaId = new HashMap<>();
   private @Nullable WitnessList witnesses;
 
   private record Answer(Roster.Reader sender, long queryId) {}
 
-  WitnessPoll(ShardLog log) {
+  CommitWitnessPoll(ShardLog log) {
     this.log = log;
   }
 

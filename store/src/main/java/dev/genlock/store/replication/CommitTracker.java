@@ -1,0 +1,287 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
+import dev.genlock.store.replication.PeerMessage.CommitReply;
+import dev.genlock.store.replication.PeerMessage.CommitWitness;
+import dev.genlock.store.replication.PeerMessage.Confirmation;
+import dev.genlock.store.replication.PeerMessage.WitnessList;
+import dev.genlock.store.state.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commit rule of one primary.
+ *
+ * <p>An entry is decided when every durable member has it on disk and every reader, departing
+ * reader, proposed reader and awaited joiner has it in memory. The first entry of the term is
+ * empty, and older entries commit only with it. Later entries are appended one at a time, each
+ * after the last has committed.
+ *
+ * <p>Each later entry has witnesses, which are other durable members. They apply it first, and the
+ * primary commits it when one has confirmed that. From the decision until then, the primary serves
+ * neither the old nor the new rows. Readers can thus learn from the witnesses whether the entry is
+ * visible anywhere; see {@link CommitWitnessPoll}. An entry without witnesses commits with its
+ * decision. If no witness confirms, an empty entry without witnesses follows and commits both: a
+ * reader that holds it no longer relies on the witnesses.
+ */
+final class CommitTracker {
+  private static final int SUSPECT_TICKS = 20;
+  private static final int CONFIRMATION_TIMEOUT_TICKS = 4;
+
+  /** The primary needs one witness and a reader needs all, so two tolerate any single failure. */
+  private static final int MAX_WITNESS_COUNT = 2;
+
+  /** The progress of the last entry. */
+  enum Phase {
+    IDLE,
+    REPLICATING,
+    AWAITING_CONFIRMATION
+  }
+
+  private final ShardReplica replica;
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final PeerStreamSet streams;
+  private final JoinTracker joinTracker;
+  private final RosterProposer proposer;
+  private final Runnable onIdle;
+  private final int shardId;
+  private final long term;
+  private final Roster.Reader self;
+
+  /** The id of each node's last commit query that arrived while {@link #isCurrent} was false. */
+  private final TreeMap<String, Long> deferredQueryIds = new TreeMap<>();
+
+  /** The witnesses of the last entry. */
+  private List<CommitWitness> witnesses = List.of();
+
+  /** A member that blocked the last check. While it is behind, the others need no check. */
+  private @Nullable String blockingMemberId;
+
+  private Phase phase = Phase.IDLE;
+  private long decidedIndex;
+  private long decisionAgeTicks;
+  private int stalledTicks;
+
+  CommitTracker(
+      ShardReplica replica,
+      ReplicaContext context,
+      PeerStreamSet streams,
+      JoinTracker joinTracker,
+      RosterProposer proposer,
+      Runnable onIdle) {
+    this.replica = replica;
+    this.context = context;
+    this.streams = streams;
+    this.joinTracker = joinTracker;
+    this.proposer = proposer;
+    this.onIdle = onIdle;
+    log = replica.getLog();
+    shardId = replica.getState().getShardId();
+    term = replica.getTerm();
+    self = context.session.getSelf();
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  long getDecidedIndex() {
+    return decidedIndex;
+  }
+
+  /** Returns whether an entry of this term, and with it every earlier entry, has committed. */
+  boolean isEstablished() {
+    return log.getCommitTerm() == term;
+  }
+
+  /** Returns whether no other replica can have applied an entry that this one has not. */
+  boolean isCurrent() {
+    return isEstablished() && decidedIndex <= log.getCommitIndex();
+  }
+
+  /** Returns whether a decision has been unconfirmed for a whole tick. */
+  boolean isConfirmationLate() {
+    return decidedIndex > log.getCommitIndex() && decisionAgeTicks > 1;
+  }
+
+  LogEntry appendWitnessedEntry(LogEntry.Content content) {
+    return appendEntry(content, chooseWitnesses());
+  }
+
+  void appendEmptyEntry() {
+    appendEntry(LogEntry.Content.createEmpty(), List.of());
+  }
+
+  void handleRosterChange() {
+    blockingMemberId = null;
+  }
+
+  /** Decides the log if every awaited member holds it. */
+  void tryDecide() {
+    if (phase != Phase.REPLICATING
+        || log.getStoredIndex() < log.getLastIndex()
+        || hasBlockingMember()) {
+      return;
+    }
+    phase = Phase.AWAITING_CONFIRMATION;
+    stalledTicks = 0;
+    decidedIndex = log.getLastIndex();
+    decisionAgeTicks = 0;
+    // Read loops must not miss a write that a witness, or another generation here, has shown.
+    replica.handleLogChange();
+    if (witnesses.isEmpty()) {
+      commitLog();
+    } else {
+      sendDecision();
+    }
+  }
+
+  void handleConfirmation(Confirmation confirmation) {
+    // After a timeout the entry is no longer the last, and commits together with its successor.
+    if (phase == Phase.AWAITING_CONFIRMATION && confirmation.index() == decidedIndex) {
+      commitLog();
+    }
+  }
+
+  void handleCommitQuery(String nodeId, long queryId) {
+    if (isCurrent()) {
+      context.links.send(nodeId, new CommitReply(shardId, term, queryId, log.getCommitIndex()));
+    } else {
+      deferredQueryIds.put(nodeId, queryId);
+    }
+  }
+
+  void tick(Set<String> suspects) {
+    decisionAgeTicks++;
+    if (phase == Phase.AWAITING_CONFIRMATION && isConfirmationLate()) {
+      retryDecision();
+    }
+    // Members are blamed only while this node's own disk is not the cause.
+    if (phase != Phase.IDLE && log.getStoredIndex() >= log.getLastIndex()) {
+      stalledTicks++;
+    }
+    if (stalledTicks >= SUSPECT_TICKS) {
+      for (String nodeId : listBlockingMembers()) {
+        PeerStream stream = streams.find(nodeId);
+        if (stream != null && proposer.getRoster().readers().contains(stream.getPeer())) {
+          suspects.add(nodeId);
+        }
+      }
+    }
+    if (joinTracker.releaseStalledJoiners(stalledTicks)) {
+      blockingMemberId = null;
+      tryDecide();
+    }
+  }
+
+  private LogEntry appendEntry(LogEntry.Content content, List<CommitWitness> newWitnesses) {
+    long index = log.getLastIndex() + 1;
+    LogEntry entry = LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content);
+    phase = Phase.REPLICATING;
+    log.append(entry);
+    witnesses = newWitnesses;
+    if (!witnesses.isEmpty()) {
+      replica.getWitnessPoll().updateWitnesses(new WitnessList(shardId, term, index, witnesses));
+    }
+    streams.sendNewEntries();
+    return entry;
+  }
+
+  /** Returns no witnesses until every durable member has reported its replica id. */
+  private List<CommitWitness> chooseWitnesses() {
+    List<CommitWitness> chosen = new ArrayList<>(MAX_WITNESS_COUNT);
+    for (String nodeId : proposer.getRoster().durable()) {
+      if (nodeId.equals(self.nodeId())) {
+        continue;
+      }
+      PeerStream stream = streams.find(nodeId);
+      if (stream == null || stream.getReplicaId() == 0) {
+        return List.of();
+      }
+      if (chosen.size() < MAX_WITNESS_COUNT) {
+        chosen.add(new CommitWitness(nodeId, stream.getReplicaId()));
+      }
+    }
+    return chosen;
+  }
+
+  private void sendDecision() {
+    for (CommitWitness witness : witnesses) {
+      PeerStream stream = streams.find(witness.nodeId());
+      if (stream != null && stream.getReplicaId() == witness.replicaId()) {
+        stream.sendDecision(decidedIndex);
+      }
+    }
+  }
+
+  private void retryDecision() {
+    if (decisionAgeTicks > CONFIRMATION_TIMEOUT_TICKS) {
+      context.metrics.unconfirmedDecisions.increment();
+      appendEmptyEntry();
+    } else {
+      sendDecision();
+    }
+  }
+
+  private void commitLog() {
+    phase = Phase.IDLE;
+    stalledTicks = 0;
+    replica.commit(decidedIndex);
+    context.metrics.commits.increment();
+    deferredQueryIds.forEach(this::handleCommitQuery);
+    deferredQueryIds.clear();
+    onIdle.run();
+  }
+
+  private boolean hasBlockingMember() {
+    if (blockingMemberId == null || !streams.isBehind(blockingMemberId)) {
+      List<String> blocking = listBlockingMembers();
+      // Entries are sent in the order of the list, so its last member tends to answer last.
+      blockingMemberId = blocking.isEmpty() ? null : blocking.getLast();
+    }
+    return blockingMemberId != null;
+  }
+
+  /** Returns the awaited members that lack the last entry. No other method lists them. */
+  private List<String> listBlockingMembers() {
+    List<String> blocking = new ArrayList<>(0);
+    Roster roster = proposer.getRoster();
+    addBlockingMembers(roster.durable(), roster.readers(), blocking);
+    for (Roster.Departing member : roster.departing()) {
+      addIfBlocking(new Roster.Reader(member.nodeId(), member.incarnation()), blocking);
+    }
+    ProposeRoster proposal = proposer.getProposal();
+    if (proposal != null) {
+      addBlockingMembers(proposal.durable(), proposal.readers(), blocking);
+    }
+    joinTracker.getAwaitedIds().stream().filter(streams::isBehind).forEach(blocking::add);
+    return blocking;
+  }
+
+  private void addBlockingMembers(
+      List<String> durable, List<Roster.Reader> readers, List<String> blocking) {
+    for (String nodeId : durable) {
+      if (!nodeId.equals(self.nodeId())
+          && (streams.isBehind(nodeId) || streams.get(nodeId).getKind() != ReplicaKind.VOTER)) {
+        blocking.add(nodeId);
+      }
+    }
+    for (Roster.Reader reader : readers) {
+      addIfBlocking(reader, blocking);
+    }
+  }
+
+  private void addIfBlocking(Roster.Reader process, List<String> blocking) {
+    PeerStream stream = streams.find(process);
+    boolean holdsLog =
+        stream == null ? process.equals(self) : stream.getMatchIndex() >= log.getLastIndex();
+    if (!holdsLog) {
+      blocking.add(process.nodeId());
+    }
+  }
+}
