@@ -6,7 +6,8 @@ package dev.genlock.core.row;
  * <pre>
  * offset 0   int   tag: the first 4 bytes of the generation's fingerprint
  * offset 4   long  event time, in microseconds
- * offset 12  byte  flags: 1 = tombstone, 2 = source row, 4 = ends with a {@link RowTrailer}
+ * offset 12  byte  flags: 1 = tombstone, 2 = source row, 4 = has a {@link RowTrailer},
+ *                  8 = ends with {@link DerivedColumns}
  * offset 13  long  created time, in microseconds; source rows only
  * </pre>
  */
@@ -20,6 +21,7 @@ public final class RowHeader {
   public static final int TOMBSTONE_FLAG = 1;
   public static final int SOURCE_FLAG = 2;
   public static final int TRAILER_FLAG = 4;
+  public static final int DERIVED_FLAG = 8;
 
   private RowHeader() {}
 

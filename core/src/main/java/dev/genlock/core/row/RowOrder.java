@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * The total order of one key's source rows: event time, created time, then unsigned bytes. The
- * greatest row wins, so writes commute. With equal times a tombstone is the greatest.
+ * greatest row wins, so writes commute. With equal times a tombstone is the greatest. {@link
+ * DerivedColumns} do not count.
  *
  * <p>A correction takes the position of the row that it replaced, just above it: see {@link
  * RowTrailer}.
@@ -44,10 +45,10 @@ public final class RowOrder {
           Arrays.compareUnsigned(
               a,
               aOffset + valueOffset,
-              aOffset + aLength,
+              DerivedColumns.getStart(a, aOffset, aLength),
               b,
               bOffset + valueOffset,
-              bOffset + bLength);
+              DerivedColumns.getStart(b, bOffset, bLength));
     }
     return order;
   }

@@ -21,9 +21,10 @@ public final class RowTrailer {
     return (row[offset + RowHeader.FLAGS_OFFSET] & RowHeader.TRAILER_FLAG) != 0;
   }
 
-  /** Returns the length of the row without its trailer. */
+  /** Returns the length of the row without its trailer and derived columns. */
   public static int getValueLength(byte[] row, int offset, int length) {
-    return isPresent(row, offset) ? length - SIZE : length;
+    return DerivedColumns.getSourceLength(row, offset, length)
+        - (isPresent(row, offset) ? SIZE : 0);
   }
 
   public static long getEpoch(byte[] row, int offset, int length) {
@@ -48,11 +49,13 @@ public final class RowTrailer {
   public static byte[] addTrailer(
       byte[] row, int offset, int length, long epoch, long barrierMicros, long correctionMicros) {
     byte[] result = new byte[length + SIZE];
-    System.arraycopy(row, offset, result, 0, length);
+    int end = DerivedColumns.getSourceLength(row, offset, length);
+    System.arraycopy(row, offset, result, 0, end);
     result[RowHeader.FLAGS_OFFSET] |= RowHeader.TRAILER_FLAG;
-    LittleEndian.putLong(result, length, epoch);
-    LittleEndian.putLong(result, length + Long.BYTES, barrierMicros);
-    LittleEndian.putLong(result, length + 2 * Long.BYTES, correctionMicros);
+    LittleEndian.putLong(result, end, epoch);
+    LittleEndian.putLong(result, end + Long.BYTES, barrierMicros);
+    LittleEndian.putLong(result, end + 2 * Long.BYTES, correctionMicros);
+    System.arraycopy(row, offset + end, result, end + SIZE, length - end);
     return result;
   }
 
@@ -69,7 +72,8 @@ public final class RowTrailer {
 
   private static long getField(byte[] row, int offset, int length, int index, long absentValue) {
     return isPresent(row, offset)
-        ? LittleEndian.getLong(row, offset + length - SIZE + index * Long.BYTES)
+        ? LittleEndian.getLong(
+            row, offset + getValueLength(row, offset, length) + index * Long.BYTES)
         : absentValue;
   }
 }
