@@ -37,7 +37,7 @@ public sealed interface NodeMessage {
    * it arrived. Several may be outstanding.
    *
    * @param knownEpoch the epoch of the newest image that the node has received
-   * @param suspects nodes whose missing acknowledgements have stalled this primary's commits
+   * @param stalls the nodes whose missing acknowledgements have stalled this primary's commits
    * @param completedBackfills committed on shards that this node leads, for generations that its
    *     image shows as BACKFILLING; repeated about once a second until the image changes
    * @param urgent whether a client's request waits for the grant
@@ -48,10 +48,32 @@ public sealed interface NodeMessage {
       long incarnation,
       long knownEpoch,
       long memoryUsedBytes,
-      List<String> suspects,
+      List<Stall> stalls,
       List<CompletedBackfill> completedBackfills,
       boolean urgent)
       implements NodeMessage {}
+
+  /**
+   * A member that has stalled commits. The delays tell congestion from a failure.
+   *
+   * @param peerDelayMicros the largest recent delay of a probe to that node
+   * @param maxDelayMicros the same over all peers
+   */
+  record Stall(String nodeId, long peerDelayMicros, long maxDelayMicros) {}
+
+  /**
+   * The node works, but slowly enough to delay commits. It is repeated with every heartbeat while
+   * that holds, also while the node is marked failed, and has no reply.
+   */
+  record SlowNode(String nodeId, SlowCause cause, long delayMicros) implements NodeMessage {}
+
+  /** What is slow, with the meaning of {@code delayMicros}. */
+  enum SlowCause {
+    /** The round trip to most of its peers. */
+    NETWORK,
+    /** The time from appending an entry until it is synced. */
+    DISK
+  }
 
   /**
    * Asks any registry node to extend the reader lease while the leader's grants are late. Answered

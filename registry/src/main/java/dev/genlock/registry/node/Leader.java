@@ -140,7 +140,7 @@ final class Leader {
       return false;
     }
     connectedNodes.bind(node, connection);
-    detector.onHeartbeat(node, request.suspects());
+    detector.onHeartbeat(node, request.stalls().stream().map(NodeMessage.Stall::nodeId).toList());
     connectedNodes.recordMemoryUse(node.id(), request.memoryUsedBytes());
     return true;
   }

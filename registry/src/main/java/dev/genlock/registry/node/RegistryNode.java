@@ -391,6 +391,7 @@ public final class RegistryNode implements LogListener {
           catalog.handleAdminRequest(
               call.request(), reply -> connection.sendAdminResult(call.requestId(), reply));
       case NodeMessage.Stopped stopped -> leader.onStopped(stopped);
+      case NodeMessage.SlowNode report -> LOG.debug("{}", report);
     }
   }
 }

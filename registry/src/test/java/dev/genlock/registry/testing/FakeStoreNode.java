@@ -111,7 +111,7 @@ public final class FakeStoreNode implements Connection {
             incarnation,
             image.epoch(),
             memoryUsedBytes,
-            suspects,
+            suspects.stream().map(nodeId -> new NodeMessage.Stall(nodeId, 0, 0)).toList(),
             List.of(),
             urgent));
     return nextRequestId++;

@@ -275,7 +275,9 @@ public final class StoreNode {
           session.getSelf().incarnation(),
           session.getReceivedEpoch(),
           host.tables.getUsedBytes(),
-          throttle.selectDueSuspects(replicas.getSuspects()),
+          throttle.selectDueSuspects(replicas.getSuspects()).stream()
+              .map(nodeId -> new NodeMessage.Stall(nodeId, 0, 0))
+              .toList(),
           backfillReports.takeBatch(materializer::collectCompletedBackfills),
           urgent);
     }
