@@ -12,8 +12,32 @@ by reasoning; only the chosen one was built.
 | The running maximum, raised to the present at the first missing offset after a restart | Transaction markers are missing offsets too, so most replays would undo corrections |
 | **The running maximum, plus one microsecond per offset, saved with each checkpoint** | Chosen |
 
-It adds the difference of offsets and not a count of records, so removing an ordinary record changes nothing. One case remains: the record that raised the maximum is
-saved, the node crashes before its next checkpoint, the broker removes that record, and a later record of the key has an earlier timestamp.
+It adds the difference of offsets and not a count of records, so removing an ordinary record changes nothing.
+
+## Compaction across a crash
+
+The first version kept a wrong case: the record that raised the maximum is written, the node crashes before its next checkpoint, the broker removes that record, and a later
+record of a key has an earlier timestamp. I had believed that it needs decreasing timestamps. Equal ones suffice, because the removed records also carried the microseconds.
+A new `--writer` had the same fault without any crash.
+
+| Remedy | Why not |
+|---|---|
+| Save a coarse ceiling ahead, and jump to it at the first missing offset | A replayed record gets a later time than it had, which undoes a correction made in between |
+| Report a gap when offsets are missing after a crash | The wrong row is still served, and every crash on a compacted topic needs a replace |
+| Raise the base only at checkpoints | A push beats the records of the next 5 s |
+| Write with the saved base, and again after the checkpoint | Twice the writes |
+| Save the base ahead for every topic | Ten registry commits a second for each of hundreds of sources. Without compaction a removed record is a gap already. |
+| **On compacted topics, save the base at a batch's end before writing the batch** | Chosen |
+
+Three rules make it exact:
+
+1. A checkpoint holds a list of (position, base). A base applies from its position on, so a replay before that position still computes the original times or earlier ones.
+2. A batch keeps only the winner among rows with equal key and event time. Otherwise a crash could save the earlier row and not the later, whose replay has lost the base within the batch.
+3. A session opens with the bases of all writers of all generations of the source, which covers a new `--writer` and an added column.
+
+The price is on compacted topics only: up to 100 ms of batching, and no ingestion without the registry. Compaction that is turned on between a crash and the restart is not covered.
+
+## Checkpoints
 
 The base is a separate field of the checkpoint. As extra positions it would have appeared in `status` and halved the limit on partitions.
 

@@ -7,6 +7,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
@@ -44,7 +45,7 @@ public final class WriterSession implements AutoCloseable {
   private long rejectedRecordCount;
   private long checkpointCount;
   private @Nullable String lastRejection;
-  private @Nullable Map<String, Long> createdTimeBases;
+  private @Nullable List<CreatedTimeBase> createdTimeBases;
   private volatile boolean fenced;
 
   WriterSession(
@@ -120,17 +121,14 @@ public final class WriterSession implements AutoCloseable {
     unreportedSkips.add(new AdminRequest.SkippedPositions(partition, fromPosition, toPosition));
   }
 
-  /** Returns what the previous session last passed to {@link #setCreatedTimeBases} and saved. */
-  public Map<String, Long> getResumeCreatedTimeBases() {
-    return Objects.requireNonNullElse(opened.createdTimeBases(), Map.of());
+  /** Returns what every writer of the source, in any generation, last saved as its bases. */
+  public List<CreatedTimeBase> getResumeCreatedTimeBases() {
+    return Objects.requireNonNullElse(opened.createdTimeBases(), List.of());
   }
 
-  /**
-   * Saves one number for each partition with the next checkpoint, for a writer that computes a
-   * record's created time in microseconds as that number plus the record's position.
-   */
-  public synchronized void setCreatedTimeBases(Map<String, Long> bases) {
-    createdTimeBases = Map.copyOf(bases);
+  /** Saves {@code bases} with the next checkpoint, in place of this writer's earlier ones. */
+  public synchronized void setCreatedTimeBases(List<CreatedTimeBase> bases) {
+    createdTimeBases = List.copyOf(bases);
   }
 
   /** Reports an undecodable record with the next checkpoint. */

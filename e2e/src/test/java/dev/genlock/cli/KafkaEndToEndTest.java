@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -27,6 +28,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the rows, positions and gaps that ingestion from a real broker produces. */
 class KafkaEndToEndTest extends KafkaFixture {
@@ -196,19 +199,7 @@ class KafkaEndToEndTest extends KafkaFixture {
     producer
         .send(new ProducerRecord<>(topic, 0, startMillis + 300, "3", formatRow(3, now, 30)))
         .get();
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(List.of(firstPartition));
-      waitUntil(
-          () -> {
-            consumer.seekToBeginning(List.of(firstPartition));
-            assertThat(consumer.poll(TIMEOUT).records(firstPartition).getFirst().offset())
-                .isGreaterThan(1);
-          });
-    }
+    waitUntilCompactedBefore(2);
 
     startIngester(null);
 
@@ -269,6 +260,40 @@ class KafkaEndToEndTest extends KafkaFixture {
     startIngester(null);
 
     waitUntil(() -> assertThat(readValue(1)).isEqualTo(6.0));
+  }
+
+  /** A fenced ingester saves nothing more, as after a crash. Its checkpoint interval is 5 s. */
+  @ParameterizedTest
+  @ValueSource(strings = {"kafka", "other"})
+  void laterOffsetWinsAfterACrashAndCompaction(String nextWriterName) throws Exception {
+    createTopic(
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    cluster.runForJson("apply", cluster.writeDefinitions(topic, "s"));
+    long startMillis = now.toEpochMilli() - 60_000;
+    BiFunction<Long, Integer, ProducerRecord<String, String>> createRecord =
+        (millis, key) ->
+            new ProducerRecord<>(
+                topic, 0, startMillis + millis, key.toString(), formatRow(key, now, millis));
+    producer.send(createRecord.apply(9000L, 1)).get();
+    producer.send(createRecord.apply(8000L, 2)).get();
+    KafkaIngester first = KafkaIngester.start(client, createSettings("kafka", null), meters);
+    waitUntil(
+        () -> assertThat(List.of(readValue(1), readValue(2))).containsExactly(9000.0, 8000.0));
+    client.openSession(client.openWriter(topic + "_stats", 1, null), "kafka").close();
+    first.close();
+    cluster.runForJson("push", topic + "_stats@1", formatRow(2, now, 5));
+
+    producer.send(createRecord.apply(1000L, 1)).get();
+    producer.send(createRecord.apply(9500L, 3)).get();
+    waitUntilCompactedBefore(1);
+    ingesters.add(KafkaIngester.start(client, createSettings(nextWriterName, null), meters));
+
+    waitUntil(
+        () ->
+            assertThat(List.of(readValue(1), readValue(2), readValue(3)))
+                .containsExactly(1000.0, 5.0, 9500.0));
+    assertThat(getSourceStatus().path("gaps")).isEmpty();
   }
 
   @Test
@@ -371,5 +396,21 @@ class KafkaEndToEndTest extends KafkaFixture {
     assertThatThrownBy(start::run).hasMessageContainingAll("isolation.level", "read_committed");
 
     assertThat(getSourceStatus().path("writers")).isEmpty();
+  }
+
+  private void waitUntilCompactedBefore(long offset) {
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(firstPartition));
+      waitUntil(
+          () -> {
+            consumer.seekToBeginning(List.of(firstPartition));
+            assertThat(consumer.poll(TIMEOUT).records(firstPartition).getFirst().offset())
+                .isGreaterThanOrEqualTo(offset);
+          });
+    }
   }
 }

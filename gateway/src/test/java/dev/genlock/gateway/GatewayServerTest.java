@@ -326,6 +326,27 @@ class GatewayServerTest {
   }
 
   @Test
+  void delayedCheckpointMovesNoPositionBackAndLosesNoSkippedRange() {
+    apply("ordered", DEFINITIONS);
+    String path = "/v1/sources/ordered/generations/1/writers/job";
+    String token = "{'token':" + gateway.post(path + "/open", "").expectSuccess().path("token");
+    gateway
+        .post(path + "/checkpoint", token + ",'sequence':2,'positions':{'p0':20}}")
+        .expectSuccess();
+    gateway.post(path + "/checkpoint", token + "}").expectSuccess();
+
+    String delayed = token + ",'sequence':1,'positions':{'p0':10}";
+    gateway.post(path + "/checkpoint", delayed + "}").expectSuccess();
+    gateway
+        .post(path + "/checkpoint", delayed + ",'skipped':[{'partition':'p0','from':1,'to':2}]}")
+        .expectError(409, "CONFLICT", "greater sequence");
+
+    assertEquals(
+        parseLiteral("{'p0':20}"),
+        gateway.post(path + "/open", "").expectSuccess().path("positions"));
+  }
+
+  @Test
   void viewIsUnreadableUntilItsLoadIsSealed() {
     String path = "/v1/sources/loaded/generations/1/load";
     gateway

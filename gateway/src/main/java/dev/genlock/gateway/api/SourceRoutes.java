@@ -49,7 +49,8 @@ public final class SourceRoutes {
       @Nullable String watermark,
       @Nullable List<AdminRequest.SkippedPositions> skipped,
       long rejectedRecordCount,
-      @Nullable String lastRejection) {}
+      @Nullable String lastRejection,
+      @Nullable Long sequence) {}
 
   private record BeginLoadBody(Long rowCount, long byteCount) {}
 
@@ -179,7 +180,9 @@ public final class SourceRoutes {
             parseTime("watermark", body.watermark()),
             skipped,
             body.rejectedRecordCount(),
-            body.lastRejection()),
+            body.lastRejection(),
+            null,
+            body.sequence()),
         request.getAdminOptions());
   }
 

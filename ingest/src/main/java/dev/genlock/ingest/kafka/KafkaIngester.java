@@ -6,7 +6,7 @@ import dev.genlock.client.WriterSession;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,7 +14,11 @@ import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -40,7 +44,7 @@ public final class KafkaIngester implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final long MIN_INTERVAL_MICROS = 100_000;
   private static final long MAX_INTERVAL_MICROS = 5_000_000;
-  private static final int BLOCK_BYTES = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 16 << 20;
   private static final int MAX_PENDING_BLOCK_COUNT = 8;
 
   private final GenlockClient client;
@@ -55,11 +59,12 @@ public final class KafkaIngester implements AutoCloseable {
   private final Counter rejectedRecords;
   private final Counter gaps;
   private final TopicReader.Listener listener = new RecordListener();
-  private final RowBlockWriter block = new RowBlockWriter();
+  private final RowBatch batch;
   private final ArrayDeque<CompletableFuture<Void>> pendingWrites = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private Map<String, Long> savedPositions = Map.of();
   private @Nullable Instant savedWatermark;
+  private long nextBatchNanos = System.nanoTime();
   private long consecutiveRejectionCount;
   private volatile long lagOffsetCount;
   private volatile boolean brokerReachable;
@@ -79,6 +84,7 @@ public final class KafkaIngester implements AutoCloseable {
     reader.resumeSession(session);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
     decoder = new RecordDecoder(writer.getSource(), settings.epochUnit());
+    batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
             Math.clamp(
@@ -141,8 +147,9 @@ public final class KafkaIngester implements AutoCloseable {
         LOG.info("Reading {}", settings);
         while (!stopping) {
           sampleEndOffsets();
-          copyRecords();
-          saveCheckpoint();
+          if (copyRecords()) {
+            saveProgress();
+          }
         }
       }
       termination.complete(null);
@@ -170,51 +177,95 @@ public final class KafkaIngester implements AutoCloseable {
     }
   }
 
-  /** Copies records for one checkpoint interval. */
-  private void copyRecords() {
+  /** Copies records for one checkpoint interval. Returns false if it stopped with unsaved rows. */
+  private boolean copyRecords() {
     long deadlineNanos = System.nanoTime() + intervalNanos;
     if (!reader.hasValidPositions()) {
       LockSupport.parkNanos(intervalNanos);
     }
-    while (!stopping && reader.hasValidPositions() && System.nanoTime() - deadlineNanos < 0) {
-      reader.pollRecords(POLL_TIMEOUT, listener, client.getClusterTimeMicros());
-      submitBlock();
+    while (canPoll(deadlineNanos)) {
+      if (!reader.isCompacted()) {
+        reader.pollRecords(POLL_TIMEOUT, listener, client.getClusterTimeMicros());
+      } else if (!readCompactedBatch()) {
+        return false;
+      }
+      submitBatch();
     }
+    return true;
   }
 
-  private void submitBlock() {
-    int rowCount = block.getRowCount();
-    if (rowCount == 0) {
-      return;
+  private boolean canPoll(long deadlineNanos) {
+    return !stopping && reader.hasValidPositions() && System.nanoTime() - deadlineNanos < 0;
+  }
+
+  /**
+   * Reads a batch and saves the bases at its end before any of its rows is written, because after a
+   * crash compaction may have removed the records that set them.
+   *
+   * @return false if the ingester stopped before they were saved
+   */
+  private boolean readCompactedBatch() {
+    Map<String, Long> positions = reader.getPositions();
+    Set<CreatedTimeBase> bases = new LinkedHashSet<>(reader.getCreatedTimeBases());
+    do {
+      long nanos = batch.isEmpty() ? POLL_TIMEOUT.toNanos() : nextBatchNanos - System.nanoTime();
+      reader.pollRecords(
+          Duration.ofNanos(Math.max(0, nanos)), listener, client.getClusterTimeMicros());
+    } while (!batch.isEmpty() && batch.getByteCount() < MAX_BATCH_BYTES && canPoll(nextBatchNanos));
+    if (batch.isEmpty()) {
+      return true;
     }
-    if (pendingWrites.size() == MAX_PENDING_BLOCK_COUNT) {
-      pendingWrites.removeFirst().join();
+    nextBatchNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(MIN_INTERVAL_MICROS);
+    bases.addAll(reader.getCreatedTimeBases());
+    Instant watermark = Objects.requireNonNull(watermarks.computeWatermark(positions));
+    while (!tryCheckpoint(positions, List.copyOf(bases), watermark)) {
+      if (stopping) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
     }
-    pendingWrites.add(
-        session
-            .writeBlockAsync(block.toByteArray())
-            .thenAccept(
-                result -> {
-                  savedRows.increment(rowCount);
-                  supersededRows.increment((double) result.supersededRowCount());
-                }));
-    block.clear();
+    return true;
+  }
+
+  private void submitBatch() {
+    savedRows.increment(batch.getSupersededRowCount());
+    supersededRows.increment(batch.getSupersededRowCount());
+    for (RowBatch.Block block : batch.encodeBlocks()) {
+      if (pendingWrites.size() == MAX_PENDING_BLOCK_COUNT) {
+        pendingWrites.removeFirst().join();
+      }
+      int rowCount = block.rowCount();
+      pendingWrites.add(
+          session
+              .writeBlockAsync(block.bytes())
+              .thenAccept(
+                  result -> {
+                    savedRows.increment(rowCount);
+                    supersededRows.increment((double) result.supersededRowCount());
+                  }));
+    }
+    batch.clear();
   }
 
   /** A checkpoint that moves only the watermark is the heartbeat of an idle topic. */
-  private void saveCheckpoint() {
+  private void saveProgress() {
+    Map<String, Long> positions = reader.getPositions();
+    Instant watermark = watermarks.computeWatermark(positions);
+    if (watermark != null
+        && !positions.isEmpty()
+        && !(positions.equals(savedPositions) && watermark.equals(savedWatermark))) {
+      tryCheckpoint(positions, reader.getCreatedTimeBases(), watermark);
+    }
+  }
+
+  /** Waits for the earlier writes. Returns false if the registry did not answer. */
+  private boolean tryCheckpoint(
+      Map<String, Long> positions, List<CreatedTimeBase> bases, Instant watermark) {
     while (!pendingWrites.isEmpty()) {
       pendingWrites.removeFirst().join();
     }
-    Map<String, Long> positions = reader.getPositions();
-    Instant watermark = watermarks.computeWatermark(positions);
-    if (watermark == null
-        || positions.isEmpty()
-        || (positions.equals(savedPositions) && watermark.equals(savedWatermark))) {
-      return;
-    }
     try {
-      session.setCreatedTimeBases(reader.getCreatedTimeBases());
+      session.setCreatedTimeBases(bases);
       session.checkpoint(positions, watermark);
       savedPositions = positions;
       savedWatermark = watermark;
@@ -226,6 +277,7 @@ public final class KafkaIngester implements AutoCloseable {
       registryReachable = false;
       LOG.warn("The checkpoint failed and will be repeated: {}", error.getMessage());
     }
+    return registryReachable;
   }
 
   private void rejectRecord(ConsumerRecord<byte[], byte[]> record, GenlockException error) {
@@ -270,13 +322,10 @@ public final class KafkaIngester implements AutoCloseable {
         ConsumerRecord<byte[], byte[]> record, long createdMicros, long clusterMicros) {
       watermarks.observeRecord(record.timestamp());
       try {
-        decoder.appendRecord(block, record, createdMicros, clusterMicros);
+        decoder.appendRecord(batch, record, createdMicros, clusterMicros);
         consecutiveRejectionCount = 0;
       } catch (GenlockException error) {
         rejectRecord(record, error);
-      }
-      if (block.size() >= BLOCK_BYTES) {
-        submitBlock();
       }
     }
 

@@ -1,26 +1,33 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /**
  * The position in one partition, and the created times of its records.
  *
  * <p>A created time is a base plus one microsecond for each offset, and the base rises just enough
  * to keep it at or after the record's timestamp. So a later offset has a later created time, and a
- * replay computes the same times, or earlier ones if records were removed. Checkpoints hold the
- * base, because the record that set it can be removed. See journal/kafka-ordering.md.
+ * replay computes the same times, or earlier ones if records were removed. Checkpoints hold bases,
+ * because the record that set one can be removed. See journal/kafka-ordering.md.
  */
 final class PartitionCursor {
   private static final long MICROS_PER_MILLI = 1000;
 
   private final String name;
+  private final NavigableMap<Long, Long> laterBases = new TreeMap<>();
   private long nextOffset;
   private long baseMicros;
   private long endOffset;
 
   /** {@code name} identifies the partition in checkpoints. */
-  PartitionCursor(String name, long nextOffset, long baseMicros) {
+  PartitionCursor(String name, long nextOffset, List<CreatedTimeBase> savedBases) {
     this.name = name;
-    this.nextOffset = nextOffset;
-    this.baseMicros = baseMicros;
+    savedBases.forEach(base -> laterBases.merge(base.position(), base.baseMicros(), Math::max));
+    advanceTo(nextOffset);
   }
 
   String getName() {
@@ -31,8 +38,12 @@ final class PartitionCursor {
     return nextOffset;
   }
 
-  long getBaseMicros() {
-    return baseMicros;
+  /** Returns the base at the next offset, and those that were saved for later offsets. */
+  List<CreatedTimeBase> getBases() {
+    List<CreatedTimeBase> bases = new ArrayList<>();
+    bases.add(new CreatedTimeBase(name, nextOffset, baseMicros));
+    laterBases.forEach((offset, micros) -> bases.add(new CreatedTimeBase(name, offset, micros)));
+    return bases;
   }
 
   void setEndOffset(long endOffset) {
@@ -41,6 +52,9 @@ final class PartitionCursor {
 
   void advanceTo(long offset) {
     nextOffset = Math.max(nextOffset, offset);
+    while (!laterBases.isEmpty() && laterBases.firstKey() <= nextOffset) {
+      baseMicros = Math.max(baseMicros, laterBases.pollFirstEntry().getValue());
+    }
   }
 
   /**
@@ -48,6 +62,7 @@ final class PartitionCursor {
    * is, so that its record is rejected, and has no effect on later records.
    */
   long assignCreatedMicros(long offset, long timestampMillis, long maxCreatedMicros) {
+    advanceTo(offset);
     long timestampMicros =
         Math.clamp(timestampMillis, 0, Long.MAX_VALUE / MICROS_PER_MILLI) * MICROS_PER_MILLI;
     if (timestampMicros > maxCreatedMicros) {

@@ -12,7 +12,6 @@ import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.KeyCodec;
-import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
@@ -68,9 +67,9 @@ final class RecordDecoder {
     knownFields.add(SourceRowEncoder.DELETE_FIELD);
   }
 
-  /** Appends the record's row, or throws {@link GenlockException} and leaves the block as it is. */
+  /** Appends the record's row, or throws {@link GenlockException} and leaves the batch as it is. */
   void appendRecord(
-      RowBlockWriter block,
+      RowBatch batch,
       ConsumerRecord<byte[], byte[]> record,
       long createdMicros,
       long clusterMicros) {
@@ -95,7 +94,7 @@ final class RecordDecoder {
         clusterMicros);
     checkTime(
         "created time", RowHeader.getCreatedTimeMicros(encoder.getOutput(), 0), clusterMicros);
-    block.append(source.id(), key, 0, key.length, encoder.getOutput(), 0, length);
+    batch.addRow(key, encoder.getOutput(), length);
   }
 
   /** Returns the latest event time or created time that a record may have. */

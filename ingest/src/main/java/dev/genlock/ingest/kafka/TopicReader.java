@@ -1,6 +1,7 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.client.WriterSession;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -12,7 +13,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -27,6 +32,9 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +67,12 @@ final class TopicReader implements AutoCloseable {
   private final Set<TopicPartition> truncatedPartitions = new HashSet<>();
   private KafkaConsumer<byte[], byte[]> consumer;
   private Map<String, Long> resumePositions = Map.of();
-  private Map<String, Long> resumeBases = Map.of();
+  private Map<String, List<CreatedTimeBase>> resumeBases = Map.of();
   private long resumeWatermarkMillis;
   private @Nullable String namePrefix;
   private boolean positionsValid;
+  private boolean configurationReadable = true;
+  private boolean compacted;
 
   /** Throws {@link KafkaException} for invalid properties. It does not wait for the broker. */
   TopicReader(IngestSettings settings) {
@@ -78,7 +88,9 @@ final class TopicReader implements AutoCloseable {
 
   void resumeSession(WriterSession session) {
     resumePositions = session.getResumePositions();
-    resumeBases = session.getResumeCreatedTimeBases();
+    resumeBases =
+        session.getResumeCreatedTimeBases().stream()
+            .collect(Collectors.groupingBy(CreatedTimeBase::partition));
     resumeWatermarkMillis =
         Objects.requireNonNullElse(session.getResumeWatermark(), Instant.EPOCH).toEpochMilli();
   }
@@ -92,12 +104,12 @@ final class TopicReader implements AutoCloseable {
   Map<String, Long> refreshPartitions(Listener listener, long clusterMicros) {
     TopicDescription topic = describeTopic();
     Map<TopicPartition, LogRange> ranges = fetchLogRanges(topic);
+    compacted = !configurationReadable || fetchCompacted();
     String prefix = topic.name() + "/" + topic.topicId() + "/";
     Map<TopicPartition, ListOffsetsResultInfo> newestRecords =
         namePrefix == null && lacksBase(prefix) ? fetchNewestRecords(topic) : Map.of();
     if (namePrefix != null && !namePrefix.equals(prefix)) {
       resumePositions = getPositions();
-      resumeBases = getCreatedTimeBases();
       cursors.clear();
       closeConsumer();
       consumer = createConsumer();
@@ -123,8 +135,7 @@ final class TopicReader implements AutoCloseable {
             // A partition that was added later starts at 0, so that its expired records are
             // noticed.
             long offset = resumePositions.getOrDefault(name, resumed ? 0 : range.startOffset());
-            cursors.put(
-                partition, new PartitionCursor(name, offset, resumeBases.getOrDefault(name, 0L)));
+            cursors.put(partition, new PartitionCursor(name, offset, getResumeBases(name)));
             positionsValid = false;
           }
           PartitionCursor cursor = getCursor(partition);
@@ -188,11 +199,13 @@ final class TopicReader implements AutoCloseable {
     return positions;
   }
 
-  /** Returns the base of each partition's created times, by name. */
-  Map<String, Long> getCreatedTimeBases() {
-    Map<String, Long> bases = new HashMap<>();
-    cursors.values().forEach(cursor -> bases.put(cursor.getName(), cursor.getBaseMicros()));
-    return bases;
+  List<CreatedTimeBase> getCreatedTimeBases() {
+    return cursors.values().stream().flatMap(cursor -> cursor.getBases().stream()).toList();
+  }
+
+  /** Returns whether the broker may remove records from within the log, which is no gap. */
+  boolean isCompacted() {
+    return compacted;
   }
 
   @Override
@@ -204,17 +217,17 @@ final class TopicReader implements AutoCloseable {
   private void seekPartition(TopicPartition partition, LogRange range, Listener listener) {
     String name = getCursor(partition).getName();
     long offset = getCursor(partition).getNextOffset();
-    long baseMicros = getCursor(partition).getBaseMicros();
+    List<CreatedTimeBase> bases = getCursor(partition).getBases();
     if (truncatedPartitions.remove(partition) || offset > range.endOffset()) {
       listener.onLoss(
           name, Math.min(offset, range.endOffset()), offset, "the broker truncated its log");
       offset = range.startOffset();
-      baseMicros = 0;
+      bases = List.of();
     } else if (offset < range.startOffset()) {
       listener.onLoss(name, offset, range.startOffset(), "the broker deleted them");
       offset = range.startOffset();
     }
-    PartitionCursor cursor = new PartitionCursor(name, offset, baseMicros);
+    PartitionCursor cursor = new PartitionCursor(name, offset, bases);
     cursor.setEndOffset(range.endOffset());
     cursors.put(partition, cursor);
     consumer.seek(partition, offset);
@@ -222,8 +235,31 @@ final class TopicReader implements AutoCloseable {
 
   /** Returns whether version 0.1, which saved no bases, wrote this topic's checkpoint. */
   private boolean lacksBase(String prefix) {
-    return resumeBases.isEmpty()
-        && resumePositions.keySet().stream().anyMatch(name -> name.startsWith(prefix));
+    return resumePositions.entrySet().stream()
+        .anyMatch(
+            saved ->
+                saved.getKey().startsWith(prefix)
+                    && getResumeBases(saved.getKey()).stream()
+                        .noneMatch(base -> base.position() == saved.getValue()));
+  }
+
+  private List<CreatedTimeBase> getResumeBases(String partition) {
+    return resumeBases.getOrDefault(partition, List.of());
+  }
+
+  /** A topic whose configuration the principal may not describe counts as compacted. */
+  private boolean fetchCompacted() {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
+    DescribeConfigsOptions options = new DescribeConfigsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
+    try {
+      Config config =
+          awaitResult(admin.describeConfigs(List.of(resource), options).all()).get(resource);
+      ConfigEntry policy = config == null ? null : config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+      return policy == null || !TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value());
+    } catch (AuthorizationException | UnsupportedVersionException error) {
+      configurationReadable = false;
+      return true;
+    }
   }
 
   private Map<TopicPartition, ListOffsetsResultInfo> fetchNewestRecords(TopicDescription topic) {

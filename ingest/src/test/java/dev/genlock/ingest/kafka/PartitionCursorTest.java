@@ -2,6 +2,7 @@ package dev.genlock.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -12,12 +13,12 @@ class PartitionCursorTest {
   @Test
   void createdTimesRiseWithTheOffsetAndNoReplayComputesALaterOne() {
     Random random = new Random(20270108);
-    PartitionCursor original = new PartitionCursor("p", 0, 0);
-    PartitionCursor compactedReplay = new PartitionCursor("p", 0, 0);
+    PartitionCursor original = new PartitionCursor("p", 0, List.of());
+    PartitionCursor compactedReplay = new PartitionCursor("p", 0, List.of());
     long previousMicros = -1;
     for (long offset = 0; offset < 100_000; offset += 1 + random.nextInt(3)) {
       if (random.nextInt(100) == 0) {
-        original = new PartitionCursor("p", offset, original.getBaseMicros());
+        original = new PartitionCursor("p", offset, original.getBases());
       }
       long timestampMillis =
           random.nextInt(50) == 0 ? -1 : NOW_MILLIS + offset / 5000 - random.nextInt(5);
@@ -36,7 +37,7 @@ class PartitionCursorTest {
 
   @Test
   void futureTimestampsPushNoOtherRecordPastTheLimit() {
-    PartitionCursor cursor = new PartitionCursor("p", 0, 0);
+    PartitionCursor cursor = new PartitionCursor("p", 0, List.of());
     cursor.setEndOffset(50_000_000);
 
     assertThat(cursor.assignCreatedMicros(0, Long.MAX_VALUE, MAX_CREATED_MICROS))
@@ -46,5 +47,21 @@ class PartitionCursorTest {
     long skewedMicros = cursor.assignCreatedMicros(2, NOW_MILLIS + 298_000, MAX_CREATED_MICROS);
     assertThat(cursor.assignCreatedMicros(49_999_999, NOW_MILLIS, MAX_CREATED_MICROS))
         .isBetween(skewedMicros + 1, MAX_CREATED_MICROS);
+  }
+
+  @Test
+  void savedBaseOfALaterOffsetAppliesFromThatOffsetAndSurvivesRestarts() {
+    PartitionCursor original = new PartitionCursor("p", 0, List.of());
+    long firstMicros = original.assignCreatedMicros(0, NOW_MILLIS - 9, MAX_CREATED_MICROS);
+    long removedMicros = original.assignCreatedMicros(1, NOW_MILLIS, MAX_CREATED_MICROS);
+    original.advanceTo(2);
+
+    PartitionCursor restarted = new PartitionCursor("p", 0, original.getBases());
+    restarted = new PartitionCursor("p", 0, restarted.getBases());
+
+    assertThat(restarted.assignCreatedMicros(0, NOW_MILLIS - 9, MAX_CREATED_MICROS))
+        .isEqualTo(firstMicros);
+    assertThat(restarted.assignCreatedMicros(2, NOW_MILLIS - 5, MAX_CREATED_MICROS))
+        .isEqualTo(removedMicros + 1);
   }
 }

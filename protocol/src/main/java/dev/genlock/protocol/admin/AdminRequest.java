@@ -496,8 +496,8 @@ public sealed interface AdminRequest<R> {
    * @param skipped records that were lost, which make a gap
    * @param rejectedRecordCount the undecodable records since this session was opened
    * @param lastRejection the reason for the newest of them
-   * @param createdTimeBases for a writer that derives created times from positions: the created
-   *     time of position 0 in each partition, in microseconds. Null keeps the previous ones.
+   * @param createdTimeBases for a writer that derives created times from positions. Null keeps the
+   *     previous ones.
    * @param sequence grows with each checkpoint of the session, so that a delayed copy of an earlier
    *     one is ignored. With null, checkpoints apply in the order of their arrival.
    */
@@ -511,7 +511,7 @@ public sealed interface AdminRequest<R> {
       List<SkippedPositions> skipped,
       long rejectedRecordCount,
       @Nullable String lastRejection,
-      @Nullable Map<String, Long> createdTimeBases,
+      @Nullable List<CreatedTimeBase> createdTimeBases,
       @Nullable Long sequence)
       implements Change, SourceWrite {
     public CheckpointWriter(

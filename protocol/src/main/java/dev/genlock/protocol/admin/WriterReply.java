@@ -2,6 +2,7 @@ package dev.genlock.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the epoch that writes must name, so that their shard knows {@code token}
  * @param positions where the previous session's last checkpoint left each partition
- * @param createdTimeBases as in that checkpoint, or null if it had none
+ * @param createdTimeBases those of all writers of all generations of the source, or null if none
  */
 public record WriterReply(
     long epoch,
     long token,
     Map<String, Long> positions,
     @Nullable Instant watermark,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> createdTimeBases) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<CreatedTimeBase> createdTimeBases) {
   public WriterReply(
       long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {
     this(epoch, token, positions, watermark, null);

@@ -2,7 +2,10 @@ package dev.genlock.registry.catalog.continuity;
 
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +37,24 @@ public record WriterState(
       SortedMap<String, Long> positions,
       long rejectedRecordCount,
       @Nullable String lastRejection,
-      @Nullable SortedMap<String, Long> createdTimeBases,
+      @Nullable List<CreatedTimeBase> createdTimeBases,
       @Nullable Long sequence) {}
 
   public SortedMap<String, Long> getPositions() {
     return checkpoint == null ? new TreeMap<>() : checkpoint.positions();
+  }
+
+  public List<CreatedTimeBase> getCreatedTimeBases() {
+    return checkpoint == null || checkpoint.createdTimeBases() == null
+        ? List.of()
+        : checkpoint.createdTimeBases();
+  }
+
+  /** Returns whether the session has saved a checkpoint that follows {@code request}. */
+  public boolean hasLaterCheckpoint(CheckpointWriter request) {
+    return hasPassed(request)
+        && checkpoint != null
+        && !Objects.equals(checkpoint.sequence(), request.sequence());
   }
 
   public long getRejectedRecordCount() {
@@ -73,14 +89,15 @@ public record WriterState(
     long earlierCount = earlierRejectedCount;
     long sessionCount = request.rejectedRecordCount();
     String lastRejection = request.lastRejection();
-    SortedMap<String, Long> bases =
-        request.createdTimeBases() == null ? null : new TreeMap<>(request.createdTimeBases());
+    List<CreatedTimeBase> bases = request.createdTimeBases();
+    Long sequence = request.sequence();
     if (checkpoint != null) {
       bases = bases == null ? checkpoint.createdTimeBases() : bases;
       provenMicros = Math.max(provenMicros, checkpoint.provenMicros());
       lastRejection = lastRejection == null ? checkpoint.lastRejection() : lastRejection;
       if (checkpoint.token() == token) {
         sessionCount = Math.max(sessionCount, checkpoint.rejectedRecordCount());
+        sequence = sequence == null ? checkpoint.sequence() : sequence;
       } else {
         earlierCount += checkpoint.rejectedRecordCount();
       }
@@ -95,7 +112,7 @@ public record WriterState(
             sessionCount,
             lastRejection,
             bases,
-            request.sequence());
+            sequence);
     return new WriterState(name, token, open, openedMicros, next, earlierCount);
   }
 }

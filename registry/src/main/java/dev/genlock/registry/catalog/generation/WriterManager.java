@@ -9,6 +9,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 public final class WriterManager {
   private static final int MAX_WRITER_COUNT = 256;
   private static final int MAX_PARTITION_COUNT = 4096;
+  private static final int MAX_BASE_COUNT = 4 * MAX_PARTITION_COUNT;
   private static final int MAX_PARTITION_NAME_LENGTH = 512;
 
   private WriterManager() {}
@@ -45,12 +48,22 @@ public final class WriterManager {
     }
     long token = issueToken(editor, sourceId, writer, true);
     WriterState.Checkpoint checkpoint = writer.checkpoint();
+    List<CreatedTimeBase> bases = listCreatedTimeBases(editor, request.source());
     return new WriterReply(
         editor.getEpoch(),
         token,
         writer.getPositions(),
         checkpoint == null ? null : checkpoint.watermark(),
-        checkpoint == null ? null : checkpoint.createdTimeBases());
+        bases.isEmpty() ? null : bases);
+  }
+
+  /** A new writer of a partition must order its rows after those that other writers have saved. */
+  private static List<CreatedTimeBase> listCreatedTimeBases(CatalogEditor editor, String source) {
+    return editor.sources.getUnretiredIds(source).stream()
+        .flatMap(id -> editor.getProgress(id).writers().values().stream())
+        .flatMap(writer -> writer.getCreatedTimeBases().stream())
+        .distinct()
+        .toList();
   }
 
   public static void checkpointWriter(CatalogEditor editor, AdminRequest.CheckpointWriter request) {
@@ -58,6 +71,12 @@ public final class WriterManager {
     WriterState writer = getWriter(editor, source.id(), request.writer());
     checkToken(editor, source.id(), writer, request.token());
     checkFields(editor, writer, request);
+    if (!request.skipped().isEmpty() && writer.hasLaterCheckpoint(request)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "writer %s has a checkpoint after sequence %d; repeat skipped with a greater sequence"
+              .formatted(writer.name(), request.sequence()));
+    }
     if (writer.hasPassed(request)) {
       return;
     }
@@ -168,9 +187,14 @@ public final class WriterManager {
           "writer %s has %d partitions; the limit is %d"
               .formatted(writer.name(), partitions.size(), MAX_PARTITION_COUNT));
     }
-    if (request.createdTimeBases() != null
-        && !partitions.containsAll(request.createdTimeBases().keySet())) {
+    List<CreatedTimeBase> bases = Objects.requireNonNullElse(request.createdTimeBases(), List.of());
+    if (!bases.stream().allMatch(base -> partitions.contains(base.partition()))) {
       throw invalidArgument("created_time_bases names a partition that has no position");
+    }
+    if (bases.size() > MAX_BASE_COUNT) {
+      throw limitExceeded(
+          "created_time_bases has %d elements; the limit is %d"
+              .formatted(bases.size(), MAX_BASE_COUNT));
     }
     if (request.rejectedRecordCount() < 0) {
       throw invalidArgument(
