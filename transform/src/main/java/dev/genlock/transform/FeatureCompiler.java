@@ -40,12 +40,10 @@ final class FeatureCompiler {
     if (expression == null) {
       return new FeatureProgram.Copy(source.findColumnIndex(feature.toCanonicalExpression()));
     }
-    PrimitiveCompiler.FeatureWriter writer =
-        PrimitiveCompiler.compile(expression.ast(), expression.variables(), layout, feature.type());
-    return writer == null
+    long[] code = PrimitiveCompiler.compile(expression, layout, feature.type());
+    return code == null
         ? compileForInterpreter(expression)
-        : new FeatureProgram.Primitive(
-            writer, expression.variables(), expression.requiredColumns(), expression.nodeCount());
+        : new FeatureProgram.Primitive(code, expression.variables(), expression.nodeCount());
   }
 
   static FeatureProgram compileForInterpreter(CheckedExpression expression) {

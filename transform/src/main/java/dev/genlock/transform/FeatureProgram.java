@@ -9,15 +9,15 @@ import java.util.Map;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and iterated for every row.
 sealed interface FeatureProgram {
+  default int getPrimitiveNodeCount() {
+    return this instanceof Primitive primitive ? primitive.nodeCount() : 0;
+  }
+
   /** The feature is a source column of the same type. */
   record Copy(int column) implements FeatureProgram {}
 
-  /** The feature is arithmetic over fixed-width columns, which needs no interpreter. */
-  record Primitive(
-      PrimitiveCompiler.FeatureWriter writer,
-      Map<String, Variable> variables,
-      int[] requiredColumns,
-      int nodeCount)
+  /** The feature is arithmetic over fixed-width columns, which {@link PrimitiveMachine} runs. */
+  record Primitive(long[] code, Map<String, Variable> variables, int nodeCount)
       implements FeatureProgram {}
 
   /** The CEL runtime evaluates the feature. */

@@ -1,316 +1,287 @@
 package dev.genlock.transform;
 
-import dev.cel.common.CelAbstractSyntaxTree;
+import static dev.genlock.transform.PrimitiveMachine.ADD_DOUBLE;
+import static dev.genlock.transform.PrimitiveMachine.ADD_LONG;
+import static dev.genlock.transform.PrimitiveMachine.BEGIN_LOGICAL;
+import static dev.genlock.transform.PrimitiveMachine.COMPARE_DOUBLE;
+import static dev.genlock.transform.PrimitiveMachine.COMPARE_LONG;
+import static dev.genlock.transform.PrimitiveMachine.CONSTANT_OPERAND;
+import static dev.genlock.transform.PrimitiveMachine.DIVIDE_DOUBLE;
+import static dev.genlock.transform.PrimitiveMachine.DIVIDE_LONG;
+import static dev.genlock.transform.PrimitiveMachine.DOUBLE_TO_LONG;
+import static dev.genlock.transform.PrimitiveMachine.END_LOGICAL;
+import static dev.genlock.transform.PrimitiveMachine.EQUAL;
+import static dev.genlock.transform.PrimitiveMachine.FAIL_AS_NULL;
+import static dev.genlock.transform.PrimitiveMachine.GREATER;
+import static dev.genlock.transform.PrimitiveMachine.IS_NULL;
+import static dev.genlock.transform.PrimitiveMachine.JUMP;
+import static dev.genlock.transform.PrimitiveMachine.JUMP_IF_DECIDED;
+import static dev.genlock.transform.PrimitiveMachine.JUMP_IF_FALSE;
+import static dev.genlock.transform.PrimitiveMachine.LESS;
+import static dev.genlock.transform.PrimitiveMachine.LOAD_64;
+import static dev.genlock.transform.PrimitiveMachine.LOAD_BOOL;
+import static dev.genlock.transform.PrimitiveMachine.LOAD_CONSTANT;
+import static dev.genlock.transform.PrimitiveMachine.LOAD_FLOAT32;
+import static dev.genlock.transform.PrimitiveMachine.LOAD_INT32;
+import static dev.genlock.transform.PrimitiveMachine.LONG_TO_DOUBLE;
+import static dev.genlock.transform.PrimitiveMachine.MODULO_LONG;
+import static dev.genlock.transform.PrimitiveMachine.MULTIPLY_DOUBLE;
+import static dev.genlock.transform.PrimitiveMachine.MULTIPLY_LONG;
+import static dev.genlock.transform.PrimitiveMachine.NEGATE_DOUBLE;
+import static dev.genlock.transform.PrimitiveMachine.NEGATE_LONG;
+import static dev.genlock.transform.PrimitiveMachine.NOT;
+import static dev.genlock.transform.PrimitiveMachine.PUSH;
+import static dev.genlock.transform.PrimitiveMachine.REQUIRE_VALUE;
+import static dev.genlock.transform.PrimitiveMachine.RETURN_BITS;
+import static dev.genlock.transform.PrimitiveMachine.RETURN_FLOAT32;
+import static dev.genlock.transform.PrimitiveMachine.RETURN_FLOAT64;
+import static dev.genlock.transform.PrimitiveMachine.RETURN_INT32;
+import static dev.genlock.transform.PrimitiveMachine.SUBTRACT_DOUBLE;
+import static dev.genlock.transform.PrimitiveMachine.SUBTRACT_LONG;
+import static dev.genlock.transform.PrimitiveMachine.UNORDERED;
+import static dev.genlock.transform.PrimitiveMachine.encodeInstruction;
+import static dev.genlock.transform.PrimitiveMachine.getFirstOperand;
+import static dev.genlock.transform.PrimitiveMachine.getOpcode;
+
+import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.types.CelKind;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.RowLayout;
-import dev.genlock.core.row.RowWriter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles the arithmetic, comparisons and conditionals of a type-checked expression to closures
- * over primitives, which read the row directly and allocate nothing.
+ * Compiles the arithmetic, comparisons and conditionals of a type-checked expression to the
+ * instructions of {@link PrimitiveMachine}.
  *
- * <p>On a null read, an overflow or a division by zero they throw {@link ArithmeticException},
- * which && and || absorb as CEL does. See journal/transform-evaluation.md.
+ * <p>The set of expressions that it accepts is part of every dialect, because {@link CostMeter}
+ * divides its limits among the others.
  */
 final class PrimitiveCompiler {
-  /** Computes one feature and sets it in {@code writer}, or leaves it null. */
-  interface FeatureWriter {
-    void write(byte[] row, int offset, RowWriter writer, int feature);
-  }
-
-  /** The expression needs the value of a null column. */
-  static final class NullReadException extends ArithmeticException {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public synchronized Throwable fillInStackTrace() {
-      return this;
-    }
-  }
-
-  private interface DoubleNode {
-    double evaluate(byte[] row, int offset);
-  }
-
-  private interface LongNode {
-    long evaluate(byte[] row, int offset);
-  }
-
-  private interface BooleanNode {
-    boolean evaluate(byte[] row, int offset);
-  }
-
-  private record Branches<T>(BooleanNode condition, T ifTrue, T ifFalse) {
-    T select(byte[] row, int offset) {
-      return condition.evaluate(row, offset) ? ifTrue : ifFalse;
-    }
-  }
-
-  private final CelAbstractSyntaxTree ast;
-  private final Map<String, Variable> variables;
+  private final CheckedExpression expression;
   private final RowLayout layout;
+  private final List<Long> code = new ArrayList<>();
 
-  private PrimitiveCompiler(
-      CelAbstractSyntaxTree ast, Map<String, Variable> variables, RowLayout layout) {
-    this.ast = ast;
-    this.variables = variables;
+  private PrimitiveCompiler(CheckedExpression expression, RowLayout layout) {
+    this.expression = expression;
     this.layout = layout;
   }
 
   /** Returns null if the expression uses anything that only the CEL runtime implements. */
-  static @Nullable FeatureWriter compile(
-      CelAbstractSyntaxTree ast,
-      Map<String, Variable> variables,
-      RowLayout layout,
-      ValueType type) {
+  static long @Nullable [] compile(CheckedExpression expression, RowLayout layout, ValueType type) {
+    PrimitiveCompiler compiler = new PrimitiveCompiler(expression, layout);
     try {
-      return new PrimitiveCompiler(ast, variables, layout).compileResult(ast.getExpr(), type);
+      compiler.compileResult(expression.ast().getExpr(), type);
     } catch (UnsupportedOperationException e) {
       return null;
     }
+    compiler.emit(
+        switch (type) {
+          case INT32 -> RETURN_INT32;
+          case FLOAT32 -> RETURN_FLOAT32;
+          case FLOAT64 -> RETURN_FLOAT64;
+          default -> RETURN_BITS;
+        });
+    compiler.prependNullChecks();
+    return compiler.code.stream().mapToLong(Long::longValue).toArray();
   }
 
-  private FeatureWriter compileResult(CelExpr expr, ValueType type) {
+  /** A null in a required column takes precedence over every error. */
+  private void prependNullChecks() {
+    long firstInstruction = code.getFirst();
+    for (int column : expression.requiredColumns()) {
+      int bitOffset = layout.getNullBitOffset(column);
+      if (getOpcode(firstInstruction) > LOAD_FLOAT32
+          || getFirstOperand(firstInstruction) != bitOffset) {
+        code.addFirst(encodeInstruction(REQUIRE_VALUE, bitOffset, 0));
+      }
+    }
+  }
+
+  private void compileResult(CelExpr expr, ValueType type) {
     if (expr.getKind() == Kind.IDENT && expr.ident().name().equals(NullRewriter.NULL_RESULT)) {
-      return (row, offset, writer, feature) -> {};
+      emit(FAIL_AS_NULL);
+    } else if (getOverload(expr).equals("conditional")) {
+      compileConditional(expr, branch -> compileResult(branch, type));
+    } else {
+      switch (type) {
+        case BOOL -> compileBoolean(expr);
+        case INT32, INT64 -> compileLong(expr);
+        case FLOAT32, FLOAT64 -> compileDouble(expr);
+        default -> throw new UnsupportedOperationException();
+      }
     }
-    if (getOverload(expr).equals("conditional")) {
-      Branches<FeatureWriter> branches =
-          compileBranches(expr, branch -> compileResult(branch, type));
-      return (row, offset, writer, feature) ->
-          branches.select(row, offset).write(row, offset, writer, feature);
+  }
+
+  private void compileConditional(CelExpr conditional, Consumer<CelExpr> compileBranch) {
+    compileBoolean(getArgument(conditional, 0));
+    int jumpToFalse = emit(JUMP_IF_FALSE);
+    compileBranch.accept(getArgument(conditional, 1));
+    int jumpToEnd = emit(JUMP);
+    setJumpTarget(jumpToFalse);
+    compileBranch.accept(getArgument(conditional, 2));
+    setJumpTarget(jumpToEnd);
+  }
+
+  private void compileDouble(CelExpr expr) {
+    if (compileLeaf(expr, CelKind.DOUBLE)) {
+      return;
     }
-    return switch (type) {
-      case BOOL -> {
-        BooleanNode node = compileBoolean(expr);
-        yield (row, offset, writer, feature) ->
-            writer.setBoolean(feature, node.evaluate(row, offset));
-      }
-      case INT32 -> {
-        LongNode node = compileLong(expr);
-        yield (row, offset, writer, feature) ->
-            writer.setInt(feature, Math.toIntExact(node.evaluate(row, offset)));
-      }
-      case INT64 -> {
-        LongNode node = compileLong(expr);
-        yield (row, offset, writer, feature) -> writer.setLong(feature, node.evaluate(row, offset));
-      }
-      case FLOAT32 -> {
-        DoubleNode node = compileDouble(expr);
-        yield (row, offset, writer, feature) ->
-            writer.setFloat(feature, toFloatExact(node.evaluate(row, offset)));
-      }
-      case FLOAT64 -> {
-        DoubleNode node = compileDouble(expr);
-        yield (row, offset, writer, feature) ->
-            writer.setDouble(feature, node.evaluate(row, offset));
-      }
+    switch (getOverload(expr)) {
+      case "int64_to_double" -> compileUnary(expr, this::compileLong, LONG_TO_DOUBLE);
+      case "conditional" -> compileConditional(expr, this::compileDouble);
+      case "double_to_double" -> compileDouble(getArgument(expr, 0));
+      case "negate_double" -> compileUnary(expr, this::compileDouble, NEGATE_DOUBLE);
+      case "add_double" -> compileBinary(expr, this::compileDouble, ADD_DOUBLE, 0);
+      case "subtract_double" -> compileBinary(expr, this::compileDouble, SUBTRACT_DOUBLE, 0);
+      case "multiply_double" -> compileBinary(expr, this::compileDouble, MULTIPLY_DOUBLE, 0);
+      case "divide_double" -> compileBinary(expr, this::compileDouble, DIVIDE_DOUBLE, 0);
       default -> throw new UnsupportedOperationException();
-    };
+    }
   }
 
-  private <T> Branches<T> compileBranches(CelExpr conditional, Function<CelExpr, T> compileBranch) {
-    return new Branches<>(
-        compileBoolean(getArgument(conditional, 0)),
-        compileBranch.apply(getArgument(conditional, 1)),
-        compileBranch.apply(getArgument(conditional, 2)));
-  }
-
-  private DoubleNode compileDouble(CelExpr expr) {
-    requireKind(expr, CelKind.DOUBLE);
-    if (expr.getKind() == Kind.CONSTANT) {
-      double constant = expr.constant().doubleValue();
-      return (row, offset) -> constant;
+  private void compileLong(CelExpr expr) {
+    if (compileLeaf(expr, CelKind.INT)) {
+      return;
     }
-    if (expr.getKind() == Kind.IDENT) {
-      int column = getVariable(expr).column();
-      return layout.getType(column) == ValueType.FLOAT32
-          ? (row, offset) -> layout.getFloat(row, offset, requireValue(row, offset, column))
-          : (row, offset) -> layout.getDouble(row, offset, requireValue(row, offset, column));
-    }
-    String overload = getOverload(expr);
-    if (overload.equals("int64_to_double")) {
-      LongNode operand = compileLong(getArgument(expr, 0));
-      return (row, offset) -> (double) operand.evaluate(row, offset);
-    }
-    if (overload.equals("conditional")) {
-      Branches<DoubleNode> branches = compileBranches(expr, this::compileDouble);
-      return (row, offset) -> branches.select(row, offset).evaluate(row, offset);
-    }
-    DoubleNode a = compileDouble(getArgument(expr, 0));
-    if (overload.equals("double_to_double")) {
-      return a;
-    } else if (overload.equals("negate_double")) {
-      return (row, offset) -> -a.evaluate(row, offset);
-    }
-    DoubleNode b = compileDouble(getArgument(expr, 1));
-    return switch (overload) {
-      case "add_double" -> (row, offset) -> a.evaluate(row, offset) + b.evaluate(row, offset);
-      case "subtract_double" -> (row, offset) -> a.evaluate(row, offset) - b.evaluate(row, offset);
-      case "multiply_double" -> (row, offset) -> a.evaluate(row, offset) * b.evaluate(row, offset);
-      case "divide_double" -> (row, offset) -> a.evaluate(row, offset) / b.evaluate(row, offset);
+    switch (getOverload(expr)) {
+      case "double_to_int64" -> compileUnary(expr, this::compileDouble, DOUBLE_TO_LONG);
+      case "conditional" -> compileConditional(expr, this::compileLong);
+      case "negate_int64" -> compileUnary(expr, this::compileLong, NEGATE_LONG);
+      case "add_int64" -> compileBinary(expr, this::compileLong, ADD_LONG, 0);
+      case "subtract_int64" -> compileBinary(expr, this::compileLong, SUBTRACT_LONG, 0);
+      case "multiply_int64" -> compileBinary(expr, this::compileLong, MULTIPLY_LONG, 0);
+      case "divide_int64" -> compileBinary(expr, this::compileLong, DIVIDE_LONG, 0);
+      case "modulo_int64" -> compileBinary(expr, this::compileLong, MODULO_LONG, 0);
       default -> throw new UnsupportedOperationException();
-    };
+    }
   }
 
-  private LongNode compileLong(CelExpr expr) {
-    requireKind(expr, CelKind.INT);
-    if (expr.getKind() == Kind.CONSTANT) {
-      long constant = expr.constant().int64Value();
-      return (row, offset) -> constant;
+  private void compileBoolean(CelExpr expr) {
+    if (compileLeaf(expr, CelKind.BOOL)) {
+      return;
     }
-    if (expr.getKind() == Kind.IDENT) {
-      int column = getVariable(expr).column();
-      return layout.getType(column) == ValueType.INT32
-          ? (row, offset) -> layout.getInt(row, offset, requireValue(row, offset, column))
-          : (row, offset) -> layout.getLong(row, offset, requireValue(row, offset, column));
-    }
-    String overload = getOverload(expr);
-    if (overload.equals("double_to_int64")) {
-      DoubleNode operand = compileDouble(getArgument(expr, 0));
-      return (row, offset) -> truncateToLong(operand.evaluate(row, offset));
-    }
-    if (overload.equals("conditional")) {
-      Branches<LongNode> branches = compileBranches(expr, this::compileLong);
-      return (row, offset) -> branches.select(row, offset).evaluate(row, offset);
-    }
-    LongNode a = compileLong(getArgument(expr, 0));
-    if (overload.equals("negate_int64")) {
-      return (row, offset) -> Math.negateExact(a.evaluate(row, offset));
-    }
-    LongNode b = compileLong(getArgument(expr, 1));
-    return switch (overload) {
-      case "add_int64" ->
-          (row, offset) -> Math.addExact(a.evaluate(row, offset), b.evaluate(row, offset));
-      case "subtract_int64" ->
-          (row, offset) -> Math.subtractExact(a.evaluate(row, offset), b.evaluate(row, offset));
-      case "multiply_int64" ->
-          (row, offset) -> Math.multiplyExact(a.evaluate(row, offset), b.evaluate(row, offset));
-      case "divide_int64" ->
-          (row, offset) -> Math.divideExact(a.evaluate(row, offset), b.evaluate(row, offset));
-      case "modulo_int64" -> (row, offset) -> a.evaluate(row, offset) % b.evaluate(row, offset);
-      default -> throw new UnsupportedOperationException();
-    };
-  }
-
-  private BooleanNode compileBoolean(CelExpr expr) {
-    requireKind(expr, CelKind.BOOL);
-    if (expr.getKind() == Kind.CONSTANT) {
-      boolean constant = expr.constant().booleanValue();
-      return (row, offset) -> constant;
-    }
-    if (expr.getKind() == Kind.IDENT) {
-      int column = getVariable(expr).column();
-      return switch (getVariable(expr).kind()) {
-        case IS_NULL -> (row, offset) -> layout.isNull(row, offset, column);
-        case IS_NOT_NULL -> (row, offset) -> !layout.isNull(row, offset, column);
-        default ->
-            (row, offset) -> layout.getBoolean(row, offset, requireValue(row, offset, column));
-      };
-    }
-    CelExpr first = getArgument(expr, 0);
+    CelKind operandKind = getKind(getArgument(expr, 0));
     String function = expr.call().function();
-    CelKind operandKind = ast.getTypeOrThrow(first.id()).kind();
     if (operandKind == CelKind.DOUBLE) {
-      return compareDoubles(function, compileDouble(first), compileDouble(getArgument(expr, 1)));
+      compileBinary(expr, this::compileDouble, COMPARE_DOUBLE, getAcceptedOrders(function));
     } else if (operandKind == CelKind.INT) {
-      return compareLongs(function, compileLong(first), compileLong(getArgument(expr, 1)));
+      compileBinary(expr, this::compileLong, COMPARE_LONG, getAcceptedOrders(function));
+    } else {
+      switch (function) {
+        case "!_" -> compileUnary(expr, this::compileBoolean, NOT);
+        case "_&&_" -> compileLogical(expr, 0);
+        case "_||_" -> compileLogical(expr, 1);
+        default -> throw new UnsupportedOperationException();
+      }
     }
-    BooleanNode a = compileBoolean(first);
-    if (function.equals("!_")) {
-      return (row, offset) -> !a.evaluate(row, offset);
-    }
-    BooleanNode b = compileBoolean(getArgument(expr, 1));
+  }
+
+  private static int getAcceptedOrders(String function) {
     return switch (function) {
-      case "_&&_" -> combineLogically(a, b, false);
-      case "_||_" -> combineLogically(a, b, true);
+      case "_<_" -> LESS;
+      case "_<=_" -> LESS | EQUAL;
+      case "_>_" -> GREATER;
+      case "_>=_" -> GREATER | EQUAL;
+      case "_==_" -> EQUAL;
+      case "_!=_" -> LESS | GREATER | UNORDERED;
       default -> throw new UnsupportedOperationException();
     };
   }
 
   /** Either operand gives {@code decisiveValue} even if the other fails; else the first failure. */
-  private static BooleanNode combineLogically(BooleanNode a, BooleanNode b, boolean decisiveValue) {
-    return (row, offset) -> {
-      try {
-        if (a.evaluate(row, offset) == decisiveValue) {
-          return decisiveValue;
-        }
-      } catch (ArithmeticException first) {
-        try {
-          if (b.evaluate(row, offset) == decisiveValue) {
-            return decisiveValue;
-          }
-        } catch (ArithmeticException second) {
-          throw first;
-        }
-        throw first;
-      }
-      return b.evaluate(row, offset);
-    };
+  private void compileLogical(CelExpr expr, int decisiveValue) {
+    emit(BEGIN_LOGICAL);
+    compileBoolean(getArgument(expr, 0));
+    int jumpToEnd = emit(JUMP_IF_DECIDED, decisiveValue, 0);
+    compileBoolean(getArgument(expr, 1));
+    emit(END_LOGICAL, decisiveValue, 0);
+    setJumpTarget(jumpToEnd);
   }
 
-  private static BooleanNode compareDoubles(String function, DoubleNode a, DoubleNode b) {
-    return switch (function) {
-      case "_<_" -> (row, offset) -> a.evaluate(row, offset) < b.evaluate(row, offset);
-      case "_<=_" -> (row, offset) -> a.evaluate(row, offset) <= b.evaluate(row, offset);
-      case "_>_" -> (row, offset) -> a.evaluate(row, offset) > b.evaluate(row, offset);
-      case "_>=_" -> (row, offset) -> a.evaluate(row, offset) >= b.evaluate(row, offset);
-      case "_==_" -> (row, offset) -> a.evaluate(row, offset) == b.evaluate(row, offset);
-      case "_!=_" -> (row, offset) -> a.evaluate(row, offset) != b.evaluate(row, offset);
-      default -> throw new UnsupportedOperationException();
-    };
+  private void compileUnary(CelExpr expr, Consumer<CelExpr> compileOperand, int opcode) {
+    compileOperand.accept(getArgument(expr, 0));
+    emit(opcode);
   }
 
-  private static BooleanNode compareLongs(String function, LongNode a, LongNode b) {
-    return switch (function) {
-      case "_<_" -> (row, offset) -> a.evaluate(row, offset) < b.evaluate(row, offset);
-      case "_<=_" -> (row, offset) -> a.evaluate(row, offset) <= b.evaluate(row, offset);
-      case "_>_" -> (row, offset) -> a.evaluate(row, offset) > b.evaluate(row, offset);
-      case "_>=_" -> (row, offset) -> a.evaluate(row, offset) >= b.evaluate(row, offset);
-      case "_==_" -> (row, offset) -> a.evaluate(row, offset) == b.evaluate(row, offset);
-      case "_!=_" -> (row, offset) -> a.evaluate(row, offset) != b.evaluate(row, offset);
-      default -> throw new UnsupportedOperationException();
-    };
-  }
-
-  /** Returns {@code column} if it is not null. */
-  private int requireValue(byte[] row, int offset, int column) {
-    if (layout.isNull(row, offset, column)) {
-      throw new NullReadException();
+  private void compileBinary(
+      CelExpr expr, Consumer<CelExpr> compileOperand, int opcode, int acceptedOrders) {
+    compileOperand.accept(getArgument(expr, 0));
+    CelExpr right = getArgument(expr, 1);
+    if (right.getKind() == Kind.CONSTANT) {
+      int loadIndex = code.size();
+      compileOperand.accept(right);
+      code.set(loadIndex, encodeInstruction(opcode, CONSTANT_OPERAND, acceptedOrders));
+    } else {
+      emit(PUSH);
+      compileOperand.accept(right);
+      emit(opcode, 0, acceptedOrders);
     }
-    return column;
   }
 
-  private static float toFloatExact(double value) {
-    if (Float.isInfinite((float) value) && Double.isFinite(value)) {
-      throw new ArithmeticException("float32 overflow");
+  /** Requires the type {@code kind}, and returns false unless it is a constant or a variable. */
+  private boolean compileLeaf(CelExpr expr, CelKind kind) {
+    if (getKind(expr) != kind) {
+      throw new UnsupportedOperationException();
     }
-    return (float) value;
-  }
-
-  private static long truncateToLong(double value) {
-    if (Math.abs(value) < 0x1p63) {
-      return (long) value;
+    if (expr.getKind() == Kind.CONSTANT) {
+      CelConstant constant = expr.constant();
+      emit(LOAD_CONSTANT);
+      code.add(
+          switch (kind) {
+            case DOUBLE -> Double.doubleToRawLongBits(constant.doubleValue());
+            case INT -> constant.int64Value();
+            default -> constant.booleanValue() ? 1L : 0L;
+          });
+    } else if (expr.getKind() == Kind.IDENT) {
+      compileVariable(Objects.requireNonNull(expression.variables().get(expr.ident().name())));
     }
-    throw new ArithmeticException("the value is outside the range of int64");
+    return expr.getKind() == Kind.CONSTANT || expr.getKind() == Kind.IDENT;
   }
 
-  private Variable getVariable(CelExpr identifier) {
-    return Objects.requireNonNull(variables.get(identifier.ident().name()));
+  private void compileVariable(Variable variable) {
+    int column = variable.column();
+    int opcode =
+        variable.kind() != Variable.Kind.COLUMN
+            ? IS_NULL
+            : switch (layout.getType(column)) {
+              case BOOL -> LOAD_BOOL;
+              case INT32 -> LOAD_INT32;
+              case FLOAT32 -> LOAD_FLOAT32;
+              default -> LOAD_64;
+            };
+    emit(opcode, layout.getNullBitOffset(column), layout.getSlotOffset(column));
+    if (variable.kind() == Variable.Kind.IS_NOT_NULL) {
+      emit(NOT);
+    }
+  }
+
+  private int emit(int opcode) {
+    return emit(opcode, 0, 0);
+  }
+
+  /** Returns the instruction's index. */
+  private int emit(int opcode, int first, int second) {
+    code.add(encodeInstruction(opcode, first, second));
+    return code.size() - 1;
+  }
+
+  /** Makes the jump at {@code jumpIndex} lead to the instruction that is emitted next. */
+  private void setJumpTarget(int jumpIndex) {
+    code.set(jumpIndex, code.get(jumpIndex) | encodeInstruction(0, 0, code.size() - jumpIndex - 1));
   }
 
   /** Returns the overload that the type checker chose for a call, or else an empty string. */
   private String getOverload(CelExpr expr) {
     List<String> overloads =
-        expr.getKind() == Kind.CALL ? ast.getReferenceOrThrow(expr.id()).overloadIds() : List.of();
+        expr.getKind() == Kind.CALL
+            ? expression.ast().getReferenceOrThrow(expr.id()).overloadIds()
+            : List.of();
     return overloads.size() == 1 ? overloads.getFirst() : "";
   }
 
@@ -321,9 +292,7 @@ final class PrimitiveCompiler {
     return expr.call().args().get(index);
   }
 
-  private void requireKind(CelExpr expr, CelKind kind) {
-    if (ast.getTypeOrThrow(expr.id()).kind() != kind) {
-      throw new UnsupportedOperationException();
-    }
+  private CelKind getKind(CelExpr expr) {
+    return expression.ast().getTypeOrThrow(expr.id()).kind();
   }
 }

@@ -26,6 +26,7 @@ public final class TransformEvaluator {
 
   private final FeatureProgram[] programs;
   private final long[] stepLimits;
+  private final long[] stack;
   private final FixedColumnCopier copier;
 
   /** The features that {@link #copier} does not set. */
@@ -37,11 +38,17 @@ public final class TransformEvaluator {
   private long errorCount;
 
   TransformEvaluator(
-      RowLayout sourceLayout, RowLayout outputLayout, List<FeatureProgram> programs) {
+      RowLayout sourceLayout,
+      RowLayout outputLayout,
+      List<FeatureProgram> programs,
+      long[] stepLimits) {
     this.sourceLayout = sourceLayout;
 
     this.programs = programs.toArray(new FeatureProgram[0]);
-    stepLimits = CostMeter.computeStepLimits(programs);
+    this.stepLimits = stepLimits;
+    stack =
+        new long
+            [1 + programs.stream().mapToInt(FeatureProgram::getPrimitiveNodeCount).max().orElse(0)];
     Map<Integer, Integer> copiedColumns = new TreeMap<>();
     for (int feature = 0; feature < programs.size(); feature++) {
       if (programs.get(feature) instanceof FeatureProgram.Copy copy
@@ -98,14 +105,17 @@ public final class TransformEvaluator {
   }
 
   private void compute(int feature, FeatureProgram.Primitive expression, byte[] row, int offset) {
-    if (hasNull(expression.requiredColumns(), row, offset)) {
-      return;
-    }
-    try {
-      expression.writer().write(row, offset, writer, feature);
-    } catch (ArithmeticException e) {
-      if (!(e instanceof PrimitiveCompiler.NullReadException)) {
-        markError(feature);
+    int status = PrimitiveMachine.evaluate(expression.code(), 0, row, offset, stack);
+    if (status == PrimitiveMachine.STATUS_ERROR) {
+      markError(feature);
+    } else if (status == PrimitiveMachine.STATUS_PRESENT) {
+      long bits = stack[0];
+      switch (writer.getLayout().getType(feature)) {
+        case BOOL -> writer.setBoolean(feature, bits != 0);
+        case INT32 -> writer.setInt(feature, (int) bits);
+        case FLOAT32 -> writer.setFloat(feature, Float.intBitsToFloat((int) bits));
+        case FLOAT64 -> writer.setDouble(feature, Double.longBitsToDouble(bits));
+        default -> writer.setLong(feature, bits);
       }
     }
   }

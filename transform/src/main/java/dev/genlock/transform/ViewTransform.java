@@ -2,6 +2,7 @@ package dev.genlock.transform;
 
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
@@ -9,15 +10,24 @@ import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowLayout;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The compiled features of one view generation. Immutable and thread-safe. */
 public final class ViewTransform {
   /** A row that fails at every node of this many still takes only milliseconds. */
   private static final int MAX_BOUNDED_NODE_COUNT = 8192;
+
+  /**
+   * The largest arithmetic expression that is computed on read, at about 1.5 ns per node. Stored
+   * rows depend on it: a lower limit needs a backfill.
+   */
+  static final int MAX_READ_TIME_NODE_COUNT = 64;
 
   /** The views of a source share its layout, which can be far larger than their own. */
   private static final Map<SourceDefinition, RowLayout> SOURCE_LAYOUTS =
@@ -26,20 +36,59 @@ public final class ViewTransform {
   private final RowLayout sourceLayout;
   private final RowLayout outputLayout;
   private final List<FeatureProgram> programs;
+  private final long[] stepLimits;
+  private final @Nullable StoredColumn[] storedColumnsByFeature;
+  private final List<StoredColumn> storedColumns;
   private final boolean boundedCost;
 
   private ViewTransform(
-      RowLayout sourceLayout, RowLayout outputLayout, List<FeatureProgram> programs) {
+      ViewDefinition view, RowLayout sourceLayout, List<FeatureProgram> programs) {
     this.sourceLayout = sourceLayout;
-    this.outputLayout = outputLayout;
+    outputLayout = RowLayout.of(view);
     this.programs = programs;
-    int nodeCount =
-        programs.stream()
-            .mapToInt(program -> program instanceof FeatureProgram.Primitive p ? p.nodeCount() : 0)
-            .sum();
+    stepLimits = CostMeter.computeStepLimits(programs);
+    storedColumnsByFeature = new StoredColumn[programs.size()];
+    storedColumns = createStoredColumns(view);
+    int nodeCount = programs.stream().mapToInt(FeatureProgram::getPrimitiveNodeCount).sum();
     boundedCost =
         nodeCount <= MAX_BOUNDED_NODE_COUNT
             && programs.stream().noneMatch(FeatureProgram.Interpreted.class::isInstance);
+  }
+
+  private List<StoredColumn> createStoredColumns(ViewDefinition view) {
+    Map<Long, StoredColumn> columnsById = new TreeMap<>();
+    String sourceFingerprint = null;
+    for (int index = 0; index < programs.size(); index++) {
+      FeatureDefinition feature = view.features().get(index);
+      if (isComputedOnRead(programs.get(index), feature.type())) {
+        continue;
+      }
+      if (sourceFingerprint == null) {
+        sourceFingerprint = Fingerprints.compute(view.source());
+      }
+      BitSet onlyFeature = new BitSet();
+      onlyFeature.set(index);
+      StoredColumn column =
+          new StoredColumn(
+              sourceLayout,
+              sourceFingerprint,
+              feature,
+              outputLayout.selectColumns(onlyFeature),
+              programs.get(index),
+              stepLimits[index]);
+      storedColumnsByFeature[index] = column;
+      columnsById.putIfAbsent(column.getId(), column);
+    }
+    return List.copyOf(columnsById.values());
+  }
+
+  private static boolean isComputedOnRead(FeatureProgram program, ValueType type) {
+    return switch (program) {
+      case FeatureProgram.Copy _ -> true;
+      case FeatureProgram.Primitive primitive ->
+          type.isFixedWidth() && primitive.nodeCount() <= MAX_READ_TIME_NODE_COUNT;
+      case FeatureProgram.Interpreted _ -> false;
+    };
   }
 
   /**
@@ -57,7 +106,7 @@ public final class ViewTransform {
         throw e.withContext("view " + view.name() + ", feature " + feature.name());
       }
     }
-    return new ViewTransform(sourceLayout, RowLayout.of(view), programs);
+    return new ViewTransform(view, sourceLayout, programs);
   }
 
   /** Compiles a sample view, because the first compilation loads classes for a second or more. */
@@ -91,7 +140,24 @@ public final class ViewTransform {
    * and takes time linear in the number of features.
    */
   public TransformEvaluator createEvaluator() {
-    return new TransformEvaluator(sourceLayout, outputLayout, programs);
+    return new TransformEvaluator(sourceLayout, outputLayout, programs, stepLimits);
+  }
+
+  /** Returns the distinct columns that {@link #createProjector} needs, by ascending id. */
+  public List<StoredColumn> getStoredColumns() {
+    return storedColumns;
+  }
+
+  /**
+   * Creates the projector whose rows have {@code getOutputLayout().selectColumns(features)}. Any
+   * thread may call this; it takes time linear in the size of the view.
+   *
+   * @param features at least one, and only indexes of the view's features
+   */
+  public ViewProjector createProjector(BitSet features) {
+    return new ProjectorCompiler(
+            sourceLayout, outputLayout, programs, storedColumnsByFeature, features)
+        .compile();
   }
 
   /** Returns the indexes of the source columns that the feature at {@code featureIndex} reads. */

@@ -10,6 +10,7 @@ import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.definition.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowLayout {
   public static final int MAX_ROW_SIZE = 1 << 20;
   static final int VARIABLE_SLOT_SIZE = 4;
-  static final int END_OFFSET_MASK = 0xFF_FFFF;
-  static final byte ERROR_MARKER = 1;
+  public static final int END_OFFSET_MASK = 0xFF_FFFF;
+  public static final byte ERROR_MARKER = 1;
 
   private final int tag;
   private final boolean source;
@@ -49,8 +50,8 @@ public final class RowLayout {
   /** The other fixed-width columns in which some bit patterns are invalid. */
   final int[] constrainedColumns;
 
-  private RowLayout(String fingerprint, boolean source, List<String> names, List<ValueType> types) {
-    this.tag = Fingerprints.getTag(fingerprint);
+  private RowLayout(int tag, boolean source, List<String> names, List<ValueType> types) {
+    this.tag = tag;
     this.source = source;
     this.headerSize = source ? RowHeader.SOURCE_HEADER_SIZE : RowHeader.GENERATION_HEADER_SIZE;
     this.names = names;
@@ -71,12 +72,12 @@ public final class RowLayout {
       }
     }
     variableColumns = Arrays.copyOf(variable, variableCount);
-    float32Columns = selectColumns(types, List.of(ValueType.FLOAT32));
+    float32Columns = findColumns(types, List.of(ValueType.FLOAT32));
     constrainedColumns =
-        selectColumns(types, List.of(ValueType.BOOL, ValueType.FLOAT64, ValueType.TIMESTAMP));
+        findColumns(types, List.of(ValueType.BOOL, ValueType.FLOAT64, ValueType.TIMESTAMP));
   }
 
-  private static int[] selectColumns(List<ValueType> types, List<ValueType> selectedTypes) {
+  private static int[] findColumns(List<ValueType> types, List<ValueType> selectedTypes) {
     return IntStream.range(0, types.size())
         .filter(column -> selectedTypes.contains(types.get(column)))
         .toArray();
@@ -85,7 +86,7 @@ public final class RowLayout {
   /** Returns the layout of source rows. Column indexes are those of {@code source.columns()}. */
   public static RowLayout of(SourceDefinition source) {
     return new RowLayout(
-        Fingerprints.compute(source),
+        Fingerprints.getTag(Fingerprints.compute(source)),
         true,
         source.columns().stream().map(ColumnDefinition::name).toList(),
         source.columns().stream().map(ColumnDefinition::type).toList());
@@ -99,10 +100,21 @@ public final class RowLayout {
   /** Like {@link #of(ViewDefinition)}, for a caller that knows the view's {@code fingerprint}. */
   public static RowLayout of(ViewDefinition view, String fingerprint) {
     return new RowLayout(
-        fingerprint,
+        Fingerprints.getTag(fingerprint),
         false,
         view.features().stream().map(FeatureDefinition::name).toList(),
         view.features().stream().map(FeatureDefinition::type).toList());
+  }
+
+  /** Returns the layout of rows that have this one's tag and only {@code columns}, in order. */
+  public RowLayout selectColumns(BitSet columns) {
+    return columns.cardinality() == types.length
+        ? this
+        : new RowLayout(
+            tag,
+            source,
+            columns.stream().mapToObj(this::getName).toList(),
+            columns.stream().mapToObj(this::getType).toList());
   }
 
   public int getTag() {
@@ -138,6 +150,16 @@ public final class RowLayout {
   /** Returns the offset of the column's slot, relative to the start of the row. */
   public int getSlotOffset(int column) {
     return slotOffsets[column];
+  }
+
+  /** Returns the offset in bits of the column's null bit, relative to the start of the row. */
+  public int getNullBitOffset(int column) {
+    return Byte.SIZE * headerSize + column;
+  }
+
+  /** Returns the offset of the last variable-length slot before the column's, or -1. */
+  public int getPreviousVariableSlot(int column) {
+    return previousVariableSlots[column];
   }
 
   int getMarkerOffset(int column) {

@@ -1,0 +1,241 @@
+package dev.genlock.transform;
+
+import dev.genlock.core.definition.Names;
+import dev.genlock.core.row.DerivedColumns;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+
+/**
+ * Builds a row of some features of a view generation from a source row and its {@link
+ * DerivedColumns}, without allocation. Each feature has the bytes that {@link TransformEvaluator}
+ * gives it. Immutable and thread-safe.
+ *
+ * <p>The steps are in one array, to save cache misses, in sections that each need one loop. See
+ * {@link ProjectorCompiler} for their fields, and journal/read-time-evaluation.md.
+ */
+public final class ViewProjector {
+  /** The bytes after a source row that a projection may read, and after its result may write. */
+  public static final int PADDING = Long.BYTES;
+
+  /** The result does not fit the output array. */
+  public static final int OUTPUT_FULL = -1;
+
+  /** The row is of another source generation, or lacks a stored column. */
+  public static final int UNREADABLE_ROW = -2;
+
+  /** The scratch array holds the stack of an expression, then the positions of stored columns. */
+  private static final int POSITIONS_INDEX = ViewTransform.MAX_READ_TIME_NODE_COUNT + 1;
+
+  private final long[] steps;
+  private final int nullMovesEnd;
+  private final int slotMovesEnd;
+  private final int expressionsEnd;
+  private final int columnIdsEnd;
+  private final int valuesEnd;
+  private final int sourceTag;
+  private final int tag;
+  private final int fixedSize;
+
+  /** The row size limit applies to the row of all features, whichever are selected. */
+  private final int maxVariableBytes;
+
+  ViewProjector(
+      long[] steps, int[] sectionEnds, RowLayout source, RowLayout selected, RowLayout whole) {
+    this.steps = steps;
+    nullMovesEnd = sectionEnds[0];
+    slotMovesEnd = sectionEnds[1];
+    expressionsEnd = sectionEnds[2];
+    columnIdsEnd = sectionEnds[3];
+    valuesEnd = sectionEnds[4];
+    sourceTag = source.getTag();
+    tag = selected.getTag();
+    fixedSize = selected.getFixedSize();
+    maxVariableBytes = RowLayout.MAX_ROW_SIZE - whole.getFixedSize();
+  }
+
+  /** Creates the array that one thread passes to {@link #project} of any projector. */
+  public static long[] createScratch() {
+    return new long[POSITIONS_INDEX + Names.MAX_FIELD_COUNT];
+  }
+
+  /** Returns the approximate memory that the projector holds. */
+  public int getByteCount() {
+    return Long.BYTES * steps.length;
+  }
+
+  /**
+   * Writes the result for a valid source row to {@code output}. A tombstone gives a tombstone.
+   *
+   * @return the result's length, {@link #OUTPUT_FULL} or {@link #UNREADABLE_ROW}
+   */
+  public int project(
+      byte[] row, int offset, int length, byte[] output, int outputOffset, long[] scratch) {
+    if (fixedSize + PADDING > output.length - outputOffset) {
+      return OUTPUT_FULL;
+    }
+    if (RowHeader.getTag(row, offset) != sourceTag) {
+      return UNREADABLE_ROW;
+    }
+    int tombstoneFlag = row[offset + RowHeader.FLAGS_OFFSET] & RowHeader.TOMBSTONE_FLAG;
+    LittleEndian.putInt(output, outputOffset + RowHeader.TAG_OFFSET, tag);
+    LittleEndian.putLong(
+        output,
+        outputOffset + RowHeader.EVENT_TIME_OFFSET,
+        RowHeader.getEventTimeMicros(row, offset));
+    output[outputOffset + RowHeader.FLAGS_OFFSET] = (byte) tombstoneFlag;
+    if (tombstoneFlag != 0) {
+      return RowHeader.GENERATION_HEADER_SIZE;
+    }
+    copyColumns(row, offset, output, outputOffset);
+    for (int i = slotMovesEnd; i < expressionsEnd; i++) {
+      long step = steps[i];
+      int status = PrimitiveMachine.evaluate(steps, getArgument(step), row, offset, scratch);
+      putSlot(step, status, scratch[0], output, outputOffset);
+    }
+    if (expressionsEnd < columnIdsEnd && !findStoredColumns(row, offset, length, scratch)) {
+      return UNREADABLE_ROW;
+    }
+    return columnIdsEnd == valuesEnd
+        ? fixedSize
+        : copyValues(row, offset, output, outputOffset, scratch);
+  }
+
+  /** Each move writes 8 bytes. Later moves and steps replace those beyond its own columns. */
+  private void copyColumns(byte[] row, int offset, byte[] output, int outputOffset) {
+    long[] moves = steps;
+    long nullBits = 0;
+    int i = 0;
+    for (; i < nullMovesEnd; i++) {
+      int column = getColumn(moves[i]);
+      int bitOffset = getArgument(moves[i]);
+      long bits = LittleEndian.getLong(row, offset + (bitOffset >>> 3)) >>> (bitOffset & 7);
+      // A shift uses only the low 6 bits of its distance.
+      nullBits = (nullBits & ~(-1L << column)) | (bits & ~(-1L << getSlot(moves[i]))) << column;
+      LittleEndian.putLong(
+          output,
+          outputOffset + RowHeader.GENERATION_HEADER_SIZE + (column >>> 6) * Long.BYTES,
+          nullBits);
+    }
+    for (; i < slotMovesEnd; i++) {
+      LittleEndian.putLong(
+          output,
+          outputOffset + getSlot(moves[i]),
+          LittleEndian.getLong(row, offset + getArgument(moves[i])));
+    }
+  }
+
+  private boolean findStoredColumns(byte[] row, int offset, int length, long[] scratch) {
+    int position = DerivedColumns.getStart(row, offset, length);
+    int end = DerivedColumns.getEnd(offset, length);
+    for (int i = expressionsEnd; i < columnIdsEnd && position >= 0; i++) {
+      position = DerivedColumns.findColumnFrom(row, position, end, steps[i]);
+      scratch[POSITIONS_INDEX + i - expressionsEnd] = position;
+    }
+    return position >= 0;
+  }
+
+  /** Copies the variable-length columns and the stored ones, in the order of the features. */
+  private int copyValues(byte[] row, int offset, byte[] output, int outputOffset, long[] scratch) {
+    int end = fixedSize;
+    int remainingBytes = maxVariableBytes;
+    for (int i = columnIdsEnd; i < valuesEnd; i += 2) {
+      long step = steps[i];
+      long input = steps[i + 1];
+      int status;
+      int start;
+      int length;
+      if (input == ProjectorCompiler.STORED_INPUT) {
+        int position = (int) scratch[POSITIONS_INDEX + getArgument(step)];
+        FeatureStatus storedStatus = DerivedColumns.getStatus(row, position);
+        status =
+            storedStatus == FeatureStatus.PRESENT
+                ? PrimitiveMachine.STATUS_PRESENT
+                : storedStatus == FeatureStatus.NULL
+                    ? PrimitiveMachine.STATUS_NULL
+                    : PrimitiveMachine.STATUS_ERROR;
+        start = DerivedColumns.getValueOffset(row, position);
+        length = DerivedColumns.getValueLength(row, position);
+      } else {
+        status = PrimitiveMachine.getNullBit(row, offset, getArgument(step));
+        int previousEnd = (int) (input >> Integer.SIZE);
+        start = offset + (previousEnd < 0 ? ~previousEnd : getValueEnd(row, offset + previousEnd));
+        length = offset + getValueEnd(row, offset + (int) input) - start;
+      }
+      if (getWidth(step) != 0) {
+        putSlot(step, status, LittleEndian.getLong(row, start), output, outputOffset);
+        continue;
+      }
+      if (length > remainingBytes) {
+        status = PrimitiveMachine.STATUS_ERROR;
+        length = 0;
+      }
+      remainingBytes -= length;
+      if (getSlot(step) == ProjectorCompiler.UNSELECTED_SLOT) {
+        continue;
+      }
+      if (end + length > output.length - outputOffset) {
+        return OUTPUT_FULL;
+      }
+      System.arraycopy(row, start, output, outputOffset + end, length);
+      end += length;
+      putNullBit(step, status, output, outputOffset);
+      LittleEndian.putInt(
+          output, outputOffset + getSlot(step), end | (int) getErrorMarker(status, Integer.BYTES));
+    }
+    return end;
+  }
+
+  private static int getValueEnd(byte[] row, int slotIndex) {
+    return LittleEndian.getInt(row, slotIndex) & RowLayout.END_OFFSET_MASK;
+  }
+
+  private static void putSlot(long step, int status, long value, byte[] output, int outputOffset) {
+    int width = getWidth(step);
+    long bits = status == PrimitiveMachine.STATUS_PRESENT ? value : getErrorMarker(status, width);
+    int index = outputOffset + getSlot(step);
+    if (width == Integer.BYTES) {
+      LittleEndian.putInt(output, index, (int) bits);
+    } else if (width == Long.BYTES) {
+      LittleEndian.putLong(output, index, bits);
+    } else {
+      output[index] = (byte) bits;
+    }
+    putNullBit(step, status, output, outputOffset);
+  }
+
+  private static long getErrorMarker(int status, int slotWidth) {
+    return status == PrimitiveMachine.STATUS_ERROR
+        ? (long) RowLayout.ERROR_MARKER << (Byte.SIZE * (slotWidth - 1))
+        : 0;
+  }
+
+  private static void putNullBit(long step, int status, byte[] output, int outputOffset) {
+    int column = getColumn(step);
+    int index = outputOffset + RowHeader.GENERATION_HEADER_SIZE + (column >>> 3);
+    output[index] =
+        (byte) ((output[index] & ~(1 << (column & 7))) | Integer.signum(status) << (column & 7));
+  }
+
+  /** A step has a slot offset, a column and a width in the result, and an argument. */
+  static long encodeStep(int slot, int column, int width, int argument) {
+    return slot | (long) column << 16 | (long) width << 28 | (long) argument << Integer.SIZE;
+  }
+
+  private static int getSlot(long step) {
+    return (int) step & 0xFFFF;
+  }
+
+  private static int getColumn(long step) {
+    return (int) step >>> 16 & 0xFFF;
+  }
+
+  private static int getWidth(long step) {
+    return (int) step >>> 28;
+  }
+
+  private static int getArgument(long step) {
+    return (int) (step >>> Integer.SIZE);
+  }
+}
