@@ -1,10 +1,10 @@
 package dev.genlock.simulator;
 
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.simulator.machine.Scheduler;
 import dev.genlock.simulator.machine.SimulatedHost;
 import dev.genlock.simulator.machine.WriteFault;
-import dev.genlock.protocol.control.NodeCapabilities;
 import org.jspecify.annotations.Nullable;
 
 /** A node of the simulated cluster, which can be stopped and started again. */

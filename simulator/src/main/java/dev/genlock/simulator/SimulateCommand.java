@@ -1,14 +1,13 @@
 package dev.genlock.simulator;
 
-import dev.genlock.cli.command.ToolCommand;
 import dev.genlock.cli.command.ExitCodes;
 import dev.genlock.cli.command.Output;
+import dev.genlock.cli.command.ToolCommand;
 import dev.genlock.core.error.GenlockException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

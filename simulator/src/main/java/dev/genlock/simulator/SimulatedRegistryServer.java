@@ -1,17 +1,17 @@
 package dev.genlock.simulator;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.protocol.control.NodeCapabilities;
+import dev.genlock.protocol.transport.Network;
+import dev.genlock.registry.catalog.ReplicatedCatalog;
+import dev.genlock.registry.node.RegistryNode;
+import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.simulator.machine.SimulatedConsensus;
 import dev.genlock.simulator.machine.SimulatedHost;
 import dev.genlock.simulator.machine.SimulatedLoop;
 import dev.genlock.simulator.machine.SimulatedNetwork;
 import dev.genlock.simulator.machine.SimulatedProcess;
 import dev.genlock.simulator.machine.WriteFault;
-import dev.genlock.protocol.control.NodeCapabilities;
-import dev.genlock.protocol.transport.Network;
-import dev.genlock.registry.catalog.ReplicatedCatalog;
-import dev.genlock.registry.node.RegistryNode;
-import dev.genlock.registry.node.RegistryNodeSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,8 +3,8 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.GenlockClient;
-import dev.genlock.simulator.machine.Scheduler;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.simulator.machine.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

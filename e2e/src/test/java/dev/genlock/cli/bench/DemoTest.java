@@ -2,8 +2,8 @@ package dev.genlock.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.harness.demo.Demo;
+import dev.genlock.launcher.cluster.ClusterOptions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
