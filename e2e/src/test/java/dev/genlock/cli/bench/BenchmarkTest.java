@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.client.ClientOptions;
+import dev.genlock.core.image.Address;
 import dev.genlock.harness.bench.BenchFault;
 import dev.genlock.harness.bench.BenchOptions;
 import dev.genlock.harness.bench.BenchReport;
@@ -14,6 +15,8 @@ import dev.genlock.harness.bench.HistoryCheck;
 import dev.genlock.harness.bench.RunRecord;
 import dev.genlock.harness.bench.RunSummary;
 import dev.genlock.harness.bench.WorkerShare;
+import dev.genlock.harness.echo.EchoServer;
+import dev.genlock.harness.echo.EchoTarget;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadFile;
 import dev.genlock.launcher.cluster.ClusterOptions;
@@ -39,6 +42,8 @@ class BenchmarkTest {
               "tiny.yaml",
               "reads.timeout_seconds=10",
               "reads.vectors_per_call=2",
+              "views.unused_column_count=3",
+              "deployments.unused_feature_fraction=0.3",
               "measurement.warmup_seconds=2"));
 
   private static LocalCluster cluster;
@@ -105,16 +110,20 @@ class BenchmarkTest {
     ClusterSetup.run(WORKLOAD, cluster.getStoreAddresses(), ClientOptions.DEFAULT, _ -> {});
     Instant startTime = Instant.now().plusSeconds(10);
     List<Path> files = List.of(directory.resolve("0.json"), directory.resolve("1.json"));
-    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+    Address echoAddress =
+        new Address("127.0.0.1", ClusterOptions.DEFAULT.withFreeBasePort().basePort());
+    try (EchoServer _ = new EchoServer(echoAddress);
+        ExecutorService threads = Executors.newCachedThreadPool()) {
       List<Future<?>> workers = new ArrayList<>();
       for (int index = 0; index < files.size(); index++) {
-        WorkerShare share = new WorkerShare(index, files.size());
+        WorkerShare share = new WorkerShare(index, files.size(), 0);
         workers.add(
             threads.submit(
                 () -> {
                   DistributedBench.runWorker(
                       WORKLOAD,
                       cluster.getStoreAddresses(),
+                      network -> new EchoTarget(WORKLOAD, List.of(echoAddress), network),
                       share,
                       startTime,
                       List.of(200.0),
@@ -131,6 +140,13 @@ class BenchmarkTest {
     BenchReport report = DistributedBench.merge(files);
     assertThat(report.wrongAnswerCount()).isZero();
     assertThat(report.runs().getFirst().vectorsPerSecond()).isBetween(150.0, 250.0);
+    assertThat(report.peerRuns())
+        .singleElement()
+        .satisfies(
+            run -> {
+              assertThat(run.successFraction()).isEqualTo(1);
+              assertThat(run.writes().rowsPerSecond()).isPositive();
+            });
     assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1)))
         .hasMessageContaining("1 of 2 result files are missing");
   }

@@ -12,6 +12,7 @@ import dev.genlock.harness.workload.WorkloadDeployment;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.admin.StatusReply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,12 @@ public final class AdminCalls {
             .map(view -> client.getAdminClient().getSourceAsync(view.getSourceName(), 1))
             .toList();
     return sources.stream().map(CompletableFuture::join).toList();
+  }
+
+  long getTableBytes() {
+    return call(new AdminRequest.GetNodes()).storeNodes().stream()
+        .mapToLong(NodesReply.StoreNode::memoryUsedBytes)
+        .sum();
   }
 
   public DefinitionsReply applyDefinitions(String text) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param wrongAnswerCount over all runs of both systems, probes and warm-ups included
  * @param runs the full runs, in order
  * @param history null unless a history was checked
+ * @param memory null unless the servers are processes of this machine
  */
 public record BenchReport(
     @Nullable Double capacityVectorsPerSecond,
@@ -26,22 +27,29 @@ public record BenchReport(
     List<RunSummary> peerRuns,
     List<RunSummary> peerProbes,
     List<OverloadRun> overloadRuns,
-    HistoryCheck.@Nullable Result history) {
+    HistoryCheck.@Nullable Result history,
+    @Nullable MemoryUsage memory,
+    @Nullable MemoryUsage peerMemory) {
 
   /** The runs of one system. */
   record Series(
       List<RunSummary> runs,
       List<RunSummary> probes,
       List<OverloadRun> overloadRuns,
-      HistoryCheck.@Nullable Result history) {
+      HistoryCheck.@Nullable Result history,
+      @Nullable MemoryUsage memory) {
     static final Series EMPTY = new Series(List.of(), List.of());
 
     Series(List<RunSummary> runs, List<RunSummary> probes) {
-      this(runs, probes, List.of(), null);
+      this(runs, probes, List.of(), null, null);
     }
 
     Series withHistory(HistoryCheck.Result result) {
-      return new Series(runs, probes, overloadRuns, result);
+      return new Series(runs, probes, overloadRuns, result, memory);
+    }
+
+    Series withMemory(MemoryUsage usage) {
+      return new Series(runs, probes, overloadRuns, history, usage);
     }
   }
 
@@ -59,7 +67,9 @@ public record BenchReport(
         peer.runs,
         peer.probes,
         genlock.overloadRuns,
-        genlock.history);
+        genlock.history,
+        genlock.memory,
+        peer.memory);
   }
 
   /** Returns whether no answer was wrong, and the history, if any, breaks no promise. */
@@ -74,6 +84,12 @@ public record BenchReport(
     runs.forEach(run -> lines.add("genlock: " + run.format()));
     overloadRuns.forEach(run -> lines.add("genlock: " + run.format()));
     peerRuns.forEach(run -> lines.add("peer:    " + run.format()));
+    if (memory != null) {
+      lines.add("genlock: " + memory.format());
+    }
+    if (peerMemory != null) {
+      lines.add("peer:    " + peerMemory.format());
+    }
     if (history != null) {
       history.violations().forEach(violation -> lines.add("VIOLATION " + violation));
       lines.add(

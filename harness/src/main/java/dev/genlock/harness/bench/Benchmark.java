@@ -106,6 +106,14 @@ public final class Benchmark {
                         options.rates(), options.findCapacity(), options.faults(), injector);
           }
         }
+        if (cluster != null) {
+          series =
+              series.withMemory(
+                  new MemoryUsage(
+                      target.createAdminCalls().getTableBytes(),
+                      MemoryUsage.sumResidentBytes(
+                          listProcesses(cluster.getNodes(), role -> role == NodeRole.STORE))));
+        }
         return history == null ? series : series.withHistory(history.finish());
       }
     }
@@ -150,7 +158,10 @@ public final class Benchmark {
         Peer.Instance target = peer.start(workload, pinning.getServerCpus(), network, progress)) {
       LoadRunner runner =
           createRunner(target, network, new CpuMeter(target::getProcesses), new EventLog(progress));
-      return measure(runner, Disturbances.NONE);
+      return measure(runner, Disturbances.NONE)
+          .withMemory(
+              new MemoryUsage(
+                  target.getTableBytes(), MemoryUsage.sumResidentBytes(target.getProcesses())));
     }
   }
 

@@ -105,6 +105,11 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
     call.recordSuccess();
   }
 
+  /** Completes a call whose answer holds no values. */
+  public void completeWithoutValues() {
+    call.recordSuccess();
+  }
+
   private void recordDefect(String defect) {
     call.recordWrongAnswer(deployment.name() + ": " + defect);
   }

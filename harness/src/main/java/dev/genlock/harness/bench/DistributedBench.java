@@ -1,5 +1,7 @@
 package dev.genlock.harness.bench;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
@@ -8,6 +10,7 @@ import dev.genlock.harness.load.RunSchedule;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.netty.NettyNetwork;
+import dev.genlock.protocol.transport.Network;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,79 +21,121 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The benchmark as independent load processes, which share only a workload and a start time. Worker
  * 0 also makes the rollouts. Each writes a result file, and {@link #merge} combines them.
  */
 public final class DistributedBench {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private DistributedBench() {}
 
-  /** The contents of one worker's result file. */
+  /**
+   * The contents of one worker's result file. Format versions before 3 have no {@code peerRuns}.
+   */
   record WorkerResult(
       int version,
       WorkloadSpec workload,
       Instant startTime,
       WorkerShare worker,
-      List<RunRecord> runs) {}
+      List<RunRecord> runs,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<RunRecord> peerRuns) {}
 
   /**
    * Runs one worker against a cluster that {@link ClusterSetup} has prepared. Each rate has its own
-   * warm-up and measurement, and the first warm-up begins at {@code startTime}.
+   * warm-up and measurement, and the first warm-up begins at {@code startTime}. The peer's runs
+   * follow Genlock's.
    */
   public static void runWorker(
       Workload workload,
       List<Address> addresses,
+      @Nullable Function<Network, Target> createPeer,
       WorkerShare share,
       Instant startTime,
       List<Double> rates,
       Path resultFile,
       Consumer<String> progress)
       throws IOException {
-    WorkloadSpec.Measurement measurement = workload.getSpec().measurement();
+    WorkloadSpec spec = workload.getSpec();
     EventLog events = new EventLog(progress);
     List<RunRecord> runs = new ArrayList<>();
+    List<RunRecord> peerRuns = new ArrayList<>();
     // An unwritable path fails now, and not after the run.
     Files.write(resultFile, new byte[0]);
-    try (NettyNetwork network = new NettyNetwork();
-        GenlockTarget target =
-            new GenlockTarget(
-                workload, addresses, ClientOptions.fromEnvironment(), network, events);
-        RolloutDriver rollouts = share.index() == 0 ? target.createRolloutDriver() : null) {
-      LoadRunner runner =
-          new LoadRunner(
-              workload, target, network, share, new CpuMeter(List::of), events, progress);
-      Duration delay = Duration.between(Instant.now(), startTime);
-      if (delay.plusSeconds(measurement.warmupSeconds() / 2).isNegative()) {
-        throw GenlockException.invalidArgument(
-            "start time %s passed %d s before this worker was ready; give a later one"
-                .formatted(startTime, delay.negated().toSeconds()));
-      }
-      long startNanos = System.nanoTime() + delay.toNanos();
-      RunSchedule.sleepUntil(startNanos);
-      if (rollouts != null) {
-        rollouts.start();
-      }
-      for (double rate : rates) {
-        RunSchedule schedule =
-            RunSchedule.ofSeconds(
-                startNanos,
-                measurement.warmupSeconds(),
-                measurement.durationSeconds(),
-                measurement.windowSeconds());
-        runs.add(
-            runner.run(rate, schedule, false, rollouts == null ? Disturbances.NONE : rollouts));
+    try (NettyNetwork network = new NettyNetwork()) {
+      Function<Target, LoadRunner> createRunner =
+          target ->
+              new LoadRunner(
+                  workload, target, network, share, new CpuMeter(List::of), events, progress);
+      long startNanos;
+      try (GenlockTarget target =
+              new GenlockTarget(
+                  workload, addresses, ClientOptions.fromEnvironment(), network, events);
+          RolloutDriver rollouts = share.index() == 0 ? target.createRolloutDriver() : null) {
+        LoadRunner runner = createRunner.apply(target);
+        startNanos = waitForStart(startTime, spec.measurement());
+        if (rollouts != null) {
+          rollouts.start();
+        }
         startNanos =
-            schedule.getWindowEndNanos(schedule.getWindowCount())
-                + workload.getSpec().reads().toTimeout().toNanos();
+            runRates(
+                spec,
+                runner,
+                rates,
+                startNanos,
+                rollouts == null ? Disturbances.NONE : rollouts,
+                runs);
+      }
+      if (createPeer != null) {
+        try (Target peer = createPeer.apply(network)) {
+          runRates(spec, createRunner.apply(peer), rates, startNanos, Disturbances.NONE, peerRuns);
+        }
       }
     }
-    WorkerResult result =
-        new WorkerResult(FORMAT_VERSION, workload.getSpec(), startTime, share, runs);
+    WorkerResult result = new WorkerResult(FORMAT_VERSION, spec, startTime, share, runs, peerRuns);
     Files.write(resultFile, JsonCodec.getMapper().writeValueAsBytes(result));
+  }
+
+  /** Returns {@code startTime} on the monotonic clock, once it has come. */
+  private static long waitForStart(Instant startTime, WorkloadSpec.Measurement measurement) {
+    Duration delay = Duration.between(Instant.now(), startTime);
+    if (delay.plusSeconds(measurement.warmupSeconds() / 2).isNegative()) {
+      throw GenlockException.invalidArgument(
+          "start time %s passed %d s before this worker was ready; give a later one"
+              .formatted(startTime, delay.negated().toSeconds()));
+    }
+    long startNanos = System.nanoTime() + delay.toNanos();
+    RunSchedule.sleepUntil(startNanos);
+    return startNanos;
+  }
+
+  /** Adds one run for each rate to {@code runs}, and returns when a further one would start. */
+  private static long runRates(
+      WorkloadSpec spec,
+      LoadRunner runner,
+      List<Double> rates,
+      long firstStartNanos,
+      Disturbances disturbances,
+      List<RunRecord> runs) {
+    WorkloadSpec.Measurement measurement = spec.measurement();
+    long startNanos = firstStartNanos;
+    for (double rate : rates) {
+      RunSchedule schedule =
+          RunSchedule.ofSeconds(
+              startNanos,
+              measurement.warmupSeconds(),
+              measurement.durationSeconds(),
+              measurement.windowSeconds());
+      runs.add(runner.run(rate, schedule, false, disturbances));
+      startNanos =
+          schedule.getWindowEndNanos(schedule.getWindowCount())
+              + spec.reads().toTimeout().toNanos();
+    }
+    return startNanos;
   }
 
   /** Combines the result files of all workers of one run, and refuses an incomplete set. */
@@ -98,28 +143,26 @@ public final class DistributedBench {
     Set<Integer> workerIndexes = new HashSet<>();
     // The histograms of thousands of workers do not fit in memory together.
     List<RunRecord> totals = new ArrayList<>();
+    List<RunRecord> peerTotals = new ArrayList<>();
     WorkerResult first = readResult(resultFiles.getFirst());
     for (Path file : resultFiles) {
       WorkerResult result = readResult(file);
       if (!result.workload.equals(first.workload)
           || !result.startTime.equals(first.startTime)
           || result.worker.count() != first.worker.count()
+          || result.worker.writerCount() != first.worker.writerCount()
+          || result.peerRuns.size() != first.peerRuns.size()
           || !getRates(result).equals(getRates(first))) {
         throw GenlockException.invalidArgument(
-            "%s and %s differ in workload, start time, worker count or rates"
+            "%s and %s differ in workload, start time, worker counts, peer or rates"
                 .formatted(resultFiles.getFirst(), file));
       }
       if (!workerIndexes.add(result.worker.index())) {
         throw GenlockException.invalidArgument(
             file + ": worker " + result.worker.index() + " appears twice");
       }
-      for (int i = 0; i < result.runs.size(); i++) {
-        if (i == totals.size()) {
-          totals.add(result.runs.get(i));
-        } else {
-          totals.set(i, RunRecord.merge(List.of(totals.get(i), result.runs.get(i))));
-        }
-      }
+      addRuns(totals, result.runs);
+      addRuns(peerTotals, result.peerRuns);
     }
     List<Integer> missing =
         IntStream.range(0, first.worker.count())
@@ -132,9 +175,23 @@ public final class DistributedBench {
               .formatted(
                   missing.size(), first.worker.count(), GenlockException.formatValue(missing)));
     }
-    List<RunSummary> summaries =
-        totals.stream().map(total -> RunSummary.of(first.workload, total)).toList();
-    return BenchReport.of(new BenchReport.Series(summaries, List.of()), BenchReport.Series.EMPTY);
+    return BenchReport.of(
+        summarizeRuns(first.workload, totals), summarizeRuns(first.workload, peerTotals));
+  }
+
+  private static void addRuns(List<RunRecord> totals, List<RunRecord> runs) {
+    for (int i = 0; i < runs.size(); i++) {
+      if (i == totals.size()) {
+        totals.add(runs.get(i));
+      } else {
+        totals.set(i, RunRecord.merge(List.of(totals.get(i), runs.get(i))));
+      }
+    }
+  }
+
+  private static BenchReport.Series summarizeRuns(WorkloadSpec spec, List<RunRecord> runs) {
+    return new BenchReport.Series(
+        runs.stream().map(run -> RunSummary.of(spec, run)).toList(), List.of());
   }
 
   private static List<Double> getRates(WorkerResult result) {

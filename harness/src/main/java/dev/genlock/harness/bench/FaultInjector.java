@@ -8,9 +8,6 @@ import dev.genlock.launcher.cluster.ClusterHealth;
 import dev.genlock.launcher.cluster.LocalCluster;
 import dev.genlock.launcher.cluster.LocalNode;
 import dev.genlock.launcher.cluster.NodeRole;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -91,11 +88,10 @@ final class FaultInjector implements AutoCloseable {
 
   /** Returns the resident memory of all store nodes together, or 0 where it cannot be read. */
   long sampleStoreMemoryBytes() {
-    long bytes = 0;
-    for (LocalNode node : cluster.getNodes(NodeRole.STORE)) {
-      bytes += node.findProcess().map(FaultInjector::readResidentBytes).orElse(0L);
-    }
-    return bytes;
+    return MemoryUsage.sumResidentBytes(
+        cluster.getNodes(NodeRole.STORE).stream()
+            .flatMap(node -> node.findProcess().stream())
+            .toList());
   }
 
   @Override
@@ -182,16 +178,5 @@ final class FaultInjector implements AutoCloseable {
           restoreOutput.run();
         };
     return nodeId + " cut off from the other servers";
-  }
-
-  private static long readResidentBytes(ProcessHandle process) {
-    try {
-      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-          .sum();
-    } catch (IOException notLinux) {
-      return 0;
-    }
   }
 }

@@ -47,7 +47,7 @@ final class LoadRunner {
         new AcknowledgedVersions(workload, target.promisesReadAfterWrite());
     int cpuCount = Runtime.getRuntime().availableProcessors();
     int writeClientCount = StreamSampler.hasStreams(workload) ? spec.writes().clientCount() : 0;
-    for (int[] clients : share.assignClients(writeClientCount, Math.ceilDiv(cpuCount, 4))) {
+    for (int[] clients : share.assignWriteClients(writeClientCount, Math.ceilDiv(cpuCount, 4))) {
       EventLoop loop = network.createLoop("bench-write-" + writeLoads.size());
       writeLoads.add(
           new WriteLoad(workload, target, loop, clients.length, versions, random.split()));
@@ -57,7 +57,7 @@ final class LoadRunner {
       // Loops with two clients would saturate while those with one left their CPUs half idle.
       maxLoopCount *= 2;
     }
-    for (int[] clients : share.assignClients(spec.reads().clientCount(), maxLoopCount)) {
+    for (int[] clients : share.assignReadClients(spec.reads().clientCount(), maxLoopCount)) {
       EventLoop loop = network.createLoop("bench-read-" + readLoads.size());
       readLoads.add(new ReadLoad(workload, target, loop, clients, versions, random.split()));
     }

@@ -20,5 +20,8 @@ public interface Peer {
   /** A running peer. Closing it stops its servers. */
   interface Instance extends Target {
     List<ProcessHandle> getProcesses();
+
+    /** Returns the memory that the servers report for their data. */
+    long getTableBytes();
   }
 }

@@ -52,9 +52,7 @@ final class ReadLoad implements PoissonDriver.Operation {
     keySampler = new KeySampler(workload, random);
     checker = new VectorChecker(workload.getSpec());
     entities = workload.getEntities().toArray(new WorkloadEntity[0]);
-    WorkloadSpec spec = workload.getSpec();
-    candidateEntityIndex =
-        List.copyOf(spec.entities().keySet()).indexOf(spec.reads().candidateEntity());
+    candidateEntityIndex = workload.getCandidateEntityIndex();
     for (int clientIndex : clientIndexes) {
       List<WorkloadDeployment> deployments =
           workload

@@ -72,7 +72,7 @@ final class RunSeries {
         }
       }
     }
-    return new BenchReport.Series(runs, probes, overloadRuns, null);
+    return new BenchReport.Series(runs, probes, overloadRuns, null, null);
   }
 
   private boolean runProbe(double rate) {

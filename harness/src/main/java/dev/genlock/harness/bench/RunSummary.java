@@ -145,7 +145,7 @@ public record RunSummary(
     return String.format(
         Locale.ROOT,
         "%s %.0f vectors/s (%.0f offered), p50 %s, worst-window p99 %s, p99.9 %s, success %.4f%%,"
-            + " %d wrong, %.2f messages/vector, CPU/vector %s server and %.1f us client,"
+            + " %d wrong, %.3f messages/vector, CPU/vector %s server and %.1f us client,"
             + " %.0f rows/s written at p99 %s%s",
         passed ? "PASS" : "FAIL",
         vectorsPerSecond,

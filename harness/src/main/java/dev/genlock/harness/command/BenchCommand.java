@@ -13,11 +13,14 @@ import dev.genlock.harness.bench.BenchReport;
 import dev.genlock.harness.bench.Benchmark;
 import dev.genlock.harness.bench.ClusterSetup;
 import dev.genlock.harness.bench.DistributedBench;
+import dev.genlock.harness.bench.Target;
 import dev.genlock.harness.bench.WorkerShare;
+import dev.genlock.harness.echo.EchoTarget;
 import dev.genlock.harness.fault.Namespaces;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.launcher.cluster.Directories;
+import dev.genlock.protocol.transport.Network;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -28,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,7 +48,12 @@ import picocli.CommandLine.Spec;
       "Exits with 1 if an answer was wrong or the history breaks a promise."
     },
     sortOptions = false,
-    subcommands = {BenchCommand.Setup.class, BenchCommand.Worker.class, BenchCommand.Merge.class})
+    subcommands = {
+      BenchCommand.Setup.class,
+      BenchCommand.Worker.class,
+      BenchCommand.Merge.class,
+      EchoCommand.class
+    })
 public final class BenchCommand implements ToolCommand {
   @Mixin private WorkloadOptions workloadOptions;
 
@@ -173,6 +183,19 @@ public final class BenchCommand implements ToolCommand {
     private int count;
 
     @Option(
+        names = "--writer-count",
+        paramLabel = "N",
+        description = "Let the first N workers only write, and the others only read.")
+    private int writerCount;
+
+    @Option(
+        names = "--echo-port",
+        paramLabel = "PORT",
+        description =
+            "Then repeat the runs against 'bench echo' on this port of each host of --stores.")
+    private @Nullable Integer echoPort;
+
+    @Option(
         names = "--start-time",
         paramLabel = "TIME",
         required = true,
@@ -192,13 +215,24 @@ public final class BenchCommand implements ToolCommand {
       DistributedBench.runWorker(
           workload,
           stores,
-          new WorkerShare(index, count),
+          createEchoFactory(workload),
+          new WorkerShare(index, count, writerCount),
           startTime,
           workloadOptions.getRates(workload),
           resultFile,
           output::printMessage);
       output.printResult(Map.of("result_file", resultFile.toString()), () -> "wrote " + resultFile);
       return ExitCodes.SUCCESS;
+    }
+
+    private @Nullable Function<Network, Target> createEchoFactory(Workload workload) {
+      if (echoPort == null) {
+        return null;
+      }
+      int port = echoPort;
+      List<Address> addresses =
+          stores.stream().map(store -> new Address(store.host(), port)).toList();
+      return network -> new EchoTarget(workload, addresses, network);
     }
   }
 

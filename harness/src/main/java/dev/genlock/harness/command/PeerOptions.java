@@ -2,6 +2,7 @@ package dev.genlock.harness.command;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.bench.Peer;
+import dev.genlock.harness.echo.EchoPeer;
 import dev.genlock.harness.valkey.ValkeyPeer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,13 +14,14 @@ import picocli.CommandLine.Option;
 /** The options that select and tune the system that the benchmark compares with. */
 final class PeerOptions {
   private enum PeerName {
-    VALKEY
+    VALKEY,
+    ECHO
   }
 
   @Option(
       names = "--peer",
-      paramLabel = "valkey",
-      description = "Then measure Valkey Cluster on the same CPUs.")
+      paramLabel = "valkey|echo",
+      description = "Then measure Valkey Cluster, or servers that only answer, on the same CPUs.")
   private @Nullable PeerName peerName;
 
   @Option(names = "--peer-only", description = "Measure only the peer.")
@@ -50,6 +52,9 @@ final class PeerOptions {
   @Nullable Peer createPeer() {
     if (peerName == null) {
       return null;
+    }
+    if (peerName == PeerName.ECHO) {
+      return new EchoPeer();
     }
     Path program =
         Optional.ofNullable(server)

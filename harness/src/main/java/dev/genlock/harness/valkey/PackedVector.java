@@ -34,10 +34,10 @@ public final class PackedVector implements ServedVector {
       List<WorkloadView> views = deployment.views();
       rowLayouts = views.stream().map(getRowLayout).toArray(RowLayout[]::new);
       decoders = new NumberDecoder[views.size()];
-      viewIndexes = new int[views.stream().mapToInt(WorkloadView::getFeatureCount).sum()];
+      viewIndexes = new int[views.stream().mapToInt(WorkloadView::getServedFeatureCount).sum()];
       columns = new int[viewIndexes.length];
       for (int viewIndex = 0, first = 0; viewIndex < views.size(); viewIndex++) {
-        int count = views.get(viewIndex).getFeatureCount();
+        int count = views.get(viewIndex).getServedFeatureCount();
         int[] viewColumns = IntStream.range(0, count).toArray();
         int[] outputIndexes = IntStream.range(first, first + count).toArray();
         decoders[viewIndex] = new NumberDecoder(rowLayouts[viewIndex], viewColumns, outputIndexes);

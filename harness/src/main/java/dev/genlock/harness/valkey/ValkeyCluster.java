@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -84,6 +83,10 @@ final class ValkeyCluster implements AutoCloseable {
     return processes.stream().map(Process::toHandle).toList();
   }
 
+  long sumUsedMemoryBytes() {
+    return IntStream.of(getPorts()).mapToLong(port -> readInfoField(port, "used_memory")).sum();
+  }
+
   /** Returns when every replica has applied all that its primary has. */
   void waitUntilReplicated() {
     for (int shard = 0; shard < shardCount; shard++) {
@@ -110,11 +113,7 @@ final class ValkeyCluster implements AutoCloseable {
   }
 
   private Process launch(int port, List<Integer> cpus, List<String> settings) {
-    List<String> command = new ArrayList<>();
-    if (!cpus.isEmpty()) {
-      String cpuList = cpus.stream().map(Object::toString).collect(Collectors.joining(","));
-      command.addAll(List.of("taskset", "--cpu-list", cpuList));
-    }
+    List<String> command = CpuShares.createCommandPrefix(cpus);
     command.add(server.toString());
     List<String> allSettings =
         new ArrayList<>(
@@ -178,8 +177,11 @@ final class ValkeyCluster implements AutoCloseable {
   }
 
   private long getReplicationOffset(int port) {
-    return Long.parseLong(
-        call(port, "info replication").replaceFirst("(?s).*master_repl_offset:(\\d+).*", "$1"));
+    return readInfoField(port, "master_repl_offset");
+  }
+
+  private long readInfoField(int port, String name) {
+    return Long.parseLong(call(port, "info").replaceFirst("(?s).*\n" + name + ":(\\d+).*", "$1"));
   }
 
   /** Returns the reply, or the error message of the command-line client. */

@@ -143,6 +143,11 @@ public record ValkeyPeer(Path server, int shardCount, List<String> settings) imp
     }
 
     @Override
+    public long getTableBytes() {
+      return cluster.sumUsedMemoryBytes();
+    }
+
+    @Override
     public void close() {
       cluster.close();
     }

@@ -43,7 +43,7 @@ public final class Oracle {
       WorkloadView view, int generation, long key, long eventTimeMicros) {
     long rowHash = hashRow(view, key, eventTimeMicros);
     List<@Nullable Object> values = new ArrayList<>();
-    for (int column = 0; column < view.kinds.length; column++) {
+    for (int column = 0; column < view.getValueCount(generation); column++) {
       long hash = hashColumn(rowHash, column);
       int offset = getOffset(view, generation, column);
       values.add(isNull(view, hash) ? null : getValue(view, column, hash, offset));
@@ -56,7 +56,7 @@ public final class Oracle {
       RowWriter writer, WorkloadView view, int generation, long key, long eventTimeMicros) {
     long rowHash = hashRow(view, key, eventTimeMicros);
     writer.begin(eventTimeMicros, eventTimeMicros);
-    for (int column = 0; column < view.kinds.length; column++) {
+    for (int column = 0; column < view.getValueCount(generation); column++) {
       long hash = hashColumn(rowHash, column);
       if (isNull(view, hash)) {
         continue;

@@ -96,14 +96,17 @@ public final class VectorChecker {
     int count = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       firstVersions[viewIndex] = vector.getEventTimeMicros(index);
-      for (ColumnKind kind : views.get(viewIndex).kinds) {
+      WorkloadView view = views.get(viewIndex);
+      for (int column = 0; column < view.servedFeatureCount; column++) {
         if (!valid[index]) {
           otherIndexes[count] = index;
           otherStatuses[count] = vector.getStatus(index);
           otherValues[count] =
               otherStatuses[count] != FeatureStatus.PRESENT
                   ? null
-                  : kind == ColumnKind.STRING ? vector.getString(index) : vector.getFloats(index);
+                  : view.kinds[column] == ColumnKind.STRING
+                      ? vector.getString(index)
+                      : vector.getFloats(index);
           count++;
         }
         index++;
@@ -131,7 +134,7 @@ public final class VectorChecker {
           && key == request.getKey(0, view.getEntityIndex())
           && version == firstVersions[viewIndex]
           && version >= request.getMinVersion(vectorIndex, viewIndex)
-          && equalsFirstVector(vector, viewIndex, first, first + view.getFeatureCount())) {
+          && equalsFirstVector(vector, viewIndex, first, first + view.servedFeatureCount)) {
         defect = null;
       } else if (!Oracle.isCovered(view, key)) {
         defect = findStatusDefect(vector, first, view, FeatureStatus.NOT_FOUND);
@@ -153,7 +156,7 @@ public final class VectorChecker {
       if (defect != null) {
         return "%s@%d, key %d: %s".formatted(view.getName(), generation, key, defect);
       }
-      first += view.getFeatureCount();
+      first += view.servedFeatureCount;
     }
     return first == batch.getFeatureCount()
         ? null
@@ -176,7 +179,7 @@ public final class VectorChecker {
 
   private @Nullable String findStatusDefect(
       ServedVector vector, int first, WorkloadView view, FeatureStatus expected) {
-    for (int index = first; index < first + view.getFeatureCount(); index++) {
+    for (int index = first; index < first + view.servedFeatureCount; index++) {
       if (valid[vectorOffset + index] || vector.getStatus(index) != expected) {
         return describe("status", expected, vector.getStatus(index));
       }

@@ -41,6 +41,11 @@ public final class Workload {
     return Collections.unmodifiableList(entities);
   }
 
+  /** Returns the index of the entity whose key varies within a call, or -1. */
+  public int getCandidateEntityIndex() {
+    return List.copyOf(spec.entities().keySet()).indexOf(spec.reads().candidateEntity());
+  }
+
   public List<WorkloadView> getViews() {
     return Collections.unmodifiableList(views);
   }

@@ -8,11 +8,15 @@ import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
-/** One deployment of a workload. Its manifests list every feature of {@code views}, in order. */
+/**
+ * One deployment of a workload. Its manifests list the served features of {@code views}, in order.
+ */
 public record WorkloadDeployment(int index, String name, List<WorkloadView> views) {
   /** Returns the feature references of the manifest that pins the given generation of each view. */
   public List<String> formatReferences(ToIntFunction<WorkloadView> generationOf) {
-    return views.stream().map(view -> view.formatReference(generationOf.applyAsInt(view))).toList();
+    return views.stream()
+        .flatMap(view -> view.formatReferences(generationOf.applyAsInt(view)))
+        .toList();
   }
 
   /** Returns that manifest, as a cluster would create it. */

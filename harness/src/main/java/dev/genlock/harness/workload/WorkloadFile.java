@@ -26,7 +26,11 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 public final class WorkloadFile {
   private static final int MAX_EXTENDS_DEPTH = 8;
   private static final String DEFAULTS =
-      "cluster: {link_megabits_per_second: 0, link_queue_millis: 2000}";
+      """
+      views: {unused_column_count: 0}
+      deployments: {unused_feature_fraction: 0}
+      cluster: {link_megabits_per_second: 0, link_queue_millis: 2000}
+      """;
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

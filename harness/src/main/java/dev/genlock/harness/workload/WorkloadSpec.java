@@ -63,6 +63,7 @@ public record WorkloadSpec(
    *
    * @param transformedFraction the features that have an expression; the first one always has
    * @param maxStalenessSeconds 0 for no bound
+   * @param unusedColumnCount the columns of each source that its view does not read
    */
   public record Views(
       int minFeatureCount,
@@ -72,8 +73,10 @@ public record WorkloadSpec(
       int embeddingLength,
       double nullFraction,
       double transformedFraction,
-      long maxStalenessSeconds) {
+      long maxStalenessSeconds,
+      int unusedColumnCount) {
     public Views {
+      checkRange("unused_column_count", unusedColumnCount, 0, 1000);
       checkRange("min_feature_count", minFeatureCount, 1, 1000);
       checkRange("max_feature_count", maxFeatureCount, minFeatureCount, 1000);
       checkRange("mean_feature_count", meanFeatureCount, minFeatureCount, maxFeatureCount);
@@ -87,9 +90,14 @@ public record WorkloadSpec(
     }
   }
 
-  /** The deployments and the skew of their traffic. */
-  public record Deployments(int count, double zipfExponent) {
+  /**
+   * The deployments and the skew of their traffic.
+   *
+   * @param unusedFeatureFraction the features of each view that manifests omit; one always remains
+   */
+  public record Deployments(int count, double zipfExponent, double unusedFeatureFraction) {
     public Deployments {
+      checkRange("unused_feature_fraction", unusedFeatureFraction, 0, 1);
       checkRange("count", count, 1, 100_000);
       checkRange("zipf_exponent", zipfExponent, 0, 10);
     }

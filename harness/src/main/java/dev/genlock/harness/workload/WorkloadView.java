@@ -7,14 +7,17 @@ import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One view of a workload, with the source that only it reads. Each feature derives from the column
- * of the same index and name. Immutable.
+ * of the same index and name. The source may have further columns, and manifests may omit the last
+ * features. Immutable.
  */
 public final class WorkloadView {
   public static final String TIMESTAMP_FIELD = "event_time";
@@ -26,6 +29,7 @@ public final class WorkloadView {
   private final WorkloadSpec.ViewGroup group;
   private final boolean streaming;
   private final int entityIndex;
+  private final int featureCount;
 
   // The oracle reads these for every served row.
   final long seed;
@@ -33,13 +37,14 @@ public final class WorkloadView {
   final int keyCount;
   final int nullThreshold;
   final int embeddingLength;
+  final int servedFeatureCount;
   final ColumnKind[] kinds;
   final boolean[] transformed;
 
-  /** For each number column, a {@link #packNumberColumn} value. */
+  /** For each served number column, a {@link #packNumberColumn} value. */
   final long[] numberColumns;
 
-  /** The columns that are not numbers. */
+  /** The served columns that are not numbers. */
   final int[] otherColumns;
 
   WorkloadView(
@@ -57,24 +62,31 @@ public final class WorkloadView {
     this.entity = entity;
     this.group = group;
     this.streaming = streaming;
-    this.kinds = kinds.toArray(new ColumnKind[0]);
+    featureCount = kinds.size();
+    servedFeatureCount =
+        Math.max(
+            1, (int) Math.round(featureCount * (1 - spec.deployments().unusedFeatureFraction())));
+    this.kinds = new ColumnKind[featureCount + spec.views().unusedColumnCount()];
+    Arrays.setAll(this.kinds, column -> kinds.get(column % featureCount));
     entityIndex = entity.index();
     keyCount = entity.spec().keyCount();
     seed = random.nextLong();
     coverageThreshold = (long) (group.coverage() * Oracle.COVERAGE_SCALE);
     nullThreshold = (int) (spec.views().nullFraction() * Oracle.NULL_SCALE);
     embeddingLength = spec.views().embeddingLength();
-    transformed = new boolean[kinds.size()];
-    for (int column = 0; column < transformed.length; column++) {
+    transformed = new boolean[this.kinds.length];
+    for (int column = 0; column < featureCount; column++) {
       transformed[column] = column == 0 || random.nextDouble() < spec.views().transformedFraction();
     }
     numberColumns =
-        IntStream.range(0, kinds.size())
+        IntStream.range(0, servedFeatureCount)
             .filter(column -> kinds.get(column).isNumber())
             .mapToLong(this::packNumberColumn)
             .toArray();
     otherColumns =
-        IntStream.range(0, kinds.size()).filter(column -> !kinds.get(column).isNumber()).toArray();
+        IntStream.range(0, servedFeatureCount)
+            .filter(column -> !kinds.get(column).isNumber())
+            .toArray();
   }
 
   /**
@@ -119,7 +131,17 @@ public final class WorkloadView {
   }
 
   public int getFeatureCount() {
-    return kinds.length;
+    return featureCount;
+  }
+
+  /** Returns the number of leading features that manifests select. */
+  public int getServedFeatureCount() {
+    return servedFeatureCount;
+  }
+
+  /** Returns the number of values in a row of {@code generation}, which may be the source. */
+  int getValueCount(int generation) {
+    return generation == Oracle.SOURCE ? kinds.length : featureCount;
   }
 
   public ColumnKind getKind(int column) {
@@ -150,7 +172,7 @@ public final class WorkloadView {
   /** Returns the definition that must be registered as number {@code generation}, from 1. */
   public ViewDefinition createViewDefinition(int generation) {
     List<FeatureDefinition> features = new ArrayList<>();
-    for (int column = 0; column < kinds.length; column++) {
+    for (int column = 0; column < featureCount; column++) {
       String columnName = getColumnName(column);
       String expression =
           transformed[column] ? kinds[column].formatExpression(columnName, generation) : null;
@@ -160,9 +182,12 @@ public final class WorkloadView {
     return new ViewDefinition(name, createSourceDefinition(), features, maxStaleness, null, null);
   }
 
-  /** Returns a feature reference that selects all features of {@code generation}. */
-  public String formatReference(int generation) {
-    return name + "@" + generation + ":*";
+  /** Returns the references of the served features of {@code generation}. */
+  Stream<String> formatReferences(int generation) {
+    String prefix = name + "@" + generation + ":";
+    return servedFeatureCount == featureCount
+        ? Stream.of(prefix + "*")
+        : IntStream.range(0, servedFeatureCount).mapToObj(column -> prefix + getColumnName(column));
   }
 
   private static @Nullable Duration toDuration(long seconds) {

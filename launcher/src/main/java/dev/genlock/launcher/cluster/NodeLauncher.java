@@ -70,7 +70,7 @@ final class NodeLauncher {
           node.role() == NodeRole.STORE
               ? CpuShares.selectCpus(cpus, node.number() - 1, options.storeNodeCount())
               : cpus;
-      command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(ownCpus)));
+      command.addAll(CpuShares.createCommandPrefix(ownCpus));
       processorCount = cpus.size();
     }
     NodeResources resources =
