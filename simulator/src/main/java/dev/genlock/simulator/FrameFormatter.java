@@ -2,10 +2,10 @@ package dev.genlock.simulator;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.serving.ClientFrames;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.store.replication.PeerFrames;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;

@@ -12,6 +12,7 @@ import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -166,7 +167,7 @@ public final class AdminRoutes {
   private Router.Handler call(Function<ApiRequest, AdminRequest<?>> parser) {
     return request -> {
       AdminRequest<?> parsed = parser.apply(request);
-      request.getPrincipal().checkRequest(parsed);
+      AccessPolicy.checkRequest(request.getPrincipal(), parsed);
       Object reply = client.callAdmin(parsed, request.getAdminOptions());
       return reply instanceof Manifest manifest ? manifest.toJson().getBytes(UTF_8) : reply;
     };

@@ -4,6 +4,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
@@ -51,7 +52,7 @@ public final class DataVersionRoutes {
     GenerationName source = request.getGeneration();
     AdminRequest.GetDataVersions query =
         new AdminRequest.GetDataVersions(source.name(), source.number());
-    request.getPrincipal().checkRequest(query);
+    AccessPolicy.checkRequest(request.getPrincipal(), query);
     return client.callAdmin(query);
   }
 

@@ -6,6 +6,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureChangeReply;
@@ -43,7 +44,7 @@ public final class ErasureRoutes {
   }
 
   private <R> R runQuery(ApiRequest request, AdminRequest.Query<R> query) {
-    request.getPrincipal().checkRequest(query);
+    AccessPolicy.checkRequest(request.getPrincipal(), query);
     return client.callAdmin(query);
   }
 

@@ -57,7 +57,11 @@ public final class FeastReaders {
    */
   static RouteKey authorizeRoute(
       Principal principal, @Nullable RouteKey statedRoute, String alternative) {
-    RouteKey route = statedRoute != null ? statedRoute : principal.findBoundRoute();
+    Principal.BoundRoute bound = principal.findBoundRoute();
+    RouteKey route =
+        statedRoute != null || bound == null
+            ? statedRoute
+            : new RouteKey(bound.deployment(), bound.manifestId());
     if (route == null) {
       throw GenlockException.invalidArgument(
           "the request is not bound to a manifest; use a token with exactly one role"

@@ -7,6 +7,7 @@ import dev.genlock.gateway.v1.ListDataVersionsRequest;
 import dev.genlock.gateway.v1.ListDataVersionsResponse;
 import dev.genlock.gateway.v1.RollBackSourceRequest;
 import dev.genlock.gateway.v1.RollBackSourceResponse;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.DataVersionsReply;
@@ -20,7 +21,7 @@ final class DataVersionCalls {
       GenlockClient client, GrpcCalls.Call call, ListDataVersionsRequest request) {
     AdminRequest.GetDataVersions query =
         new AdminRequest.GetDataVersions(request.getSource(), request.getGeneration());
-    call.principal().checkRequest(query);
+    AccessPolicy.checkRequest(call.principal(), query);
     ListDataVersionsResponse.Builder response = ListDataVersionsResponse.newBuilder();
     for (DataVersionsReply.Version version : client.callAdmin(query).versions()) {
       ListDataVersionsResponse.Version.Builder entry =
@@ -45,7 +46,7 @@ final class DataVersionCalls {
     AdminRequest.RollBackSource rollback =
         new AdminRequest.RollBackSource(
             request.getSource(), request.getGeneration(), request.hasTo() ? request.getTo() : null);
-    call.principal().checkRequest(rollback);
+    AccessPolicy.checkRequest(call.principal(), rollback);
     DataChangeReply begun =
         client.callAdmin(
             rollback, call.createAdminOptions(request.getIdempotencyKey(), request.getDryRun()));

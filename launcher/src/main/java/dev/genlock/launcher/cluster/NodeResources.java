@@ -25,7 +25,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   private static final List<String> STORE_CONTROL_METHODS =
       List.of(
           "dev.genlock.core.image.*::*",
-          "dev.genlock.protocol.transport.MessageCodec::*",
+          "dev.genlock.protocol.codec.MessageCodec::*",
           "dev.genlock.protocol.transport.NullCheck::*",
           "dev.genlock.store.disk.LogWriter*::*",
           "dev.genlock.store.disk.RecordFileWriter::*",
@@ -134,7 +134,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
     if (role == NodeRole.STORE) {
       // With this limit C2 abandons a method at once, and C1 compiles it without profiling.
       options.add("-XX:CompileCommand=quiet");
-      options.add("-XX:CompileCommand=dontinline,dev.genlock.protocol.transport.MessageCodec::*");
+      options.add("-XX:CompileCommand=dontinline,dev.genlock.protocol.codec.MessageCodec::*");
       for (String pattern : STORE_CONTROL_METHODS) {
         options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ",1000");
       }

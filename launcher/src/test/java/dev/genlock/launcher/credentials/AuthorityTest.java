@@ -10,7 +10,6 @@ import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.security.PemFiles;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.security.TokenVerifier;
-import dev.genlock.protocol.serving.RouteKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,7 +130,7 @@ class AuthorityTest {
   @Test
   void boundTokenPermitsOnlyItsManifestAndGeneration() {
     Principal caller = verifier.authenticate(issueToken("reader:eta/m1", "writer:stats@2").text());
-    assertThat(caller.findBoundRoute()).isEqualTo(new RouteKey("eta", "m1"));
+    assertThat(caller.findBoundRoute()).isEqualTo(new Principal.BoundRoute("eta", "m1"));
     assertThat(caller.findBoundSource()).isEqualTo(new GenerationName("stats", 2));
     caller.checkRead("eta", "m1");
     caller.checkWrite("stats", 2);

@@ -2,7 +2,7 @@ package dev.genlock.protocol.admin;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 import tools.jackson.core.exc.StreamWriteException;
 
 /** Converts administrative requests and replies to and from the bytes that store nodes relay. */

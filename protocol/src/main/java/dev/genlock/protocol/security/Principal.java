@@ -4,8 +4,6 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.protocol.admin.AdminRequest;
-import dev.genlock.protocol.serving.RouteKey;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -64,6 +62,9 @@ public final class Principal {
     }
   }
 
+  /** The deployment and manifest of a {@code reader} role. */
+  public record BoundRoute(String deployment, String manifestId) {}
+
   public String getName() {
     return name;
   }
@@ -113,40 +114,18 @@ public final class Principal {
     require(admin, ADMIN);
   }
 
-  /** Checks a request to the registry. A request that is not listed here needs {@code admin}. */
-  public void checkRequest(AdminRequest<?> request) {
-    if (admin || request instanceof AdminRequest.GetNodes) {
-      return;
-    }
-    if (request instanceof AdminRequest.SourceWrite write) {
-      checkWrite(write.source(), write.generation());
-    } else if (request instanceof AdminRequest.GetSource get) {
-      checkDescribeSource(get.source(), get.generation());
-    } else if (request instanceof AdminRequest.GetDataVersions get) {
-      checkDescribeSource(get.source(), get.generation());
-    } else if (request instanceof AdminRequest.GetManifest get) {
-      require(roles.contains(MONITOR) || mayUseManifest(get.manifestId()), READER + "DEPLOYMENT");
-    } else if (request instanceof AdminRequest.GetStatus
-        || request instanceof AdminRequest.GetHistory
-        || request instanceof AdminRequest.GetKeyspaces
-        || request instanceof AdminRequest.GetErasure
-        || request instanceof AdminRequest.GetErasures
-        || request instanceof AdminRequest.GetView
-        || request instanceof AdminRequest.Diff) {
-      checkMonitor();
-    } else {
-      checkAdmin();
-    }
+  public void checkDescribeManifest(String manifestId) {
+    require(admin || roles.contains(MONITOR) || mayUseManifest(manifestId), READER + "DEPLOYMENT");
   }
 
   /** Returns the route of a caller that has exactly one role with a manifest, or else null. */
-  public @Nullable RouteKey findBoundRoute() {
+  public @Nullable BoundRoute findBoundRoute() {
     String scope = findOnlyScope(READER, '/');
     if (scope == null) {
       return null;
     }
     int separator = scope.indexOf('/');
-    return new RouteKey(scope.substring(0, separator), scope.substring(separator + 1));
+    return new BoundRoute(scope.substring(0, separator), scope.substring(separator + 1));
   }
 
   /** Returns the generation of a caller that has exactly one role with one, or else null. */

@@ -1,8 +1,8 @@
 package dev.genlock.protocol.serving;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -2,7 +2,7 @@ package dev.genlock.protocol.transport;
 
 /** The first byte of a frame. */
 public final class FrameType {
-  /** A record encoded by {@link MessageCodec}. */
+  /** A record encoded by {@code MessageCodec}. */
   public static final byte MESSAGE = 1;
 
   public static final byte READ_REQUEST = 2;

@@ -1,11 +1,11 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.membership.ProcessRef;
 import java.util.ArrayDeque;
 import java.util.HashMap;

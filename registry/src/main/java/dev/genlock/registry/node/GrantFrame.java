@@ -1,10 +1,10 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.ImageTransfer;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
-import dev.genlock.protocol.transport.MessageCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

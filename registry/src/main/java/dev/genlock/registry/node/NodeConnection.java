@@ -2,9 +2,9 @@ package dev.genlock.registry.node;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.membership.ProcessRef;
 import org.jspecify.annotations.Nullable;
 

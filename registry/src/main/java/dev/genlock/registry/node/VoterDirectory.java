@@ -1,13 +1,13 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.registry.consensus.ConsensusLog;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package dev.genlock.registry.ratis;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

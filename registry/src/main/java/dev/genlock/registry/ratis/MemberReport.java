@@ -1,8 +1,8 @@
 package dev.genlock.registry.ratis;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.transport.FrameType;
-import dev.genlock.protocol.transport.MessageCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

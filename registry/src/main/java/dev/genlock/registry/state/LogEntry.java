@@ -1,6 +1,6 @@
 package dev.genlock.registry.state;
 
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 
 /**
  * One entry of the consensus log.

@@ -10,7 +10,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

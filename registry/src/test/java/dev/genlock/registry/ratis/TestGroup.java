@@ -3,10 +3,10 @@ package dev.genlock.registry.ratis;
 import static org.awaitility.Awaitility.await;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.registry.consensus.LogListener;
 import dev.genlock.registry.testing.FreePorts;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.genlock.store.disk;
 
 import dev.genlock.core.image.ClusterLayout;
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;

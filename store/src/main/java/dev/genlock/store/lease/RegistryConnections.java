@@ -1,12 +1,12 @@
 package dev.genlock.store.lease;
 
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
-import dev.genlock.protocol.transport.MessageCodec;
 import dev.genlock.protocol.transport.Network;
 import java.util.LinkedHashMap;
 import java.util.List;

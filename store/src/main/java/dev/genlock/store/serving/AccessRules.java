@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.security.Principal;
@@ -24,7 +25,7 @@ final class AccessRules {
       return admin;
     }
     AdminEnvelope call = AdminCodec.decodeRequest(admin.request());
-    principal.checkRequest(call.request());
+    AccessPolicy.checkRequest(principal, call.request());
     return new ClientRequest.Admin(
         AdminCodec.encodeRequest(call.request(), call.options().withCaller(principal.getName())));
   }

@@ -1,7 +1,7 @@
 package dev.genlock.store.state;
 
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeStatus.Interval;
-import dev.genlock.protocol.transport.MessageCodec;
 import java.util.List;
 
 /**

@@ -6,7 +6,7 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.HistoryReply;
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.PackedValue;

@@ -2,7 +2,7 @@ package dev.genlock.registry.catalog.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.genlock.protocol.transport.MessageCodec;
+import dev.genlock.protocol.codec.MessageCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

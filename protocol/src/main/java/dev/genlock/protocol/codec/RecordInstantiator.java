@@ -1,4 +1,4 @@
-package dev.genlock.protocol.transport;
+package dev.genlock.protocol.codec;
 
 import java.lang.reflect.Constructor;
 import tools.jackson.databind.BeanDescription;

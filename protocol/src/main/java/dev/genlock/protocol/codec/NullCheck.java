@@ -1,4 +1,4 @@
-package dev.genlock.protocol.transport;
+package dev.genlock.protocol.codec;
 
 import dev.genlock.core.error.GenlockException;
 import java.lang.reflect.RecordComponent;

@@ -1,7 +1,8 @@
-package dev.genlock.protocol.transport;
+package dev.genlock.protocol.codec;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.transport.FrameType;
 import java.io.ByteArrayOutputStream;
 import java.nio.BufferOverflowException;
 import org.jspecify.annotations.Nullable;
