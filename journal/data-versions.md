@@ -44,7 +44,14 @@ has epoch 0, and a rollback preferred an old correction to it. Two reviews found
 so later writes win in any table without a trailer, and expiry and as-of floors treat it as they would have treated the replaced row.
 
 That alone blocks a key's stream for up to 5 minutes after a row from the future is corrected. Writes dated between the correction and that barrier therefore inherit the trailer, unless they have exactly the
-replaced row's time. What remains: of two bad rows from the future, only the later one's replay is recognized.
+replaced row's time. Of two bad rows from the future, that recognized only the later one's replay, and the earlier one undid the correction.
+
+| Option | Verdict |
+|---|---|
+| No inheritance | Safe, but blocks the stream after the commonest correction, that of one future row. |
+| Refuse rows that are still in the future, or were created before the correction | Stateless, but a replay that is pushed anew after its event time passes both tests. |
+| A list of the superseded future times | Exact, but unbounded under a producer whose clock is ahead. |
+| **The earliest of them, in the trailer** | Chosen. The stream continues up to that time. A future row that loses rewrites the winner's trailer. Only keys with several future rows pay 32 bytes. |
 
 ## Erasure and future rows
 
@@ -62,6 +69,10 @@ The machine was shared, at a load average of 30 to 50.
 7,500 more seeds found two further ways for an expired row to return, as `STALE`. A write that had lost in the served table still entered the staged one, and the merge then skipped the winner because it had expired. And a version that was
 archived after its retention was lengthened had no floor of its own. Four of those seeds (3000240, 3003606, 3003829 and 3006114) reported a superseded count that the checker did not expect. The store was right: the checker applied an
 erasure only to source generations that some call had read. It now applies it to every generation that is written, and all four pass.
+
+Lengthening a retention first set the floor 3.1 s ahead, to what a primary with an outdated image could still remove. That dropped unexpired archived rows in a rollback, and ignored current writes after a short
+retention. It also assumed that such a primary stops when its lease ends, which nothing enforced: a store that was cut off from the registry swept on. Now removal lags by the fence time and needs a lease, so the floor is
+exact. Lagging only sweeps and merges failed 2 of 200 seeds: a load's row was ignored, and an older expired row then returned from an archive. Loads lag too. The checker no longer allows any loss of an unexpired saved row.
 
 ## Speed of a replace and a rollback
 

@@ -38,7 +38,11 @@ For 100 s, four callers wrote, erased, replayed and rewrote 120 keys at a time o
 and 2 reshards. After each of 192 erasures the rows were unreadable, the replay was superseded, a newer row was served and other keys were intact. After a final `--wait`,
 a search of all directories found no erased key or value. The rows of a retired source, whose keyspace was collected, were gone after the next `--wait` too.
 
-## Open
+## After `shard recover`
 
-- After `shard recover` from a replica that had not executed an erasure, the shard serves those rows until its sweep ends.
+A replica that was down during an erasure served the erased rows from its recovery until its sweep ended. The roster now records the epoch of a forced recovery, and a node
+leaves the shard out of its serving view while it lacks an erasure from before that epoch. The read path is unchanged. Requiring every erasure of the image would have made all
+shards unreadable during each sweep, and recording the required erasure's epoch would have blocked a shard for ever after `erasures drop`.
+
+## Open
 - The replay of a row that was dated in the future when it was erased is accepted.

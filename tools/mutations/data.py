@@ -134,7 +134,7 @@ MUTATIONS = [
         [
             (
                 "RetentionRules",
-                "redefined.getRetentionFloorMicros(fenceMicros) >= floorMicros",
+                "redefined.getRetentionFloorMicros(nowMicros) >= floorMicros",
                 "true",
             )
         ],
@@ -283,11 +283,32 @@ MUTATIONS = [
         [
             (
                 "RowMerger",
-                "eventTimeMicros == barrierMicros"
-                " || eventTimeMicros <= Math.min(barrierMicros, correctionMicros)",
+                "eventTimeMicros <= barrierMicros && mayBeReplay",
                 "false",
             )
         ],
+    ),
+    Mutation(
+        "correction-future-replay",
+        [("RowMerger", "if (replayMicros != Long.MAX_VALUE)", "if (false)")],
+    ),
+    Mutation(
+        "retention-removal-lag",
+        [("SourceGeneration", "nowMicros - LeaseTimes.FENCE_NANOS / 1000", "nowMicros")],
+        "store",
+        "SweeperTest#rowsThatExpiredWithinALeaseAreNeitherRemovedNorOmittedByARollback",
+    ),
+    Mutation(
+        "erasure-after-recovery",
+        [("ServingView", "hasLostErasure(image, roster, replica.getState())", "false")],
+        "simulator",
+        "ForcedRecoveryTest",
+    ),
+    Mutation(
+        "retention-lease",
+        [("BackgroundWork", "if (!node.hasLease.getAsBoolean())", "if (false)")],
+        "store",
+        "SweeperTest#nodeWithoutALeaseNeitherRemovesNorMergesRows",
     ),
     Mutation(
         "correction-order",

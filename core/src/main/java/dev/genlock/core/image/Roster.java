@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     while their nodes are live
  * @param departing removed readers that may still hold a lease; commits wait for them too
  * @param target where the placement wants the shard; the primary moves the roster towards it
+ * @param forcedRecoveryEpoch the epoch of the last recovery that may have lost committed entries,
+ *     or 0
  */
 public record Roster(
     int shardId,
@@ -28,7 +30,37 @@ public record Roster(
     List<String> durable,
     List<Reader> readers,
     List<Departing> departing,
-    Target target) {
+    Target target,
+    long forcedRecoveryEpoch) {
+
+  /** Creates the roster of a shard that has lost no entry. */
+  public Roster(
+      int shardId,
+      int keyspaceId,
+      long version,
+      long term,
+      String primary,
+      boolean recovering,
+      List<Voter> voters,
+      List<String> durable,
+      List<Reader> readers,
+      List<Departing> departing,
+      Target target) {
+    this(
+        shardId,
+        keyspaceId,
+        version,
+        term,
+        primary,
+        recovering,
+        voters,
+        durable,
+        readers,
+        departing,
+        target,
+        0);
+  }
+
   /** A replica with a disk. */
   public record Voter(String nodeId, String diskId) {}
 

@@ -66,6 +66,15 @@ public record SourceGeneration(
     return definition.computeRetentionFloorMicros(nowMicros);
   }
 
+  /**
+   * Returns the event time before which a node that has a lease may discard saved and loaded rows.
+   * It lags by the fence time, so these rows had expired before any change of the retention that
+   * the node has yet to learn of.
+   */
+  public long getRemovalFloorMicros(long nowMicros) {
+    return getRetentionFloorMicros(nowMicros - LeaseTimes.FENCE_NANOS / 1000);
+  }
+
   public DataVersion getServedVersion() {
     for (DataVersion version : dataVersions) {
       if (version.state() == DataVersion.State.SERVED) {

@@ -1,19 +1,24 @@
 package dev.genlock.core.row;
 
+import java.util.Arrays;
+
 /**
- * The fields that store nodes append to the source rows of a key that was corrected or erased.
- * {@link RowHeader#TRAILER_FLAG} announces them. Writers never send them, and views ignore them.
+ * The fields that store nodes append to the source rows of a key that was corrected or erased, or
+ * has several rows that are dated in the future. {@link RowHeader#TRAILER_FLAG} announces them.
+ * Writers never send them, and views ignore them.
  *
  * <pre>
  * long  epoch of the newest correction or erasure that preceded the row
  * long  barrier time: the row is ordered as if it were dated no earlier
- * long  correction time: later rows dated between it and the barrier time compete with this one
+ * long  correction time: later rows dated between it and the replay time compete with this one
+ * long  replay time: no row that this one superseded while that was dated in the future is earlier
  * </pre>
  *
- * A row without a trailer has the epoch 0, and both times {@code Long.MIN_VALUE}.
+ * A row without a trailer has the epoch 0, the replay time {@code Long.MAX_VALUE}, and the other
+ * times {@code Long.MIN_VALUE}.
  */
 public final class RowTrailer {
-  public static final int SIZE = 3 * Long.BYTES;
+  public static final int SIZE = 4 * Long.BYTES;
 
   private RowTrailer() {}
 
@@ -37,6 +42,21 @@ public final class RowTrailer {
 
   public static long getCorrectionMicros(byte[] row, int offset, int length) {
     return getField(row, offset, length, 2, Long.MIN_VALUE);
+  }
+
+  public static long getReplayMicros(byte[] row, int offset, int length) {
+    return Long.MAX_VALUE - Long.reverseBytes(getField(row, offset, length, 3, 0));
+  }
+
+  /** Returns a copy of a row with another replay time. An earlier time makes the row greater. */
+  public static byte[] setReplayMicros(byte[] row, int offset, int length, long replayMicros) {
+    byte[] result =
+        isPresent(row, offset)
+            ? Arrays.copyOfRange(row, offset, offset + length)
+            : addTrailer(row, offset, length, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+    int fieldOffset = getValueLength(result, 0, result.length) + 3 * Long.BYTES;
+    LittleEndian.putLong(result, fieldOffset, Long.reverseBytes(Long.MAX_VALUE - replayMicros));
+    return result;
   }
 
   /** Returns the time by which the row is ordered, assigned to a data version and expired. */

@@ -36,7 +36,11 @@ final class KeyModel {
   private final List<Operation> erasures = new ArrayList<>();
   private final Map<Long, Operation> correctionsByNumber = new HashMap<>();
   private final Map<Integer, Integer> lastChangeIdsByVersion = new HashMap<>();
+  private final List<SentRow> sentRows = new ArrayList<>();
   private final List<Action<KeyState>> actions = new ArrayList<>();
+
+  /** The event time of a write or correction. */
+  private record SentRow(Operation operation, long eventTimeMicros) {}
 
   /** Whether a written row can be counted as superseded, and whether it can be left uncounted. */
   static final class WriteOutcomes {
@@ -66,6 +70,7 @@ final class KeyModel {
   void addCorrection(Operation operation, Correction correction) {
     correctionsByNumber.put(correction.number(), operation);
     RowWrite row = correction.row();
+    sentRows.add(new SentRow(operation, row.eventTimeMicros()));
     boolean overlapsErasure =
         erasures.stream()
             .anyMatch(
@@ -90,6 +95,7 @@ final class KeyModel {
 
   /** The result is complete after {@link #findMismatch}. */
   WriteOutcomes addWrite(Operation operation, RowWrite row) {
+    sentRows.add(new SentRow(operation, row.eventTimeMicros()));
     WriteOutcomes reportedOutcomes = new WriteOutcomes();
     boolean mayBeErased = mayBeErased(operation, row);
     long lowestFloorMicros = retention.getLowestFloorMicros(operation.invokeNanos());
@@ -124,7 +130,8 @@ final class KeyModel {
 
   /**
    * Returns the positions that a written row can get. If a correction replaced a row from the
-   * future, the rows that are dated between the correction and that row share its position.
+   * future, the rows that are dated between the correction and that row share its position, unless
+   * they may be replays.
    */
   private List<StoredRow> listPositions(KeyState state, RowWrite row) {
     StoredRow own = new StoredRow(row);
@@ -138,12 +145,58 @@ final class KeyModel {
         Objects.requireNonNull(correctionsByNumber.get(served.correctionNumber()));
     StoredRow shared = new StoredRow(row, served.orderMicros(), served.correctionNumber());
     long errorMicros = history.getClusterTimeErrorMicros();
-    if (row.eventTimeMicros() <= correction.invokeNanos() / 1000 - errorMicros) {
+    if (row.eventTimeMicros() <= correction.invokeNanos() / 1000 - errorMicros
+        || isSavedBefore(row, correction)) {
       return List.of(own);
     }
     return row.eventTimeMicros() > getDeadlineNanos(correction) / 1000 + errorMicros
+            && !mayResembleReplay(row, correction)
         ? List.of(shared)
         : List.of(own, shared);
+  }
+
+  /** Returns whether a write with the row's event time preceded the correction, and no erasure. */
+  private boolean isSavedBefore(RowWrite row, Operation correction) {
+    return sentRows.stream()
+        .filter(sent -> sent.eventTimeMicros == row.eventTimeMicros())
+        .map(SentRow::operation)
+        .anyMatch(
+            write ->
+                write.call() instanceof DataCall.Push
+                    && getDeadlineNanos(write) < getStartNanos(correction)
+                    && erasures.stream()
+                        .noneMatch(
+                            erasure ->
+                                getStartNanos(write) <= getDeadlineNanos(erasure)
+                                    && getStartNanos(erasure) <= getDeadlineNanos(correction)));
+  }
+
+  /**
+   * The store knows only the range of a key's future rows. Returns whether that can include the
+   * row: before the correction, a later row met one that is not later and was dated in the future,
+   * or another correction.
+   */
+  private boolean mayResembleReplay(RowWrite row, Operation correction) {
+    List<SentRow> earlierRows =
+        sentRows.stream()
+            .filter(sent -> !sent.operation.equals(correction))
+            .filter(sent -> getStartNanos(sent.operation) <= getDeadlineNanos(correction))
+            .toList();
+    long firstArrivalNanos =
+        earlierRows.stream()
+            .filter(sent -> sent.eventTimeMicros >= row.eventTimeMicros())
+            .mapToLong(sent -> getStartNanos(sent.operation))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long errorMicros = history.getClusterTimeErrorMicros();
+    return earlierRows.stream()
+        .anyMatch(
+            sent ->
+                (sent.eventTimeMicros + errorMicros
+                            > Math.max(firstArrivalNanos, getStartNanos(sent.operation)) / 1000
+                        && sent.eventTimeMicros <= row.eventTimeMicros())
+                    || (sent.operation.call() instanceof Correction
+                        && getDeadlineNanos(sent.operation) >= firstArrivalNanos));
   }
 
   /** {@code fileRow} is the row that the load of the new version has for the key. */
@@ -176,20 +229,11 @@ final class KeyModel {
     addAction(
         operation,
         null,
-        (state, nowNanos) -> {
+        (state, _) -> {
           if (state.version().changeId() >= version.changeId()) {
             return List.of(state);
           }
-          List<KeyState> results = new ArrayList<>(switchVersion.apply(state));
-          if (operation.call() instanceof DataCall.Revert && !state.servesWrittenRowIn(version)) {
-            // The version's own row comes from its archive, so the higher floor applies.
-            StoredRow restored = results.getFirst().served();
-            if (restored != null
-                && restored.orderMicros() < retention.getHighestFloorMicros(nowNanos)) {
-              results.add(results.getFirst().expireThrough(restored.orderMicros()));
-            }
-          }
-          return results;
+          return switchVersion.apply(state);
         });
   }
 
@@ -234,7 +278,7 @@ final class KeyModel {
     StoredRow written = state.written();
     return written != null
         && !state.servesWrittenRowIn(state.version())
-        && written.orderMicros() < retention.getHighestFloorMicros(nowNanos);
+        && written.orderMicros() < retention.getRemovalFloorMicros(nowNanos);
   }
 
   /** A shard ignores the writes that an erasure covers before it has removed the stored row. */

@@ -23,26 +23,26 @@ final class RetentionTimeline {
     }
   }
 
-  /** Returns the floor below which a node may have removed served rows at {@code timeNanos}. */
-  long getRemovalFloorMicros(long timeNanos) {
-    return getHighestFloorMicros(timeNanos, false);
-  }
-
   /**
-   * Returns the floor below which a node may ignore writes and archived rows at {@code timeNanos}.
-   * A longer retention does not accept what an outdated node can still remove under the old one.
+   * Returns the floor below which served and archived rows may be gone at {@code timeNanos}. It
+   * stops rising when a longer retention is acknowledged.
    */
-  long getHighestFloorMicros(long timeNanos) {
-    return getHighestFloorMicros(timeNanos, true);
+  long getRemovalFloorMicros(long timeNanos) {
+    return getHighestFloorMicros(timeNanos, 0);
   }
 
-  private long getHighestFloorMicros(long timeNanos, boolean anticipatesRemovals) {
+  /** Returns the floor below which a node may ignore writes at {@code timeNanos}. */
+  long getHighestFloorMicros(long timeNanos) {
+    return getHighestFloorMicros(timeNanos, PROPAGATION_MICROS);
+  }
+
+  private long getHighestFloorMicros(long timeNanos, long propagationMicros) {
     long floorMicros = Long.MIN_VALUE;
     for (int index = 0; index < changes.size(); index++) {
       long endMicros = timeNanos / 1000;
-      if (index + 1 < changes.size() && changes.get(index + 1).invokeNanos() <= timeNanos) {
-        long lastMicros = changes.get(index + 1).completeNanos() / 1000 + PROPAGATION_MICROS;
-        endMicros = anticipatesRemovals ? lastMicros : Math.min(endMicros, lastMicros);
+      if (index + 1 < changes.size()) {
+        long lastMicros = changes.get(index + 1).completeNanos() / 1000 + propagationMicros;
+        endMicros = Math.min(endMicros, lastMicros);
       }
       if (changes.get(index).invokeNanos() <= timeNanos) {
         floorMicros = Math.max(floorMicros, getFloorMicros(index, endMicros + errorMicros));

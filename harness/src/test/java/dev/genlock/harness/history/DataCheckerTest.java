@@ -172,6 +172,16 @@ class DataCheckerTest {
   }
 
   @Test
+  void reportsReplayOfASupersededFutureRowThatUndidACorrection() {
+    push(10, createRow(100), 0);
+    push(12, createRow(200), 0);
+    add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
+    add(30, 31, new Push(SOURCE, List.of(createRow(100)), 0), ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(checkWithRead(32, createRow(15))).isEmpty();
+    assertThat(checkWithRead(32, createRow(100))).containsExactly(Promise.P3);
+  }
+
+  @Test
   void expectsNewRowsToReplaceACorrection() {
     push(10, createRow(200), 0);
     add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
@@ -224,16 +234,16 @@ class DataCheckerTest {
   }
 
   @Test
-  void acceptsTheLossOfAnArchivedRowOnlyWithinAFenceTimeOfAnEarlierFloor() {
+  void acceptsTheLossOfAnArchivedRowOnlyIfItExpiredBeforeTheRetentionWasLengthened() {
     add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
     load(11, 12, 1, 10, createRow(10));
     push(13, createRow(11), 0);
     load(15, 16, 2, 14);
     add(40, 41, new Revert(SOURCE, null, 3, Map.of(1, 1)), null);
-    add(27, 28, new SetRetention(SOURCE, null), null);
+    add(32, 33, new SetRetention(SOURCE, null), null);
     assertThat(checkWithRead(42, NO_ROW)).isEmpty();
     operations.removeLast();
-    add(20, 21, new SetRetention(SOURCE, null), null);
+    add(27, 28, new SetRetention(SOURCE, null), null);
     assertThat(checkWithRead(42, NO_ROW)).containsExactly(Promise.P3);
   }
 

@@ -11,6 +11,7 @@ public final class RosterDraft {
   final List<Roster.Voter> voters;
   final List<String> durable;
   final List<Roster.Departing> departing;
+  long forcedRecoveryEpoch;
   private final List<Roster.Reader> readers;
   private long term;
   private String primary;
@@ -27,6 +28,7 @@ public final class RosterDraft {
     primary = roster.primary();
     recovering = roster.recovering();
     target = roster.target();
+    forcedRecoveryEpoch = roster.forcedRecoveryEpoch();
   }
 
   /** Returns the next version of {@code roster}, with another target. */
@@ -80,6 +82,7 @@ public final class RosterDraft {
                 Comparator.comparing(Roster.Departing::nodeId)
                     .thenComparingLong(Roster.Departing::incarnation))
             .toList(),
-        target);
+        target,
+        forcedRecoveryEpoch);
   }
 }

@@ -133,6 +133,7 @@ public final class RosterRepair {
     draft.durable.add(survivor.id());
     draft.setReaders(List.of(), editor.getNextEpoch());
     draft.startTerm(survivor.id(), true);
+    draft.forcedRecoveryEpoch = editor.getNextEpoch();
     editor.rosters.put(draft.build());
   }
 }

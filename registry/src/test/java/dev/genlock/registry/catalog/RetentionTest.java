@@ -3,7 +3,6 @@ package dev.genlock.registry.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -51,7 +50,7 @@ class RetentionTest extends CatalogFixture {
     apply(formatRetention("2d"));
     apply(formatRetention("1d"));
     assertThat(findSource(1).expiredBeforeMicros()).isNull();
-    long floorMicros = Timestamps.toMicros(getNow().minus(DAY).plusNanos(LeaseTimes.FENCE_NANOS));
+    long floorMicros = Timestamps.toMicros(getNow().minus(DAY));
 
     apply(formatRetention("3d"));
     advanceTime(HOUR);

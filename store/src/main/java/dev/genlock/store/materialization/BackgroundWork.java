@@ -119,7 +119,8 @@ final class BackgroundWork {
         return true;
       }
     }
-    return findReadyTask(backfills) != null || findReadyTask(merges) != null || sweeper.hasWork();
+    return findReadyTask(backfills) != null
+        || ((findReadyTask(merges) != null || sweeper.hasWork()) && node.hasLease.getAsBoolean());
   }
 
   /** Adds the ends of complete backfills to the entry, and returns whether there are any. */
@@ -150,6 +151,11 @@ final class BackgroundWork {
    */
   int addRows(int pageBytes, long maxNanos, long nowMicros) {
     int byteCount = runTasks(backfills, node.backfillPacer, pageBytes, maxNanos, nowMicros);
+    // Sweeps and merges discard expired rows. Without a lease the retention may have been
+    // lengthened.
+    if (!node.hasLease.getAsBoolean()) {
+      return byteCount;
+    }
     if (sweeper.hasWork()) {
       WorkBudget budget = createBudget(pageBytes, maxNanos);
       sweeper.addRemovals(pageBytes, budget, nowMicros);

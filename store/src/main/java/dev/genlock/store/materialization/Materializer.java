@@ -76,7 +76,7 @@ public final class Materializer {
     this.limits = limits;
     this.entryBudget = entryBudget;
     generations = new GenerationIndex(loop, compiler, this::handleImageChange);
-    node = new NodeContext(loop, limits, generations, workers, memory);
+    node = new NodeContext(loop, limits, generations, workers, memory, session::hasLease);
     reporter = new WorkReporter(session, replicas, node);
     rounds = new RoundScheduler(loop, limits.writeBytes(), this::runRound);
     nextReportNanos = loop.getNanoTime();

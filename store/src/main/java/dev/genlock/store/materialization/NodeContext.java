@@ -5,6 +5,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.state.BatchLimits;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** What the shard writers of one node share. Only the protocol loop uses it. */
 final class NodeContext {
@@ -17,6 +18,7 @@ final class NodeContext {
   final GenerationIndex generations;
   final TransformWorkers workers;
   final MemoryGuard memory;
+  final BooleanSupplier hasLease;
   final ErasureIndex erasures = new ErasureIndex();
   final EntryBuilder entry = new EntryBuilder();
   final RowExpander expander;
@@ -41,11 +43,13 @@ final class NodeContext {
       BatchLimits limits,
       GenerationIndex generations,
       WorkerPool workerPool,
-      MemoryGuard memory) {
+      MemoryGuard memory,
+      BooleanSupplier hasLease) {
     this.loop = loop;
     this.limits = limits;
     this.generations = generations;
     this.memory = memory;
+    this.hasLease = hasLease;
     workers = new TransformWorkers(workerPool);
     expander = new RowExpander(loop::getNanoTime, ROWS_PER_CLOCK_READ);
     merger = new RowMerger(generations, erasures, entry);

@@ -134,7 +134,7 @@ final class RowMerger {
     length = key.getRowLength();
     keyHash = key.computeKeyHash();
     erasure = erasures.findErasure(source, key);
-    long floorMicros = source.generation().getRetentionFloorMicros(nowMicros);
+    long floorMicros = source.generation().getRemovalFloorMicros(nowMicros);
     int tableId = getOwnTableId(write, source, RowExpander.getTableId(key.getTableId()));
     return switch (write.kind) {
       case IMPORT -> isRetained(Long.MIN_VALUE) && addToTable(state, tableId, key);
@@ -155,8 +155,13 @@ final class RowMerger {
       if (!tryMarkAsCorrection(hasCurrentRow, write.argument, nowMicros)) {
         return false;
       }
-    } else if (!hasCurrentRow || !tryInheritTrailer()) {
-      markAsWrittenAfterErasure();
+    } else {
+      if (!hasCurrentRow || !tryInheritTrailer()) {
+        markAsWrittenAfterErasure();
+      }
+      if (hasCurrentRow) {
+        inheritReplayTime(nowMicros);
+      }
     }
     SourceGeneration generation = source.generation();
     Long expiredBeforeMicros = generation.expiredBeforeMicros();
@@ -188,6 +193,10 @@ final class RowMerger {
     // The row that superseded this one may expire before the merge has copied it.
     if (staged != null && orderMicros > staged.asOfMicros() && (isSaved || isLate)) {
       addToTable(state, TableIds.toStaged(source.getId()), key);
+    }
+    if (!isSaved && RowHeader.getEventTimeMicros(row, offset) > nowMicros) {
+      recordSupersededFutureRow(state, source.getId(), key);
+      recordSupersededFutureRow(state, TableIds.toStaged(source.getId()), key);
     }
     return isSaved;
   }
@@ -245,6 +254,7 @@ final class RowMerger {
       } else if (currentEpoch == epoch) {
         // A repetition must not replace the rows that were written since its first attempt.
         copyCurrentTrailer();
+        setReplayTime(getCurrentReplayMicros());
         return true;
       }
       barrierMicros =
@@ -254,34 +264,97 @@ final class RowMerger {
                   entry.currentRow, entry.currentOffset, entry.currentLength));
     }
     addTrailer(epoch, barrierMicros, nowMicros);
+    if (hasCurrentRow) {
+      setReplayTime(findFirstFutureMicros(nowMicros));
+    }
     return true;
   }
 
   /**
    * Passes the current row's trailer on, unless the row may be a replay of one that the correction
-   * replaced: dated before the correction, or exactly at its barrier.
+   * replaced: dated before the correction, or from the replay time to the barrier.
    */
   private boolean tryInheritTrailer() {
-    if (!RowTrailer.isPresent(entry.currentRow, entry.currentOffset)) {
+    if (RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength) == 0) {
       return false;
     }
     long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
-    long barrierMicros =
-        RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
     long correctionMicros =
         RowTrailer.getCorrectionMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
-    if (eventTimeMicros == barrierMicros
-        || eventTimeMicros <= Math.min(barrierMicros, correctionMicros)) {
+    long barrierMicros = getCurrentBarrierMicros();
+    boolean mayBeReplay =
+        eventTimeMicros <= correctionMicros
+            || eventTimeMicros >= Math.min(barrierMicros, getCurrentReplayMicros());
+    if (eventTimeMicros <= barrierMicros && mayBeReplay) {
       return false;
     }
     copyCurrentTrailer();
     return true;
   }
 
+  /** Keeps the times of the future rows that this one supersedes, for a correction of the key. */
+  private void inheritReplayTime(long nowMicros) {
+    boolean keepsPosition =
+        RowTrailer.getOrderMicros(row, offset, length)
+            == RowTrailer.getOrderMicros(
+                entry.currentRow, entry.currentOffset, entry.currentLength);
+    setReplayTime(keepsPosition ? getCurrentReplayMicros() : findFirstFutureMicros(nowMicros));
+  }
+
+  /**
+   * Returns a lower bound of the event times after {@code nowMicros} of the current row and of the
+   * rows that it has superseded, or {@code Long.MAX_VALUE} if there are none.
+   */
+  private long findFirstFutureMicros(long nowMicros) {
+    long eventTimeMicros = RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
+    long barrierMicros = getCurrentBarrierMicros();
+    if (Math.max(eventTimeMicros, barrierMicros) <= nowMicros) {
+      return Long.MAX_VALUE;
+    }
+    // Rows that share a correction's position supersede each other without a record.
+    long firstMicros =
+        eventTimeMicros > barrierMicros
+            ? eventTimeMicros
+            : eventTimeMicros > nowMicros ? nowMicros : barrierMicros;
+    return Math.min(firstMicros, getCurrentReplayMicros());
+  }
+
+  /** Lowers the replay time of the table's row to the event time of the row that has lost to it. */
+  private void recordSupersededFutureRow(ShardState state, int tableId, RowBlockReader key) {
+    if (!findCurrentRow(state, tableId, key)) {
+      return;
+    }
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
+    long currentMicros = RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
+    if (currentMicros > getCurrentBarrierMicros()
+        && eventTimeMicros < Math.min(currentMicros, getCurrentReplayMicros())) {
+      byte[] current =
+          RowTrailer.setReplayMicros(
+              entry.currentRow, entry.currentOffset, entry.currentLength, eventTimeMicros);
+      entry.addSourceRow(tableId, keyHash, key, current, 0, current.length);
+    }
+  }
+
+  private long getCurrentBarrierMicros() {
+    return RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
+  }
+
+  private long getCurrentReplayMicros() {
+    return RowTrailer.getReplayMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
+  }
+
+  private void setReplayTime(long replayMicros) {
+    if (replayMicros != Long.MAX_VALUE) {
+      row = RowTrailer.setReplayMicros(row, offset, length, replayMicros);
+      offset = 0;
+      length = row.length;
+    }
+  }
+
   private void copyCurrentTrailer() {
     addTrailer(
         RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength),
-        RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength),
+        getCurrentBarrierMicros(),
         RowTrailer.getCorrectionMicros(entry.currentRow, entry.currentOffset, entry.currentLength));
   }
 

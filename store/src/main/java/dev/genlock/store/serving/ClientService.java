@@ -106,7 +106,10 @@ public final class ClientService {
   /** Follows a renewal, after the replicas have. */
   public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
     if (deltas.isEmpty()) {
-      view = view.withLease(session.getLease());
+      view =
+          view.awaitsErasures()
+              ? ServingView.create(session, routeIndex.getRoutes(), replicas)
+              : view.withLease(session.getLease());
       return;
     }
     ClusterImage image = session.getImage();

@@ -1,6 +1,7 @@
 package dev.genlock.store.serving;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.lease.Lease;
@@ -24,6 +25,7 @@ public final class ServingView {
   private final Lease lease;
   private final ServingRoutes routes;
   private final @Nullable ShardState[][] shardsByKeyspace;
+  private final boolean awaitsErasures;
 
   /** Creates a view that answers nothing. */
   public ServingView(Lease lease) {
@@ -31,6 +33,15 @@ public final class ServingView {
   }
 
   ServingView(Lease lease, ServingRoutes routes, @Nullable ShardState[][] shardsByKeyspace) {
+    this(lease, routes, shardsByKeyspace, false);
+  }
+
+  private ServingView(
+      Lease lease,
+      ServingRoutes routes,
+      @Nullable ShardState[][] shardsByKeyspace,
+      boolean awaitsErasures) {
+    this.awaitsErasures = awaitsErasures;
     this.lease = lease;
     this.routes = routes;
     this.shardsByKeyspace = shardsByKeyspace;
@@ -61,27 +72,50 @@ public final class ServingView {
     return keyspaceId < shardsByKeyspace.length ? shardsByKeyspace[keyspaceId] : NO_SHARDS;
   }
 
+  /** Returns whether the view omits a recovered shard until that has repeated its erasures. */
+  boolean awaitsErasures() {
+    return awaitsErasures;
+  }
+
   ServingView withLease(Lease newLease) {
-    return new ServingView(newLease, routes, shardsByKeyspace);
+    return new ServingView(newLease, routes, shardsByKeyspace, awaitsErasures);
   }
 
   /** Returns the view of the session's lease and image. */
   static ServingView create(RegistrySession session, ServingRoutes routes, ReplicaSet replicas) {
-    return new ServingView(
-        session.getLease(), routes, buildShards(session.getImage(), session.getSelf(), replicas));
-  }
-
-  private static @Nullable ShardState[][] buildShards(
-      ClusterImage image, Roster.Reader self, ReplicaSet replicas) {
+    ClusterImage image = session.getImage();
+    Roster.Reader self = session.getSelf();
+    boolean awaitsErasures = false;
     Map<Integer, ShardState> readable = new HashMap<>();
     // A failed process can remain in readers, but the registry fences it as if it read nothing.
     boolean live = image.isLive(self.nodeId());
     for (ShardReplica replica : replicas.getAll()) {
       Roster roster = image.rosters().get(replica.getState().getShardId());
       if (live && roster != null && roster.readers().contains(self)) {
-        readable.put(roster.shardId(), replica.getState());
+        if (hasLostErasure(image, roster, replica.getState())) {
+          awaitsErasures = true;
+        } else {
+          readable.put(roster.shardId(), replica.getState());
+        }
       }
     }
+    return new ServingView(
+        session.getLease(), routes, buildShards(image, readable), awaitsErasures);
+  }
+
+  /**
+   * Returns whether the shard lacks an erasure that may have been acknowledged before a recovery.
+   */
+  private static boolean hasLostErasure(ClusterImage image, Roster roster, ShardState state) {
+    return state.getErasedEpoch() < roster.forcedRecoveryEpoch()
+        && image.erasures().descendingMap().values().stream()
+            .mapToLong(Erasure::epoch)
+            .takeWhile(epoch -> epoch > state.getErasedEpoch())
+            .anyMatch(epoch -> epoch < roster.forcedRecoveryEpoch());
+  }
+
+  private static @Nullable ShardState[][] buildShards(
+      ClusterImage image, Map<Integer, ShardState> readable) {
     @Nullable ShardState[][] shards =
         new ShardState[image.keyspaces().isEmpty() ? 0 : image.keyspaces().lastKey() + 1][];
     Arrays.fill(shards, NO_SHARDS);

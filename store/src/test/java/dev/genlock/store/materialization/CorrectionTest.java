@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import dev.genlock.store.state.ShardTable;
+import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CorrectionTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -30,6 +33,57 @@ class CorrectionTest {
     assertThat(shard.push(new Row(1, 1240, -1.0), new Row(1, 1005, -2.0)).cardinality())
         .isEqualTo(2);
     assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1100, 1240", "1240, 1100"})
+  void correctionSurvivesTheReplayOfEveryRowFromTheFuture(long firstSeconds, long secondSeconds) {
+    Row[] badRows = {
+      new Row(1, firstSeconds, -1.0), new Row(1, secondSeconds, -2.0), new Row(1, 1200, -3.0)
+    };
+    Arrays.stream(badRows).forEach(shard::push);
+    shard.replace(900);
+    shard.overwrite(new Row(1, 990, 1.0));
+    assertThat(shard.push(badRows).cardinality()).isEqualTo(3);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+
+    assertThat(shard.push(new Row(1, 1010, 2.0)).isEmpty()).isTrue();
+    for (long nowSeconds : new long[] {1010, 1101, 1201, 2000}) {
+      shard.nowSeconds = nowSeconds;
+      assertThat(shard.push(badRows).cardinality()).isEqualTo(3);
+      assertThat(shard.read(1)).isEqualTo(2.0);
+    }
+  }
+
+  @Test
+  void futureRowThatLosesDuringALoadIsRememberedAfterTheSwitch() {
+    shard.beginLoad(900);
+    shard.push(new Row(1, 1240, -1.0), new Row(1, 1100, -2.0));
+    shard.seal();
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.push(new Row(1, 1100, -2.0));
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  void secondCorrectionSurvivesTheReplayOfFutureRowsThatReplacedTheFirst() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.push(new Row(1, 1100, -2.0), new Row(1, 1150, -3.0));
+    shard.overwrite(new Row(1, 995, 2.0));
+    shard.push(new Row(1, 1100, -2.0), new Row(1, 1150, -3.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @Test
+  void repeatedWriteOfARowThatSupersededAFutureOneIsNotCounted() {
+    byte[] newerRow = shard.encodeRows(SOURCE_ID, new Row(1, 1240, 2.0));
+    shard.push(new Row(1, 1100, 1.0));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ShardFixture.Result result = shard.submit(Write.Kind.PUSH, 0, newerRow);
+      shard.runUntilIdle();
+      assertThat(result.supersededRows.isEmpty()).isTrue();
+    }
   }
 
   @Test

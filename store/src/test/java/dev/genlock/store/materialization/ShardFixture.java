@@ -79,6 +79,7 @@ final class ShardFixture implements AutoCloseable {
   BatchLimits limits = BatchLimits.DEFAULT;
   long nowSeconds = 1000;
   boolean isMemoryFull;
+  boolean hasLease = true;
 
   private final TestLoop loop = new TestLoop();
   private final NodeContext node;
@@ -114,7 +115,8 @@ final class ShardFixture implements AutoCloseable {
             limits,
             generations,
             workers,
-            new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, 100));
+            new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, 100),
+            () -> hasLease);
     producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID);
     addSource(SOURCE_ID, SOURCE);
     addView(VIEW_ID, SOURCE_ID, List.of(FeatureDefinition.of("y", ValueType.FLOAT64, "x * 2.0")));
@@ -283,6 +285,10 @@ final class ShardFixture implements AutoCloseable {
 
   /** Queues a write, without producing entries. */
   Result submit(Write.Kind kind, long argument, int sourceId, Row... rows) {
+    return submit(kind, argument, encodeRows(sourceId, rows));
+  }
+
+  byte[] encodeRows(int sourceId, Row... rows) {
     SourceDefinition source = image.sources().get(sourceId).definition();
     SourceRowEncoder encoder = new SourceRowEncoder(source);
     RowBlockWriter block = new RowBlockWriter();
@@ -296,7 +302,7 @@ final class ShardFixture implements AutoCloseable {
       }
       encoder.appendTo(block, sourceId, values, createdMicros++);
     }
-    return submit(kind, argument, block.toByteArray());
+    return block.toByteArray();
   }
 
   Result submit(Write.Kind kind, long argument, byte[] block) {

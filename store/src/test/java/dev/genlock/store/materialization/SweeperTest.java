@@ -41,6 +41,42 @@ class SweeperTest {
     assertThat(shard.read(2)).isNull();
   }
 
+  /** The registry may have lengthened the retention up to a lease ago. */
+  @Test
+  void rowsThatExpiredWithinALeaseAreNeitherRemovedNorOmittedByARollback() {
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.push(new Row(1, 946, 1.0), new Row(2, 947, 2.0));
+    shard.replace(950, new Row(3, 946, 3.0), new Row(4, 947, 4.0));
+    shard.nowSeconds = 1050;
+    shard.sweepExpiredRows();
+    assertThat(shard.read(3)).isNull();
+    assertThat(shard.read(4)).isEqualTo(4.0);
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isNull();
+    assertThat(shard.read(2)).isEqualTo(2.0);
+  }
+
+  @Test
+  void nodeWithoutALeaseNeitherRemovesNorMergesRows() {
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.push(new Row(1, 940, 1.0));
+    shard.replace(950, new Row(2, 950, 2.0));
+    shard.beginRollback(0);
+    shard.hasLease = false;
+    shard.nowSeconds = 1100;
+    shard.sweepExpiredRows();
+    shard.push(new Row(3, 1100, 3.0));
+    assertThat(shard.read(2)).isEqualTo(2.0);
+
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(900_000_000));
+    shard.hasLease = true;
+    shard.seal();
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
   @Test
   void writesThatAnEarlierRetentionExpiredStayIgnored() {
     shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));

@@ -3,7 +3,6 @@ package dev.genlock.registry.catalog.generation;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.Refusal;
@@ -25,10 +24,8 @@ final class RetentionRules {
   static SourceGeneration redefineSource(
       SourceGeneration source, SourceDefinition definition, long nowMicros) {
     SourceGeneration redefined = source.withDefinition(definition);
-    // A primary with an older image goes on expiring rows until its lease ends.
-    long fenceMicros = nowMicros + LeaseTimes.FENCE_NANOS / 1000;
-    long floorMicros = source.getRetentionFloorMicros(fenceMicros);
-    if (redefined.getRetentionFloorMicros(fenceMicros) >= floorMicros) {
+    long floorMicros = source.getRetentionFloorMicros(nowMicros);
+    if (redefined.getRetentionFloorMicros(nowMicros) >= floorMicros) {
       return redefined;
     }
     return redefined.withExpiredBeforeMicros(floorMicros);

@@ -1,0 +1,87 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.AdminRequest.DefinitionFile;
+import dev.genlock.protocol.admin.ErasureReply;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Recovers every shard from the disk of a node that was down during an erasure. */
+class ForcedRecoveryTest {
+  private static final int KEY_COUNT = 20_000;
+  private static final String DEFINITIONS =
+      """
+      entities: [{name: customer, key: id, type: int64}]
+      sources:
+        - {name: orders, entities: [customer], timestamp_field: time, initial_load: none,
+           max_lag: never, columns: [{name: total, type: float64}]}
+      views:
+        - {name: spending, source: orders, max_staleness: never,
+           features: [{name: total, type: float64, expression: total}]}
+      """;
+
+  private final ClusterFixture fixture = new ClusterFixture();
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void recoveredShardServesNoErasedRow() {
+    writeRows();
+    FeatureReader reader = fixture.awaitResult(fixture.client.openViewReaderAsync("spending", 1));
+    List<SimulatedStoreServer> stores = cluster.storeServers;
+    stores.getFirst().getHost().stopProcess(false);
+    fixture.runForSeconds(5);
+    List<String> erasedKeys = IntStream.range(1, 50).mapToObj(String::valueOf).toList();
+    long epoch = fixture.callAdmin(new AdminRequest.Erase(Map.of("customer", erasedKeys))).epoch();
+    fixture.runForSeconds(10);
+    assertThat(fixture.callAdmin(new AdminRequest.GetErasure(epoch)).state())
+        .isEqualTo(ErasureReply.State.EXECUTED);
+
+    stores.subList(1, 3).forEach(store -> store.getHost().stopProcess(false));
+    stores.getFirst().start();
+    fixture.runForSeconds(10);
+    List<CompletableFuture<FeatureBatch>> reads = new ArrayList<>();
+    for (int shardId : cluster.getImage().rosters().keySet()) {
+      fixture.callAdmin(new AdminRequest.RecoverShard(shardId));
+    }
+    for (int step = 0; step < 2000; step++) {
+      reads.add(reader.getVectorsAsync(List.of(Map.of("id", 1 + step % 49))));
+      fixture.scheduler.runUntil(fixture.scheduler.getNowNanos() + 2_000_000);
+    }
+    fixture.runForSeconds(5);
+
+    assertThat(reads.stream().filter(read -> !read.isCompletedExceptionally()))
+        .isNotEmpty()
+        .noneMatch(read -> read.join().getVector(0).isPresent(0));
+    assertThat(fixture.awaitResult(reader.getVectorAsync(Map.of("id", 0))).getDouble(0)).isOne();
+    assertThat(fixture.scheduler.getFailure()).isNull();
+  }
+
+  private void writeRows() {
+    fixture.callAdmin(new AdminRequest.Apply(List.of(new DefinitionFile("a.yaml", DEFINITIONS))));
+    fixture.runForSeconds(5);
+    SourceWriter writer = fixture.awaitResult(fixture.client.openWriterAsync("orders", 1, null));
+    Instant time = Instant.EPOCH.plus(fixture.client.getClusterTimeMicros(), ChronoUnit.MICROS);
+    fixture.awaitResult(
+        writer.writeAsync(
+            IntStream.range(0, KEY_COUNT)
+                .mapToObj(key -> Map.of("id", key, "time", time, "total", 1.0))
+                .toList()));
+  }
+}
