@@ -15,6 +15,9 @@
 
   <properties>
     <allowed.modules>none</allowed.modules>
+    <!-- One test class at a time for each 8 cores. A new process releases its reserved ports. -->
+    <forkCount>0.125C</forkCount>
+    <reuseForks>false</reuseForks>
   </properties>
 
   <dependencies>
@@ -40,6 +43,11 @@
           <artifactId>guava</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

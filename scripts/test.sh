@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs all tests and checks. With the argument "java" or "python", it runs only that part.
-# The Python tools come from PYTHON, else from .build/python, else from python3.
+# It installs its tools under .build. PYTHON names an interpreter that already has the Python ones.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
@@ -10,23 +10,16 @@ if [[ ! $part =~ ^(all|java|python)$ ]]; then
   exit 2
 fi
 
-python=${PYTHON:-$PWD/.build/python/bin/python}
-[[ -n ${PYTHON:-} || -x $python ]] || python=python3
+source scripts/install-test-tools.sh
+install_python_tools
+python=$PYTHON
 
-check_python_tools() {
-  local module missing=()
-  for module in grpc google.protobuf numpy pandas pyarrow sklearn hatchling mypy pip pytest ruff; do
-    "$python" -c "import $module" 2>/dev/null || missing+=("$module")
-  done
-  if ((${#missing[@]})); then
-    cat >&2 <<END
-error: $python cannot import: ${missing[*]}
-Install the tools in one of these ways, or run only the Java tests with 'scripts/test.sh java':
-  micromamba create -y -p .build/python -f python/environment.yml
-  python3 -m venv .build/python && .build/python/bin/pip install -e 'python[test]'
-END
-    exit 3
-  fi
+run_java_checks() {
+  install_java_test_tools
+  "$python" tools/check-mutations --patterns-only
+  rm -rf ./*/target/surefire-reports
+  # Independent modules are built and tested together, one for each 8 cores.
+  ./mvnw -B -T 0.125C verify
 }
 
 run_python_checks() {
@@ -40,12 +33,10 @@ run_python_checks() {
   "$python" -m ruff check
   "$python" -m ruff format --check
   "$python" -m mypy --strict tools/extremes
-  (cd python && "$python" -m mypy && "$python" -m pytest -q)
+  (cd python && "$python" -m mypy && "$python" -m pytest -q -rs)
   "$python" tools/extremes --seed 1 --duration 30 --workers 4
 }
 
-[[ $part == java ]] || check_python_tools
-[[ $part == java ]] || "$python" tools/check-mutations --patterns-only
-# Independent modules are built and tested together, one for each 8 cores.
-[[ $part == python ]] || ./mvnw -B -T 0.125C verify
+[[ $part == python ]] || run_java_checks
 [[ $part == java ]] || run_python_checks
+[[ $part == python ]] || "$python" tools/list-skipped-tests ./*/target/surefire-reports/*.xml

@@ -54,7 +54,7 @@ public record ClusterOptions(
 
   /** Selects a port range that is unused now. */
   public ClusterOptions withFreeBasePort() {
-    return withBasePort(Ports.findFreeRange(PORT_COUNT));
+    return withBasePort(Ports.reserveRange(PORT_COUNT));
   }
 
   public ClusterOptions withRegistryNodeCount(int count) {
