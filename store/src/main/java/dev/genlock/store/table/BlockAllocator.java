@@ -46,6 +46,9 @@ final class BlockAllocator {
 
   /** Returns the offset of a block whose content is undefined. */
   synchronized long allocateBlock(int order) {
+    if (order > PAGE_ORDER) {
+      return allocatePageRun(1 << (order - PAGE_ORDER));
+    }
     Long freeBlock = freeBlocksByOrder.get(order).pollFirst();
     if (freeBlock != null) {
       return freeBlock;
@@ -59,6 +62,11 @@ final class BlockAllocator {
   }
 
   synchronized void freeBlock(long offset, int order) {
+    if (order > PAGE_ORDER) {
+      freeBlock(offset, order - 1);
+      freeBlock(offset + (1L << (order - 1)), order - 1);
+      return;
+    }
     TreeSet<Long> freeBlocks = freeBlocksByOrder.get(order);
     if (order < PAGE_ORDER && freeBlocks.remove(offset ^ (1L << order))) {
       freeBlock(offset & ~(1L << order), order + 1);
@@ -87,9 +95,26 @@ final class BlockAllocator {
 
   private long allocatePage() {
     Long releasedPage = releasedPages.pollFirst();
-    if (releasedPage != null) {
-      return releasedPage;
+    return releasedPage != null ? releasedPage : appendPage();
+  }
+
+  /** Returns the first of {@code pageCount} adjacent pages, for a record that exceeds a page. */
+  private long allocatePageRun(int pageCount) {
+    long runBytes = pageCount * PAGE_SIZE;
+    for (long page : releasedPages) {
+      if (releasedPages.subSet(page, page + runBytes).size() == pageCount) {
+        releasedPages.subSet(page, page + runBytes).clear();
+        return page;
+      }
     }
+    long firstPage = nextPageOffset;
+    for (int index = 0; index < pageCount; index++) {
+      appendPage();
+    }
+    return firstPage;
+  }
+
+  private long appendPage() {
     if (nextPageOffset == AddressSpace.SIZE) {
       throw new OutOfMemoryError("tables exceed the limit of " + AddressSpace.SIZE + " bytes");
     }

@@ -23,6 +23,7 @@ public final class LookupBatch {
   private long[] segments = new long[WINDOW_SIZE];
 
   private int[] positions = new int[WINDOW_SIZE];
+  private int[] tags = new int[WINDOW_SIZE];
   private long[] records = new long[WINDOW_SIZE];
   private final long[] offsets = new long[2 * WINDOW_SIZE];
 
@@ -33,6 +34,7 @@ public final class LookupBatch {
     if (count > segments.length) {
       segments = Arrays.copyOf(segments, count);
       positions = Arrays.copyOf(positions, count);
+      tags = Arrays.copyOf(tags, count);
       records = Arrays.copyOf(records, count);
     }
   }
@@ -48,11 +50,14 @@ public final class LookupBatch {
       clearLookup(index);
       return false;
     }
-    positions[index] = RowTable.computePosition(entries[offset + TableDirectory.SEED_INDEX], hash);
     segments[index] = TableDirectory.getField(entries, offset + TableDirectory.ROOT_INDEX);
+    long seedAndTag = entries[offset + TableDirectory.SEED_AND_TAG_INDEX];
+    positions[index] = RowTable.computePosition((int) seedAndTag, hash);
+    tags[index] = (int) (seedAndTag >>> Integer.SIZE);
     return true;
   }
 
+  /** Sets a lookup for {@link #findRecords} alone. */
   void setLookup(int index, RowTable table, long hash) {
     positions[index] = table.computePosition(hash);
     segments[index] = table.getRoot();
@@ -90,7 +95,7 @@ public final class LookupBatch {
     if (record != 0 && !Records.hasKey(record, key, keyOffset, keyLength)) {
       record = SlotIndex.findRecord(segments[index], positions[index], key, keyOffset, keyLength);
     }
-    return Records.copyRow(record, output, outputOffset);
+    return Records.copyRow(record, tags[index], output, outputOffset);
   }
 
   /** Loads the records of the first {@code slotCount} slots into the CPU cache. */

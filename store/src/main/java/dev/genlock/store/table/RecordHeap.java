@@ -124,13 +124,11 @@ final class RecordHeap {
   }
 
   private void addBlock(int recordSize) {
-    // An eighth of the heap bounds the unused space; 16 records bound the unusable remainder.
-    int growthOrder = Math.clamp(floorLog2(blockBytes / 8), MIN_BLOCK_ORDER, MAX_BLOCK_ORDER);
-    int packingOrder = floorLog2(Math.min(blockBytes, 16L * recordSize));
-    int order =
-        Math.min(
-            Math.max(Math.max(growthOrder, packingOrder), floorLog2(recordSize - 1) + 1),
-            AddressSpace.PAGE_ORDER);
+    // A 32nd of the heap bounds the unused space; 32 records bound the unusable remainder.
+    int growthOrder = Math.clamp(floorLog2(blockBytes / 32), MIN_BLOCK_ORDER, MAX_BLOCK_ORDER);
+    int packingOrder =
+        Math.min(floorLog2(Math.min(blockBytes, 32L * recordSize)), AddressSpace.PAGE_ORDER);
+    int order = Math.max(Math.max(growthOrder, packingOrder), floorLog2(recordSize - 1) + 1);
     nextOffset = memory.allocateBlock(order);
     endOffset = nextOffset + (1L << order);
     if (blockCount == blocks.length) {

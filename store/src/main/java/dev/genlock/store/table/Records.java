@@ -2,93 +2,219 @@ package dev.genlock.store.table;
 
 import static dev.genlock.store.table.AddressSpace.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowHeader;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
 /**
- * The layout of a record: a 4-byte header (11 bits of key length, 21 bits of row length), the key
- * and the row. A record that another thread may read is immutable from its publication until it is
- * reclaimed.
+ * The two layouts of a record, which holds a key and its row. Callers see only the original bytes.
+ * A record that another thread may read is immutable from its publication until it is reclaimed.
+ *
+ * <pre>
+ * compact   10 bits  size of the record
+ *            6 bits  0 to 8: a key of 8 bytes, stored without its final zeros; else 9 + its length
+ *            4 bits  the row's flags
+ *            4 bits  0 to 7: the bytes of the created time; 8: it is zero
+ *           the key, 7 bytes of event time, the zigzag difference to the created time, and the row
+ *           after its {@link RowHeader}. The tag is the table's.
+ * verbatim  10 bits  0
+ *           14 bits  length of the key
+ *           24 bits  length of the row
+ *           the key and the row
+ * </pre>
+ *
+ * A <i>header</i> is a long whose low bits are those of either layout.
  */
 final class Records {
-  static final int HEADER_SIZE = Integer.BYTES;
+  private static final int COMPACT_HEADER_SIZE = 3;
+  private static final int VERBATIM_HEADER_SIZE = 6;
+  private static final int MAX_COMPACT_SIZE = 1023;
+  private static final int KEY_SHIFT = 10;
+  private static final int FIRST_LENGTH_CODE = Long.BYTES + 1;
+  private static final int MAX_KEY_CODE = 63;
+  private static final int FLAGS_SHIFT = 16;
+  private static final int MAX_FLAGS = 15;
+  private static final int CREATED_SHIFT = 20;
+  private static final int ZERO_CREATED_CODE = 8;
+  private static final int ROW_LENGTH_SHIFT = 24;
+  private static final int EVENT_TIME_SIZE = 7;
 
-  private static final int KEY_LENGTH_BITS = 11;
-  private static final ValueLayout.OfLong KEY_WORD =
+  private static final ValueLayout.OfLong WORD =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private Records() {}
 
-  static int readHeader(long record) {
-    return MEMORY.get(JAVA_INT_UNALIGNED, record);
-  }
-
-  static int getKeyLength(int header) {
-    return header & ((1 << KEY_LENGTH_BITS) - 1);
-  }
-
-  static int getRowLength(int header) {
-    return header >>> KEY_LENGTH_BITS;
-  }
-
-  static int getSize(int header) {
-    return HEADER_SIZE + getKeyLength(header) + getRowLength(header);
-  }
-
-  static void writeRecord(
-      long record,
+  /** Returns the header of the smallest layout that holds the key and row. */
+  static long encodeHeader(
+      int tableTag,
       byte[] key,
       int keyOffset,
       int keyLength,
       byte[] row,
       int rowOffset,
       int rowLength) {
-
-    MemorySegment.copy(
-        MemorySegment.ofArray(key), keyOffset, MEMORY, record + HEADER_SIZE, keyLength);
-    overwriteRow(record, keyLength, row, rowOffset, rowLength);
+    long verbatim = (long) rowLength << ROW_LENGTH_SHIFT | keyLength << KEY_SHIFT;
+    if (rowLength < RowHeader.SOURCE_HEADER_SIZE || RowHeader.getTag(row, rowOffset) != tableTag) {
+      return verbatim;
+    }
+    int keyCode =
+        keyLength == Long.BYTES
+            ? countBytes(LittleEndian.getLong(key, keyOffset))
+            : FIRST_LENGTH_CODE + keyLength;
+    int flags = row[rowOffset + RowHeader.FLAGS_OFFSET] & 0xFF;
+    long eventTime = RowHeader.getEventTimeMicros(row, rowOffset);
+    long createdTime = LittleEndian.getLong(row, rowOffset + RowHeader.CREATED_TIME_OFFSET);
+    int createdSize = createdTime == 0 ? 0 : countBytes(encodeZigzag(createdTime - eventTime));
+    int size =
+        COMPACT_HEADER_SIZE
+            + getKeySize(keyCode)
+            + EVENT_TIME_SIZE
+            + createdSize
+            + (rowLength - RowHeader.SOURCE_HEADER_SIZE);
+    if (size > MAX_COMPACT_SIZE
+        || keyCode > MAX_KEY_CODE
+        || flags > MAX_FLAGS
+        || eventTime << Byte.SIZE >> Byte.SIZE != eventTime
+        || createdSize == Long.BYTES) {
+      return verbatim;
+    }
+    int createdCode = createdTime == 0 ? ZERO_CREATED_CODE : createdSize;
+    return size | keyCode << KEY_SHIFT | flags << FLAGS_SHIFT | createdCode << CREATED_SHIFT;
   }
 
-  static void overwriteRow(long record, int keyLength, byte[] row, int rowOffset, int rowLength) {
-    MEMORY.set(JAVA_INT_UNALIGNED, record, rowLength << KEY_LENGTH_BITS | keyLength);
-    MemorySegment.copy(
-        MemorySegment.ofArray(row), rowOffset, MEMORY, record + HEADER_SIZE + keyLength, rowLength);
+  /** Every record has at least 8 bytes, because sizes are rounded. */
+  static long readHeader(long record) {
+    return MEMORY.get(WORD, record);
+  }
+
+  static int getSize(long header) {
+    return isCompact(header)
+        ? (int) header & MAX_COMPACT_SIZE
+        : VERBATIM_HEADER_SIZE + getKeyLength(header) + getRowLength(header);
+  }
+
+  static int getKeyLength(long header) {
+    if (!isCompact(header)) {
+      return (int) header >>> KEY_SHIFT & ((1 << (ROW_LENGTH_SHIFT - KEY_SHIFT)) - 1);
+    }
+    int keyCode = getKeyCode(header);
+    return keyCode < FIRST_LENGTH_CODE ? Long.BYTES : keyCode - FIRST_LENGTH_CODE;
+  }
+
+  static int getRowLength(long header) {
+    return isCompact(header)
+        ? RowHeader.SOURCE_HEADER_SIZE + getSize(header) - getBodyOffset(header)
+        : (int) (header >>> ROW_LENGTH_SHIFT) & 0xFF_FFFF;
+  }
+
+  /** Writes a record that no other thread can read. {@code header} is that of the key and row. */
+  static void writeRecord(
+      long record, long header, byte[] key, int keyOffset, byte[] row, int rowOffset) {
+    if (hasShortenedKey(header)) {
+      MEMORY.set(WORD, record + COMPACT_HEADER_SIZE, LittleEndian.getLong(key, keyOffset));
+    } else {
+      writeBytes(key, keyOffset, record + getHeaderSize(header), getKeyLength(header));
+    }
+    writeRow(record, header, row, rowOffset);
+  }
+
+  /**
+   * Writes all but the key, and keeps the layout. Every store leaves the key and its length as they
+   * are, because a reader of another key with the same position may be comparing them.
+   */
+  static void writeRow(long record, long header, byte[] row, int rowOffset) {
+    MEMORY.set(
+        WORD, record, readHeader(record) & -1L << (Byte.SIZE * getHeaderSize(header)) | header);
+    int rowLength = getRowLength(header);
+    if (!isCompact(header)) {
+      writeBytes(row, rowOffset, record + getSize(header) - rowLength, rowLength);
+      return;
+    }
+    long eventTime = RowHeader.getEventTimeMicros(row, rowOffset);
+    long createdTime = LittleEndian.getLong(row, rowOffset + RowHeader.CREATED_TIME_OFFSET);
+    long body = record + getBodyOffset(header);
+    int createdSize = getCreatedSize(header);
+    writeTimeField(body - createdSize, eventTime, EVENT_TIME_SIZE);
+    if (createdSize > 0) {
+      writeTimeField(body, encodeZigzag(createdTime - eventTime), createdSize);
+    }
+    writeBytes(
+        row,
+        rowOffset + RowHeader.SOURCE_HEADER_SIZE,
+        body,
+        rowLength - RowHeader.SOURCE_HEADER_SIZE);
+  }
+
+  /** Sets the {@code size} bytes before {@code end}, without touching any after it. */
+  private static void writeTimeField(long end, long value, int size) {
+    long kept = MEMORY.get(WORD, end - Long.BYTES) & -1L >>> (Byte.SIZE * size);
+    MEMORY.set(WORD, end - Long.BYTES, kept | value << (Long.SIZE - Byte.SIZE * size));
   }
 
   /** As {@link RowTable#copyRow}, with a {@code record} of 0 for an absent key. */
-  static int copyRow(long record, byte[] output, int outputOffset) {
+  static int copyRow(long record, int tableTag, byte[] output, int outputOffset) {
     if (record == 0) {
       return -1;
     }
-    int header = readHeader(record);
+    long header = readHeader(record);
     int rowLength = getRowLength(header);
-    if (rowLength <= output.length - outputOffset) {
-      copyBytes(record + HEADER_SIZE + getKeyLength(header), output, outputOffset, rowLength);
+    if (rowLength > output.length - outputOffset) {
+      return rowLength;
     }
+    int copyStart = 0;
+    if (isCompact(header)) {
+      copyRowHeader(record, header, tableTag, output, outputOffset);
+      copyStart = RowHeader.SOURCE_HEADER_SIZE;
+    }
+    long row = record + getSize(header) - rowLength;
+    copyBytes(row + copyStart, output, outputOffset + copyStart, rowLength - copyStart);
     return rowLength;
   }
 
-  static void copyBytes(long offset, byte[] output, int outputOffset, int length) {
-    // The overloads for arrays make a native call when uncommon traps are disabled.
-    MemorySegment.copy(MEMORY, offset, MemorySegment.ofArray(output), outputOffset, length);
+  private static void copyRowHeader(
+      long record, long header, int tableTag, byte[] output, int outputOffset) {
+    long lastWord = record + getBodyOffset(header) - Long.BYTES;
+    int createdSize = getCreatedSize(header);
+    long eventTime = MEMORY.get(WORD, lastWord - createdSize) >> Byte.SIZE;
+    // Two shifts, because one of 64 bits would do nothing.
+    long zigzag = MEMORY.get(WORD, lastWord) >>> 1 >>> (Long.SIZE - 1 - Byte.SIZE * createdSize);
+    boolean isCreatedZero = (header >>> CREATED_SHIFT & ZERO_CREATED_CODE) != 0;
+    LittleEndian.putInt(output, outputOffset + RowHeader.TAG_OFFSET, tableTag);
+    LittleEndian.putLong(output, outputOffset + RowHeader.EVENT_TIME_OFFSET, eventTime);
+    output[outputOffset + RowHeader.FLAGS_OFFSET] = (byte) (header >>> FLAGS_SHIFT & MAX_FLAGS);
+    LittleEndian.putLong(
+        output,
+        outputOffset + RowHeader.CREATED_TIME_OFFSET,
+        isCreatedZero ? 0 : eventTime + ((zigzag >>> 1) ^ -(zigzag & 1)));
+  }
+
+  /** Copies the key to the start of {@code output}. */
+  static void copyKey(long record, byte[] output) {
+    long header = readHeader(record);
+    if (hasShortenedKey(header)) {
+      LittleEndian.putLong(output, 0, readShortenedKey(record, header));
+    } else {
+      copyBytes(record + getHeaderSize(header), output, 0, getKeyLength(header));
+    }
   }
 
   static boolean hasKey(long record, byte[] key, int keyOffset, int keyLength) {
-    if (getKeyLength(readHeader(record)) != keyLength) {
+    long header = readHeader(record);
+    if (hasShortenedKey(header)) {
+      return keyLength == Long.BYTES
+          && readShortenedKey(record, header) == LittleEndian.getLong(key, keyOffset);
+    }
+    if (getKeyLength(header) != keyLength) {
       return false;
     }
-    long storedKey = record + HEADER_SIZE;
-    if (keyLength == Long.BYTES) {
-      return MEMORY.get(KEY_WORD, storedKey) == LittleEndian.getLong(key, keyOffset);
-    }
+    long storedKey = record + getHeaderSize(header);
     int index = 0;
     for (; index + Long.BYTES <= keyLength; index += Long.BYTES) {
-      if (MEMORY.get(KEY_WORD, storedKey + index) != LittleEndian.getLong(key, keyOffset + index)) {
+      if (MEMORY.get(WORD, storedKey + index) != LittleEndian.getLong(key, keyOffset + index)) {
         return false;
       }
     }
@@ -98,5 +224,59 @@ final class Records {
       }
     }
     return true;
+  }
+
+  private static boolean hasShortenedKey(long header) {
+    return isCompact(header) && getKeyCode(header) < FIRST_LENGTH_CODE;
+  }
+
+  private static long readShortenedKey(long record, long header) {
+    int halfBitCount = Byte.SIZE / 2 * getKeyCode(header);
+    return MEMORY.get(WORD, record + COMPACT_HEADER_SIZE) & ~(-1L << halfBitCount << halfBitCount);
+  }
+
+  static boolean isCompact(long header) {
+    return (header & MAX_COMPACT_SIZE) != 0;
+  }
+
+  private static int getHeaderSize(long header) {
+    return isCompact(header) ? COMPACT_HEADER_SIZE : VERBATIM_HEADER_SIZE;
+  }
+
+  private static int getKeyCode(long header) {
+    return (int) header >>> KEY_SHIFT & MAX_KEY_CODE;
+  }
+
+  private static int getKeySize(int keyCode) {
+    return keyCode < FIRST_LENGTH_CODE ? keyCode : keyCode - FIRST_LENGTH_CODE;
+  }
+
+  private static int getCreatedSize(long header) {
+    return (int) header >>> CREATED_SHIFT & (ZERO_CREATED_CODE - 1);
+  }
+
+  /** Returns where a compact record's copy of the row starts. */
+  private static int getBodyOffset(long header) {
+    return COMPACT_HEADER_SIZE
+        + getKeySize(getKeyCode(header))
+        + EVENT_TIME_SIZE
+        + getCreatedSize(header);
+  }
+
+  private static int countBytes(long value) {
+    return Long.BYTES - Long.numberOfLeadingZeros(value) / Byte.SIZE;
+  }
+
+  private static long encodeZigzag(long value) {
+    return value << 1 ^ value >> (Long.SIZE - 1);
+  }
+
+  // The overloads for arrays make a native call when uncommon traps are disabled.
+  private static void copyBytes(long offset, byte[] output, int outputOffset, int length) {
+    MemorySegment.copy(MEMORY, offset, MemorySegment.ofArray(output), outputOffset, length);
+  }
+
+  private static void writeBytes(byte[] input, int inputOffset, long offset, int length) {
+    MemorySegment.copy(MemorySegment.ofArray(input), inputOffset, MEMORY, offset, length);
   }
 }

@@ -2,7 +2,9 @@ package dev.genlock.store.table;
 
 import static dev.genlock.store.table.AddressSpace.MEMORY;
 
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
 import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.Objects;
@@ -24,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  * the owner thread.
  */
 public final class RowTable implements ViewTable {
-  /** Above the limit for users' rows, which leaves room for the store's own prefixes. */
-  public static final int MAX_ROW_LENGTH = (1 << 20) + (1 << 16);
+  public static final int MAX_ROW_LENGTH = DerivedColumns.MAX_RECORD_SIZE;
 
+  private static final int VISIT_BYTES_PER_ROW = 4;
   private static final long MIN_FREE_BYTES_TO_COMPACT = 64 << 10;
   private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
-  private final long seed;
+  private final int seed;
   private final SlotIndex index;
   private final TableMemory memory;
   private RecordHeap heap;
@@ -41,13 +43,18 @@ public final class RowTable implements ViewTable {
   private int compactionPosition;
   private boolean compactionScheduled;
   private boolean hasRemovedDuringCompaction;
+
+  /** The tag of the first row. It is set before the index has a root, and never changes. */
+  private int tag;
+
+  private boolean hasTag;
   private long rowCount;
   private long byteCount;
   private volatile boolean dropped;
 
   RowTable(TableMemory memory, long seed) {
     this.memory = memory;
-    this.seed = seed;
+    this.seed = Long.hashCode(seed);
     index = new SlotIndex(memory);
     heap = new RecordHeap(memory);
   }
@@ -61,6 +68,31 @@ public final class RowTable implements ViewTable {
       byte[] row,
       int rowOffset,
       int rowLength) {
+    long header = encodeHeader(key, keyOffset, keyLength, row, rowOffset, rowLength);
+    if (dropped) {
+      throw new IllegalStateException("the table is dropped");
+    }
+    int position = computePosition(hash);
+    RecordHeap target = selectHeap(position);
+    long record = target.allocateRecord(Records.getSize(header));
+    Records.writeRecord(record, header, key, keyOffset, row, rowOffset);
+    long replaced = index.putRecord(position, key, keyOffset, keyLength, record);
+    if (replaced == 0) {
+      rowCount++;
+      byteCount += keyLength + rowLength;
+      return;
+    }
+    long oldHeader = Records.readHeader(replaced);
+    target.retireRecord(replaced, Records.getSize(oldHeader));
+    addByteCount(rowLength - Records.getRowLength(oldHeader));
+    // Free records pile up when rows move to other size classes.
+    if (heap.getFreeBytes() > Math.max(MIN_FREE_BYTES_TO_COMPACT, heap.getBlockBytes() / 3)) {
+      scheduleCompaction();
+    }
+  }
+
+  private long encodeHeader(
+      byte[] key, int keyOffset, int keyLength, byte[] row, int rowOffset, int rowLength) {
     Objects.checkFromIndexSize(keyOffset, keyLength, key.length);
     Objects.checkFromIndexSize(rowOffset, rowLength, row.length);
     if (keyLength > MAX_KEY_LENGTH || rowLength > MAX_ROW_LENGTH) {
@@ -68,29 +100,17 @@ public final class RowTable implements ViewTable {
           "keyLength %d or rowLength %d exceeds its limit (%d and %d)"
               .formatted(keyLength, rowLength, MAX_KEY_LENGTH, MAX_ROW_LENGTH));
     }
-    if (dropped) {
-      throw new IllegalStateException("the table is dropped");
+    if (!hasTag) {
+      hasTag = true;
+      tag = rowLength < Integer.BYTES ? 0 : RowHeader.getTag(row, rowOffset);
     }
-    int position = computePosition(hash);
-    RecordHeap target = selectHeap(position);
-    long record = target.allocateRecord(Records.HEADER_SIZE + keyLength + rowLength);
-    Records.writeRecord(record, key, keyOffset, keyLength, row, rowOffset, rowLength);
-    long replaced = index.putRecord(position, key, keyOffset, keyLength, record);
-    if (replaced == 0) {
-      rowCount++;
-      byteCount += keyLength + rowLength;
-      return;
-    }
-    int header = Records.readHeader(replaced);
-    target.retireRecord(replaced, Records.getSize(header));
-    if (rowLength == Records.getRowLength(header)) {
-      // Writing no field keeps this object's cache line valid for the readers.
-      return;
-    }
-    byteCount += rowLength - Records.getRowLength(header);
-    // Free records pile up when rows move to other size classes.
-    if (heap.getFreeBytes() > Math.max(MIN_FREE_BYTES_TO_COMPACT, heap.getBlockBytes() / 3)) {
-      scheduleCompaction();
+    return Records.encodeHeader(tag, key, keyOffset, keyLength, row, rowOffset, rowLength);
+  }
+
+  private void addByteCount(int growth) {
+    // Writing no field keeps this object's cache line valid for the readers.
+    if (growth != 0) {
+      byteCount += growth;
     }
   }
 
@@ -102,11 +122,11 @@ public final class RowTable implements ViewTable {
     if (record == 0) {
       return false;
     }
-    int size = Records.getSize(Records.readHeader(record));
-    selectHeap(position).retireRecord(record, size);
+    long header = Records.readHeader(record);
+    selectHeap(position).retireRecord(record, Records.getSize(header));
     hasRemovedDuringCompaction = true;
     rowCount--;
-    byteCount -= size - Records.HEADER_SIZE;
+    byteCount -= Records.getKeyLength(header) + Records.getRowLength(header);
     if (isHeapSparse()) {
       scheduleCompaction();
     }
@@ -139,28 +159,28 @@ public final class RowTable implements ViewTable {
       byte[] row,
       int rowOffset,
       int rowLength) {
+    long header = encodeHeader(key, keyOffset, keyLength, row, rowOffset, rowLength);
     long record = index.findRecord(computePosition(hash), key, keyOffset, keyLength);
-    int header = record == 0 ? 0 : Records.readHeader(record);
-    int oldSize = Records.getSize(header);
-    int growth = rowLength - Records.getRowLength(header);
+    long oldHeader = record == 0 ? 0 : Records.readHeader(record);
     if (record == 0
-        || rowLength > MAX_ROW_LENGTH
-        || RecordHeap.roundSize(oldSize) != RecordHeap.roundSize(oldSize + growth)) {
+        || Records.isCompact(oldHeader) != Records.isCompact(header)
+        || RecordHeap.roundSize(Records.getSize(oldHeader))
+            != RecordHeap.roundSize(Records.getSize(header))) {
       put(hash, key, keyOffset, keyLength, row, rowOffset, rowLength);
       return;
     }
-    Objects.checkFromIndexSize(rowOffset, rowLength, row.length);
-    Records.overwriteRow(record, keyLength, row, rowOffset, rowLength);
-    if (growth != 0) {
-      byteCount += growth;
-    }
+    Records.writeRow(record, header, row, rowOffset);
+    addByteCount(rowLength - Records.getRowLength(oldHeader));
   }
 
   @Override
   public int copyRow(
       long hash, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
     return Records.copyRow(
-        index.findRecord(computePosition(hash), key, keyOffset, keyLength), output, outputOffset);
+        index.findRecord(computePosition(hash), key, keyOffset, keyLength),
+        tag,
+        output,
+        outputOffset);
   }
 
   @Override
@@ -176,7 +196,10 @@ public final class RowTable implements ViewTable {
     Scratch scratch = SCRATCH.get();
     int position =
         visitSlots(
-            (int) cursor, maxBytes, scratch, slot -> scratch.copyRecord(slot, tableId, output));
+            (int) cursor,
+            maxBytes,
+            scratch,
+            slot -> scratch.copyRecord(slot, tag, tableId, output));
     return position == SlotIndex.POSITION_LIMIT ? SCAN_END : position;
   }
 
@@ -188,7 +211,8 @@ public final class RowTable implements ViewTable {
   public void sample(RandomGenerator random, int count, int tableId, RowBlockWriter output) {
     Scratch scratch = SCRATCH.get();
     if (rowCount <= count) {
-      visitSlots(0, Long.MAX_VALUE, scratch, slot -> scratch.copyRecord(slot, tableId, output));
+      visitSlots(
+          0, Long.MAX_VALUE, scratch, slot -> scratch.copyRecord(slot, tag, tableId, output));
       return;
     }
     Set<Long> chosenSlots = new HashSet<>();
@@ -196,7 +220,7 @@ public final class RowTable implements ViewTable {
     while (chosenSlots.size() < count) {
       long slot = SlotIndex.pickSlot(segments, random);
       if (chosenSlots.add(slot)) {
-        scratch.copyRecord(slot, tableId, output);
+        scratch.copyRecord(slot, tag, tableId, output);
       }
     }
   }
@@ -290,7 +314,8 @@ public final class RowTable implements ViewTable {
           return position;
         }
         lastPosition = position;
-        visitedBytes += Records.getSize(Records.readHeader(SlotIndex.getRecord(slot)));
+        long header = Records.readHeader(SlotIndex.getRecord(slot));
+        visitedBytes += VISIT_BYTES_PER_ROW + Records.getKeyLength(header) + Records.getRowLength(header);
         visitor.visitSlot(slot);
       }
     }
@@ -302,8 +327,9 @@ public final class RowTable implements ViewTable {
     directory.publish(tableId, this, version);
   }
 
-  long getSeed() {
-    return seed;
+  /** Returns the seed in the low half and the tag in the high half. Read it after the root. */
+  long getSeedAndTag() {
+    return (long) tag << Integer.SIZE | Integer.toUnsignedLong(seed);
   }
 
   long getRoot() {
@@ -323,7 +349,7 @@ public final class RowTable implements ViewTable {
     return computePosition(seed, hash);
   }
 
-  static int computePosition(long seed, long hash) {
+  static int computePosition(int seed, long hash) {
     long mixed = (hash ^ seed) * 0x9E3779B97F4A7C15L;
     mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
     return (int) (mixed >>> -SlotIndex.POSITION_BITS);
@@ -339,15 +365,16 @@ public final class RowTable implements ViewTable {
     final LookupBatch lookups = new LookupBatch();
     private byte[] bytes = new byte[256];
 
-    void copyRecord(long slot, int tableId, RowBlockWriter output) {
+    void copyRecord(long slot, int tag, int tableId, RowBlockWriter output) {
       long record = SlotIndex.getRecord(slot);
-      int header = Records.readHeader(record);
+      long header = Records.readHeader(record);
       int keyLength = Records.getKeyLength(header);
       int rowLength = Records.getRowLength(header);
       if (bytes.length < keyLength + rowLength) {
         bytes = new byte[2 * (keyLength + rowLength)];
       }
-      Records.copyBytes(record + Records.HEADER_SIZE, bytes, 0, keyLength + rowLength);
+      Records.copyKey(record, bytes);
+      Records.copyRow(record, tag, bytes, keyLength);
       output.append(tableId, bytes, 0, keyLength, bytes, keyLength, rowLength);
     }
   }

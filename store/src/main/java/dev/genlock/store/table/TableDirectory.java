@@ -17,7 +17,7 @@ import java.util.function.LongConsumer;
  */
 public final class TableDirectory {
   static final int VERSION_INDEX = 1;
-  static final int SEED_INDEX = 2;
+  static final int SEED_AND_TAG_INDEX = 2;
   static final int ROOT_INDEX = 3;
 
   /** Holds the complement of the table id, or 0 in an empty entry. */
@@ -45,6 +45,7 @@ public final class TableDirectory {
 
     @Override
     public void accept(long root) {
+      FIELDS.setRelease(entries, offset + SEED_AND_TAG_INDEX, table.getSeedAndTag());
       FIELDS.setRelease(entries, offset + ROOT_INDEX, root);
     }
   }
@@ -123,7 +124,7 @@ public final class TableDirectory {
   private static void addEntry(long[] entries, int tableId, Publication publication) {
     publication.offset = ~findEntry(entries, tableId);
     entries[publication.offset + VERSION_INDEX] = publication.version;
-    entries[publication.offset + SEED_INDEX] = publication.table.getSeed();
+    entries[publication.offset + SEED_AND_TAG_INDEX] = publication.table.getSeedAndTag();
     entries[publication.offset + ROOT_INDEX] = publication.table.getRoot();
     FIELDS.setRelease(entries, publication.offset + KEY_INDEX, ~(long) tableId);
   }

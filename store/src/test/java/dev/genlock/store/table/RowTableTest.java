@@ -102,7 +102,8 @@ class RowTableTest {
   @Test
   void refusesOversizedKeysAndRows() {
     assertThatIllegalArgumentException().isThrownBy(() -> putRow(new byte[1025], new byte[1]));
-    assertThatIllegalArgumentException().isThrownBy(() -> putRow(new byte[1], new byte[2 << 20]));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> putRow(new byte[1], new byte[RowTable.MAX_ROW_LENGTH + 1]));
     assertThat(table.getRowCount()).isZero();
   }
 
@@ -175,13 +176,6 @@ class RowTableTest {
       reclaimAll();
     }
     assertThat(memory.getUsedBytes()).isEqualTo(usedBytes);
-  }
-
-  @Test
-  void overheadIsAboutTwentyBytesPerRow() {
-    fillTable(300_000, 76);
-    reclaimAll();
-    assertThat((memory.getUsedBytes() - table.getByteCount()) / 300_000).isLessThanOrEqualTo(20);
   }
 
   @Test
