@@ -315,7 +315,8 @@ public final class RowTable implements ViewTable {
         }
         lastPosition = position;
         long header = Records.readHeader(SlotIndex.getRecord(slot));
-        visitedBytes += VISIT_BYTES_PER_ROW + Records.getKeyLength(header) + Records.getRowLength(header);
+        visitedBytes +=
+            VISIT_BYTES_PER_ROW + Records.getKeyLength(header) + Records.getRowLength(header);
         visitor.visitSlot(slot);
       }
     }
