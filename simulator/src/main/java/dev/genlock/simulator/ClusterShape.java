@@ -1,5 +1,6 @@
 package dev.genlock.simulator;
 
+import dev.genlock.store.round.FrameBudget;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -22,13 +23,49 @@ record ClusterShape(
     int snapshotInterval,
     int batchBytes,
     Duration replacementDelay,
-    Duration readTimeout) {
+    Duration readTimeout,
+    FrameBudget frameBudget) {
+
+  /** A cluster that sends its entries directly. */
+  ClusterShape(
+      int registryNodeCount,
+      int storeNodeCount,
+      int replicationFactor,
+      int readLoopCount,
+      long maxLatencyNanos,
+      long maxSyncNanos,
+      int maxLogLength,
+      int snapshotInterval,
+      int batchBytes,
+      Duration replacementDelay,
+      Duration readTimeout) {
+    this(
+        registryNodeCount,
+        storeNodeCount,
+        replicationFactor,
+        readLoopCount,
+        maxLatencyNanos,
+        maxSyncNanos,
+        maxLogLength,
+        snapshotInterval,
+        batchBytes,
+        replacementDelay,
+        readTimeout,
+        FrameBudget.SEVERAL_PROCESSORS);
+  }
+
+  boolean relaysAllCaches() {
+    return frameBudget.maxDirectPeerCount() == 0;
+  }
 
   static ClusterShape draw(RandomGenerator random) {
     int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
+    boolean hasRelays = random.nextInt(3) == 0;
+    FrameBudget budget =
+        random.nextInt(4) == 0 ? FrameBudget.ONE_PROCESSOR : FrameBudget.SEVERAL_PROCESSORS;
     return new ClusterShape(
         random.nextInt(6) == 0 ? 5 : 3,
-        replicationFactor + random.nextInt(replicationFactor == 3 ? 3 : 2),
+        replicationFactor + random.nextInt(replicationFactor == 3 ? 3 : 2) + (hasRelays ? 3 : 0),
         replicationFactor,
         1 + random.nextInt(2),
         200_000L << random.nextInt(7),
@@ -37,6 +74,9 @@ record ClusterShape(
         random.nextInt(40, 200),
         64 << random.nextInt(6),
         Duration.ofSeconds(random.nextInt(1, 10)),
-        Duration.ofSeconds(random.nextBoolean() ? 1 : 12));
+        Duration.ofSeconds(random.nextBoolean() ? 1 : 12),
+        hasRelays
+            ? new FrameBudget(budget.framesPerSecond(), 0, 25_000_000L << random.nextInt(4))
+            : budget);
   }
 }

@@ -33,6 +33,27 @@ final class ErraticPlacement {
     replaceTargets(_ -> random.nextBoolean(), List.of());
   }
 
+  /** Gives every shard a cache on each node that is not its voter. */
+  void addCachesEverywhere() {
+    addCachesEverywhere(_ -> true);
+  }
+
+  void addCachesEverywhere(Predicate<Roster> isSelected) {
+    ClusterImage image = cluster.getImage();
+    List<TargetChange> changes = new ArrayList<>();
+    for (Roster roster : image.rosters().values().stream().filter(isSelected).toList()) {
+      Roster.Target target = roster.target();
+      List<String> caches =
+          image.nodes().keySet().stream().filter(id -> !target.voters().contains(id)).toList();
+      changes.add(
+          new TargetChange(
+              roster.shardId(),
+              target,
+              new Roster.Target(target.primary(), target.voters(), caches)));
+    }
+    submitCommand(new Command.SetTargets(changes));
+  }
+
   /** Moves every replica off a node, if enough other nodes exist. */
   void evictNode(String nodeId) {
     replaceTargets(target -> target.contains(nodeId), List.of(nodeId));
@@ -47,9 +68,12 @@ final class ErraticPlacement {
   }
 
   void startReshard(int keyspaceId) {
+    startReshard(keyspaceId, 1 + random.nextInt(MAX_SHARD_COUNT));
+  }
+
+  void startReshard(int keyspaceId, int shardCount) {
     Keyspace keyspace = cluster.getImage().keyspaces().get(keyspaceId);
     if (keyspace != null) {
-      int shardCount = 1 + random.nextInt(MAX_SHARD_COUNT);
       submitCommand(
           new Command.ChangeShards(
               new ReshardStep.Start(keyspace.id(), keyspace.shardIds().getFirst(), shardCount)));

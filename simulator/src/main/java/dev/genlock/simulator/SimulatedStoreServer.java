@@ -75,6 +75,7 @@ final class SimulatedStoreServer implements Server {
             cluster.registryAddresses,
             cluster.memoryLimitBytes,
             new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
+            cluster.shape.frameBudget(),
             CAPABILITIES);
     disk = createDisk();
     oldDisk = disk.copy();
@@ -96,6 +97,7 @@ final class SimulatedStoreServer implements Server {
             settings.registryAddresses(),
             settings.memoryLimitBytes(),
             settings.batchLimits(),
+            settings.frameBudget(),
             capabilities);
   }
 
@@ -163,6 +165,11 @@ final class SimulatedStoreServer implements Server {
   /** Returns the epoch of the newest process's image. */
   long getEpoch() {
     return newestImage.get().epoch();
+  }
+
+  /** Returns the sum of a counter over all of the node's processes. */
+  double getCount(String counterName) {
+    return meters.counter(counterName).count();
   }
 
   SimulatedDisk getDisk() {

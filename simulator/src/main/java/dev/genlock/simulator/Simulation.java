@@ -131,6 +131,9 @@ public final class Simulation {
       if (random.nextInt(10) > 0) {
         runUntilDone(scenario, setup, "the setup");
       }
+      if (shape.relaysAllCaches()) {
+        new ErraticPlacement(cluster).addCachesEverywhere();
+      }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);
       if (settings.keyCount() <= MAX_POLLED_KEY_COUNT) {

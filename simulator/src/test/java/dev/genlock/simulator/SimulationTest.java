@@ -53,6 +53,8 @@ class SimulationTest {
             "store.snapshots.installed",
             "store.log.truncations",
             "store.commit.queries",
+            "store.relay.forwarded.messages",
+            "store.relay.bypasses",
             "store.witnessed.reads",
             "store.unconfirmed.decisions",
             "store.refusals.LEASE_EXPIRED",

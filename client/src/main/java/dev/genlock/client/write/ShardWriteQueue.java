@@ -44,7 +44,7 @@ public final class ShardWriteQueue {
   private @Nullable NodeLink primaryLink;
   private long nextMessageNumber;
   private long progressNanos;
-  private boolean flushScheduled;
+  private int unflushedBytes;
   private boolean backingOff;
   private int failureCount;
 
@@ -64,14 +64,18 @@ public final class ShardWriteQueue {
 
   /** Queues a fragment, which the caller may go on filling until it returns to the loop. */
   void add(WriteDispatcher.Fragment fragment) {
+    unflushedBytes += queue.isEmpty() ? 0 : queue.getLast().rows.size();
     queue.add(fragment);
-    scheduleFlush();
+    if (key.mode().isBulk() || unflushedBytes >= window.getMaxMessageBytes() / 2) {
+      scheduleFlush();
+    } else if (hasWindow()) {
+      dispatcher.flushes.flushBeforeRound(this, topology.findPrimaryLink(shard));
+    }
   }
 
   private void scheduleFlush() {
-    if (!flushScheduled && !queue.isEmpty() && hasWindow()) {
-      flushScheduled = true;
-      dispatcher.scheduleFlush(this);
+    if (!queue.isEmpty() && hasWindow()) {
+      dispatcher.flushes.flushSoon(this);
     }
   }
 
@@ -110,7 +114,7 @@ public final class ShardWriteQueue {
   }
 
   void flush() {
-    flushScheduled = false;
+    unflushedBytes = 0;
     primaryLink = topology.findPrimaryLink(shard);
     while (!backingOff && hasWindow() && context.getClusterRefusal() == null) {
       WriteDispatcher.Fragment first = peekSendable();
@@ -176,6 +180,7 @@ public final class ShardWriteQueue {
 
   private void handleReply(
       long messageNumber, WriteWindow.InFlightMessage inFlight, ClientReply.Body reply) {
+    boolean wasBlocked = !hasWindow();
     List<WriteDispatcher.Fragment> fragments = messagesInFlight.remove(messageNumber);
     if (fragments == null) {
       return;
@@ -183,8 +188,13 @@ public final class ShardWriteQueue {
     long nowNanos = context.loop.getNanoTime();
     boolean wasWindowFull = !window.isOpen();
     window.recordReply(inFlight, reply instanceof ClientReply.Written, nowNanos);
-    scheduleFlush();
+    if (wasBlocked) {
+      scheduleFlush();
+    }
     if (reply instanceof ClientReply.Written written) {
+      if (primaryLink != null) {
+        dispatcher.flushes.recordRound(primaryLink, written.nextRound());
+      }
       failureCount = 0;
       progressNanos = nowNanos;
       if (queue.isEmpty()) {

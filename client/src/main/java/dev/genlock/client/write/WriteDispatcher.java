@@ -40,11 +40,6 @@ public final class WriteDispatcher {
   private static final int BACKLOG_TIMEOUT_DIVISOR = 8;
 
   /**
-   * A busy client flushes all shard queues together at this interval, so that calls share messages.
-   */
-  private static final long FLUSH_INTERVAL_NANOS = 2_000_000L;
-
-  /**
    * The properties that all rows of one message share.
    *
    * @param costlySourceId the shard queue's only source, or 0 if it serves all that are not costly
@@ -102,12 +97,12 @@ public final class WriteDispatcher {
   /** In order of deadline. */
   private final Set<Call> calls = new LinkedHashSet<>();
 
-  private final List<ShardWriteQueue> unflushedShardQueues = new ArrayList<>();
   private final Set<QueueKey> overloadedShardQueues = new HashSet<>();
   private final BitSet costlySourceIds = new BitSet();
   private final WriteBuffer buffer = new WriteBuffer();
   private boolean sweepScheduled;
-  private long nextFlushNanos;
+
+  final FlushScheduler flushes;
 
   public long writtenRowCount;
   public long messageCount;
@@ -118,7 +113,7 @@ public final class WriteDispatcher {
     this.subscription = subscription;
     this.context = context;
     this.topology = topology;
-    nextFlushNanos = context.loop.getNanoTime();
+    flushes = new FlushScheduler(context.loop);
   }
 
   /**
@@ -285,25 +280,6 @@ public final class WriteDispatcher {
     new ArrayList<>(shardQueues.values()).forEach(ShardWriteQueue::handleTopologyChange);
   }
 
-  void scheduleFlush(ShardWriteQueue shardQueue) {
-    if (unflushedShardQueues.isEmpty()) {
-      long delayNanos = nextFlushNanos - context.loop.getNanoTime();
-      if (delayNanos > 0) {
-        context.loop.schedule(delayNanos, this::flushShardQueues);
-      } else {
-        context.loop.execute(this::flushShardQueues);
-      }
-    }
-    unflushedShardQueues.add(shardQueue);
-  }
-
-  private void flushShardQueues() {
-    nextFlushNanos = context.loop.getNanoTime() + FLUSH_INTERVAL_NANOS;
-    List<ShardWriteQueue> flushed = new ArrayList<>(unflushedShardQueues);
-    unflushedShardQueues.clear();
-    flushed.forEach(ShardWriteQueue::flush);
-  }
-
   private boolean hasLoadStalledSince(long timeNanos) {
     return shardQueues.entrySet().stream()
         .anyMatch(
@@ -325,6 +301,7 @@ public final class WriteDispatcher {
    */
   private void checkQueues() {
     sweepScheduled = false;
+    flushes.removeOutdatedRounds();
     long nowNanos = context.loop.getNanoTime();
     GenlockException refusal = context.getClusterRefusal();
     long timeoutNanos = context.options.writeTimeout().toNanos();

@@ -25,9 +25,16 @@ public record ClientReply(long requestId, Body body) {
    *
    * @param supersededRows the indexes of those that are not served, because the key has a newer row
    */
-  public record Written(BitSet supersededRows) implements Body {
+  public record Written(BitSet supersededRows, NextRound nextRound) implements Body {
     public static final Written NONE = new Written(new BitSet());
+
+    public Written(BitSet supersededRows) {
+      this(supersededRows, new NextRound(0, 0));
+    }
   }
+
+  /** When the primary next saves rows, counted from its reply, and how often it does so. */
+  public record NextRound(int delayMicros, int intervalMicros) {}
 
   /**
    * Nothing was saved, because these sources have costly expressions. The client repeats their rows

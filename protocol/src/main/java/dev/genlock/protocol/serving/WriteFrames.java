@@ -17,7 +17,7 @@ import java.util.BitSet;
  * <pre>
  * request: u8 type, i64 requestId, i32 shardId, i64 epoch, i64 correctionEpoch, u8 kind,
  *          u8 sharesQueue, i32 writerNameLength, [writerName, i64 writerToken], rows
- * reply:   u8 type, i64 requestId, supersededRows
+ * reply:   u8 type, i64 requestId, i32 roundDelayMicros, i32 roundIntervalMicros, supersededRows
  * </pre>
  *
  * <p>A {@code writerNameLength} of -1 means that the write has no writer. The rows fill the rest of
@@ -69,16 +69,20 @@ final class WriteFrames {
 
   static byte[] encodeReply(long requestId, ClientReply.Written written) {
     byte[] bitmap = written.supersededRows().toByteArray();
-    return ClientFrames.startFrame(FrameType.WRITE_REPLY, requestId, bitmap.length)
+    return ClientFrames.startFrame(
+            FrameType.WRITE_REPLY, requestId, 2 * Integer.BYTES + bitmap.length)
+        .putInt(written.nextRound().delayMicros())
+        .putInt(written.nextRound().intervalMicros())
         .put(bitmap)
         .array();
   }
 
   /** Reads the fields after the request id. */
   static ClientReply.Written decodeReply(ByteBuffer frame) {
+    ClientReply.NextRound nextRound = new ClientReply.NextRound(frame.getInt(), frame.getInt());
     BitSet supersededRows = BitSet.valueOf(frame);
     frame.position(frame.limit());
-    return new ClientReply.Written(supersededRows);
+    return new ClientReply.Written(supersededRows, nextRound);
   }
 
   private static String decodeName(ByteBuffer frame, int length) {

@@ -31,9 +31,12 @@ class ClientFramesTest {
                 + "0607");
     assertThat(
             ClientFrames.encodeReply(
-                new ClientReply(1, new ClientReply.Written(BitSet.valueOf(new long[] {1 << 9})))))
+                new ClientReply(
+                    1,
+                    new ClientReply.Written(
+                        BitSet.valueOf(new long[] {1 << 9}), new ClientReply.NextRound(3, 4)))))
         .asHexString()
-        .isEqualTo("06" + "0100000000000000" + "0002");
+        .isEqualTo("06" + "0100000000000000" + "03000000" + "04000000" + "0002");
     assertThat(WriteKind.values())
         .extracting(kind -> kind + "=" + kind.getWireNumber())
         .containsExactly("PUSH=1", "LOAD=2", "SESSION=3", "OVERWRITE=4", "REPLACE=5", "RESTORE=6");
@@ -54,7 +57,8 @@ class ClientFramesTest {
       }
       for (ClientReply.Body body :
           List.of(
-              new ClientReply.Written(BitSet.valueOf(new long[] {value})),
+              new ClientReply.Written(
+                  BitSet.valueOf(new long[] {value}), new ClientReply.NextRound((int) value, 7)),
               new ClientReply.Pong(value ^ 1, value ^ 2, value ^ 3),
               new ClientReply.Done())) {
         byte[] frame = ClientFrames.encodeReply(new ClientReply(value, body));

@@ -32,6 +32,7 @@ public final class SimulatedDisk {
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
   private @Nullable String clusterId;
   private long stalledUntilNanos;
+  private long extraSyncNanos;
   private @Nullable WriteFault writeFault;
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -79,6 +80,11 @@ public final class SimulatedDisk {
     stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
+  /** Makes every later sync take {@code delayNanos} longer. */
+  public void slowDown(long delayNanos) {
+    extraSyncNanos = delayNanos;
+  }
+
   /** Sets or, with null, cancels the fault of a later write. */
   public void setWriteFault(@Nullable WriteFault fault) {
     writeFault = fault;
@@ -97,6 +103,7 @@ public final class SimulatedDisk {
 
   private long drawDelayNanos() {
     return Math.max(0, stalledUntilNanos - scheduler.getNowNanos())
+        + extraSyncNanos
         + random.nextLong(maxSyncNanos / 10, maxSyncNanos);
   }
 

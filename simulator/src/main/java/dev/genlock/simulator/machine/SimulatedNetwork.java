@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedNetwork {
   private static final long CONNECT_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000L;
 
   final Scheduler scheduler;
   final RandomGenerator random;
@@ -32,6 +33,7 @@ public final class SimulatedNetwork {
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Slowdown> slowdowns = new ArrayList<>();
   private final Map<SimulatedHost, CappedLink> cappedLinks = new HashMap<>();
+  private final Map<SimulatedHost, Double> retransmissionRates = new HashMap<>();
   private Conditions conditions = Conditions.HEALTHY;
   private Function<byte[], String> describeFrame = frame -> frame.length + " bytes";
 
@@ -127,6 +129,11 @@ public final class SimulatedNetwork {
     scheduler.schedule(durationNanos, () -> slowdowns.remove(slowdown));
   }
 
+  /** Loses a share of the packets that {@code host} sends, which TCP repeats after its timeout. */
+  public void losePackets(SimulatedHost host, double lossRate) {
+    retransmissionRates.put(host, lossRate);
+  }
+
   /** Makes all frames that {@code host} sends pass through one unbounded FIFO queue. */
   public void capLink(SimulatedHost host, long bytesPerSecond) {
     cappedLinks.put(host, new CappedLink(bytesPerSecond, scheduler.getNowNanos()));
@@ -201,6 +208,10 @@ public final class SimulatedNetwork {
       if (slowdown.from == from.getHost() && slowdown.to == to.getHost()) {
         latencyNanos += slowdown.latencyNanos;
       }
+    }
+    Double retransmissionRate = retransmissionRates.get(from.getHost());
+    if (retransmissionRate != null && random.nextDouble() < retransmissionRate) {
+      latencyNanos += RETRANSMISSION_TIMEOUT_NANOS;
     }
     long delayNanos = from.reserveDelayNanos(latencyNanos);
     if (random.nextDouble() < conditions.duplicationRate) {

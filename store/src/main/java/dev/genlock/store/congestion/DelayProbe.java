@@ -76,6 +76,10 @@ public final class DelayProbe {
     }
   }
 
+  public void sendProbe(String nodeId) {
+    links.send(nodeId, new Ping(processId, loop.getNanoTime()));
+  }
+
   void recordSentBytes(String nodeId, long byteCount) {
     getPath(nodeId).recentBytes += byteCount;
   }

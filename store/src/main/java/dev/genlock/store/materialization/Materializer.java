@@ -14,9 +14,11 @@ import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.congestion.EntryBudget;
 import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.Primary;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
+import dev.genlock.store.round.RoundPlan;
 import dev.genlock.store.state.BatchLimits;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +44,9 @@ public final class Materializer {
   private static final long MAX_WAITING_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
+  /** A shard takes 2.5 MB/s with the default limits before its batches are full. */
+  private static final long ROUND_NANOS_PER_BATCH = 50_000_000;
+
   private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
 
   /** Bounds the completed backfills that all nodes together report to 50,000 a second. */
@@ -50,6 +55,7 @@ public final class Materializer {
   private final EventLoop loop;
   private final RegistrySession session;
   private final ReplicaSet replicas;
+  private final PeerLinks links;
   private final BatchLimits limits;
   private final EntryBudget entryBudget;
   private final GenerationIndex generations;
@@ -65,6 +71,7 @@ public final class Materializer {
       EventLoop loop,
       RegistrySession session,
       ReplicaSet replicas,
+      PeerLinks links,
       TransformCompiler compiler,
       WorkerPool workers,
       BatchLimits limits,
@@ -73,12 +80,19 @@ public final class Materializer {
     this.loop = loop;
     this.session = session;
     this.replicas = replicas;
+    this.links = links;
     this.limits = limits;
     this.entryBudget = entryBudget;
     generations = new GenerationIndex(loop, compiler, this::handleImageChange);
     node = new NodeContext(loop, limits, generations, workers, memory, session::hasLease);
     reporter = new WorkReporter(session, replicas, node);
-    rounds = new RoundScheduler(loop, limits.writeBytes(), this::runRound);
+    rounds =
+        new RoundScheduler(
+            loop,
+            limits.writeBytes(),
+            links::getRoundPlan,
+            links::takeDirectPeerCount,
+            this::runRound);
     nextReportNanos = loop.getNanoTime();
     earliestReportNanos = nextReportNanos;
   }
@@ -124,12 +138,7 @@ public final class Materializer {
    * Thread-safe.
    */
   public void executeBeforeRound(int byteCount, Runnable task) {
-    if (byteCount >= limits.writeBytes() / 4) {
-      // A bulk write may complete a batch, which does not wait for the interval.
-      loop.execute(task);
-    } else {
-      rounds.addArrival(byteCount, task);
-    }
+    rounds.addArrival(byteCount, task);
   }
 
   /** Queues a write, or throws. One of the two callbacks receives its outcome. */
@@ -156,7 +165,7 @@ public final class Materializer {
     Write.Callback callback =
         (supersededRows, failure) -> {
           if (failure == null) {
-            onReply.accept(new ClientReply.Written(supersededRows));
+            onReply.accept(new ClientReply.Written(supersededRows, rounds.describeNextRound()));
           } else {
             onFailure.accept(failure);
           }
@@ -280,7 +289,7 @@ public final class Materializer {
   void schedule(ShardWriter writer) {
     if (writer.hasWork()) {
       scheduled.add(writer);
-      if (writer.hasFullBatch(limits) && node.allowsLargeEntries()) {
+      if (writer.hasFullBatch(limits.scaleEntries(getEntryScale())) && node.allowsLargeEntries()) {
         rounds.requestImmediateRound();
       } else {
         rounds.requestRound();
@@ -290,9 +299,18 @@ public final class Materializer {
 
   /** Readers hold the committed rows as pending, so they are told now. */
   void scheduleAfterCommit(ShardWriter writer) {
-
     schedule(writer);
+    boolean hasMissedRound =
+        links.getRoundPlan().leadsRelayedShard() && loop.getNanoTime() - writer.nextRoundNanos > 0;
+    if (writer.hasWork() && (hasMissedRound || writer.hasDeferredWrites())) {
+      rounds.requestImmediateRound();
+    }
     writer.announceCommit();
+  }
+
+  /** Long rounds need larger entries for the same rate of rows. */
+  private int getEntryScale() {
+    return (int) Math.ceilDiv(rounds.getIntervalNanos(), ROUND_NANOS_PER_BATCH);
   }
 
   /**
@@ -302,21 +320,24 @@ public final class Materializer {
   private int runRound() {
     int inputBytes = 0;
     int entryCount = 0;
+    int entryScale = getEntryScale();
     long startNanos = loop.getNanoTime();
     for (ShardWriter writer : List.copyOf(scheduled)) {
       long nowNanos = loop.getNanoTime();
       if (inputBytes >= limits.writeBytes()
-          || (entryCount > 0 && nowNanos - startNanos > RoundScheduler.MAX_INTERVAL_NANOS)) {
+          || (entryCount > 0 && nowNanos - startNanos > RoundPlan.SHORT_ROUND_NANOS)) {
         rounds.requestImmediateRound();
         break;
       }
       scheduled.remove(writer);
-      if (writer.hasWork() && writer.tryBeginEntry(nowNanos, limits)) {
+      if (writer.hasWork()) {
         int entryBytes =
-            writer.appendEntry(entryBudget.getLimits(), session.getClusterTimeMicros());
-        entryBudget.recordEntry(entryBytes);
+            writer.appendEntry(
+                entryBudget.getLimits().scaleEntries(entryScale), session.getClusterTimeMicros());
+        entryBudget.recordEntry(entryBytes / entryScale);
         inputBytes += entryBytes;
         entryCount++;
+        writer.nextRoundNanos = rounds.getIntervalEndNanos();
       }
       schedule(writer);
     }

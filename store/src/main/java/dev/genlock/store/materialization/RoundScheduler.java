@@ -1,33 +1,39 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.round.RoundPlan;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the node builds its next entries, and holds the writes that arrive until then.
  *
- * <p>Rounds start at multiples of their interval in wall time. The rounds of all nodes thus
- * coincide, and a voter saves the entries of all its primaries with one disk sync. A wrong wall
- * clock costs only that sharing. The interval grows with the entries of the last round, and an idle
- * node starts a round at once. See journal/write-path.md.
+ * <p>Rounds start on a grid in wall time, whose interval comes from the {@link RoundPlan}. The
+ * rounds of different nodes thus coincide, and share the disk syncs of voters and the frames of
+ * relays. A wrong wall clock costs only that sharing. An idle node starts a round at once, unless
+ * it leads a relayed shard. See journal/relay-groups.md.
  */
 final class RoundScheduler {
-  static final long MAX_INTERVAL_NANOS = 8_000_000;
-  private static final long INTERVAL_PER_ENTRY_NANOS = 2_000_000;
-
   private final EventLoop loop;
   private final int maxArrivalBytes;
+  private final Supplier<RoundPlan> currentPlan;
+  private final IntSupplier takePeerCount;
   private final IntSupplier round;
   private final ConcurrentLinkedQueue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
   /** True while a round is certain to follow, so that an arrival need not wake the loop. */
   private final AtomicBoolean pollsArrivals = new AtomicBoolean();
 
+  private volatile long intervalNanos = RoundPlan.SHORT_ROUND_NANOS;
   private EventLoop.@Nullable Timer timer;
-  private long nextRoundNanos;
+
+  /** The end of the interval in which the last round started. */
+  private long intervalEndNanos;
+
   private boolean hasWork;
   private boolean isRunning;
   private boolean skipsInterval;
@@ -36,17 +42,30 @@ final class RoundScheduler {
 
   /**
    * @param maxArrivalBytes one round takes arrivals until they reach this size
+   * @param takePeerCount returns the nodes that were sent entries directly since its last call
    * @param round builds entries, and returns their count
    */
-  RoundScheduler(EventLoop loop, int maxArrivalBytes, IntSupplier round) {
+  RoundScheduler(
+      EventLoop loop,
+      int maxArrivalBytes,
+      Supplier<RoundPlan> currentPlan,
+      IntSupplier takePeerCount,
+      IntSupplier round) {
     this.loop = loop;
     this.maxArrivalBytes = maxArrivalBytes;
+    this.currentPlan = currentPlan;
+    this.takePeerCount = takePeerCount;
     this.round = round;
-    nextRoundNanos = loop.getNanoTime();
+    intervalEndNanos = loop.getNanoTime();
   }
 
-  /** Runs {@code task} on the loop at the start of the next round. Thread-safe. */
+  /** Runs {@code task} on the loop, at the latest when the next round starts. Thread-safe. */
   void addArrival(int byteCount, Runnable task) {
+    // A bulk write may complete a batch, and a long round's writes are too many for its start.
+    if (byteCount >= maxArrivalBytes / 4 || intervalNanos > RoundPlan.SHORT_ROUND_NANOS) {
+      loop.execute(task);
+      return;
+    }
     arrivals.add(new Arrival(byteCount, task));
     if (!pollsArrivals.getAndSet(true)) {
       loop.execute(this::startTimer);
@@ -58,7 +77,7 @@ final class RoundScheduler {
     startTimer();
   }
 
-  /** Starts a round in the loop's next pass, because a full batch is waiting. */
+  /** Starts a round in the loop's next pass, because rows have missed the last one. */
   void requestImmediateRound() {
     if (!skipsInterval && timer != null) {
       timer.cancel();
@@ -68,10 +87,34 @@ final class RoundScheduler {
     requestRound();
   }
 
+  long getIntervalNanos() {
+    return intervalNanos;
+  }
+
+  /** Returns when the next regular round of a node with relayed shards is due. */
+  long getIntervalEndNanos() {
+    return intervalEndNanos;
+  }
+
+  ClientReply.NextRound describeNextRound() {
+    return new ClientReply.NextRound(
+        (int) (computeDelayNanos() / 1000), (int) (intervalNanos / 1000));
+  }
+
+  /** Returns the time until a round could start. */
+  private long computeDelayNanos() {
+    long delayNanos = intervalEndNanos - loop.getNanoTime();
+    RoundPlan plan = currentPlan.get();
+    if (delayNanos >= 0 || !plan.leadsRelayedShard()) {
+      return Math.max(0, delayNanos);
+    }
+    return Math.floorMod(
+        plan.getRelayPhaseNanos() - loop.getWallTimeMicros() * 1000, plan.getRelayRoundNanos());
+  }
+
   private void startTimer() {
     if (timer == null && !isRunning) {
-      long delayNanos = skipsInterval ? 0 : Math.max(0, nextRoundNanos - loop.getNanoTime());
-      timer = loop.schedule(delayNanos, this::runRound);
+      timer = loop.schedule(skipsInterval ? 0 : computeDelayNanos(), this::runRound);
     }
   }
 
@@ -87,6 +130,7 @@ final class RoundScheduler {
     }
     long startNanos = loop.getNanoTime();
     long startWallNanos = loop.getWallTimeMicros() * 1000;
+    boolean isRegular = !skipsInterval;
     isRunning = true;
     int byteCount = 0;
     for (Arrival next; byteCount < maxArrivalBytes && (next = arrivals.poll()) != null; ) {
@@ -95,16 +139,34 @@ final class RoundScheduler {
     }
     hasWork = false;
     skipsInterval = byteCount >= maxArrivalBytes;
+    RoundPlan plan = currentPlan.get();
+    if (plan.leadsRelayedShard()) {
+      beginInterval(
+          startNanos,
+          startWallNanos - plan.getRelayPhaseNanos(),
+          plan.getRelayRoundNanos(),
+          isRegular);
+    }
     int entryCount = round.getAsInt();
     isRunning = false;
-    // Powers of two keep the longer intervals on the boundaries of the shorter ones.
-    long intervalNanos =
-        Math.min(
-            MAX_INTERVAL_NANOS,
-            INTERVAL_PER_ENTRY_NANOS * Integer.highestOneBit(Math.max(1, 2 * entryCount - 1)));
-    nextRoundNanos = startNanos + intervalNanos - Math.floorMod(startWallNanos, intervalNanos);
+    int peerCount = takePeerCount.getAsInt();
+    if (!plan.leadsRelayedShard()) {
+      beginInterval(
+          startNanos,
+          startWallNanos,
+          plan.computeDirectRoundNanos(entryCount, peerCount),
+          isRegular);
+    }
     if (hasArrivals || hasWork) {
       startTimer();
     }
+  }
+
+  private void beginInterval(long startNanos, long gridNanos, long lengthNanos, boolean isRegular) {
+    long remainingNanos = lengthNanos - Math.floorMod(gridNanos, lengthNanos);
+    // The two clocks drift apart, so a regular round may start just before its wall time.
+    boolean isEarly = isRegular && remainingNanos < lengthNanos / 32;
+    intervalNanos = lengthNanos;
+    intervalEndNanos = startNanos + remainingNanos + (isEarly ? lengthNanos : 0);
   }
 }

@@ -10,14 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends the entries of one shard's {@link EntryProducer} while this node is its primary. */
 final class ShardWriter implements Primary.Listener {
-  /**
-   * Each entry costs the primary three messages per peer, so a shard with many caches batches for
-   * longer.
-   */
-  private static final long ENTRY_INTERVAL_PER_PEER_NANOS = 2_000_000;
-
-  private static final int UNPACED_PEER_COUNT = 6;
-
   final EntryProducer producer;
   private final Materializer materializer;
   private final EntryBuilder entry;
@@ -25,8 +17,11 @@ final class ShardWriter implements Primary.Listener {
   private final ShardState state;
   private final int keyspaceId;
   private @Nullable LogEntry uncommittedEntry;
-  private long lastEntryNanos;
+  private boolean hasDeferredWrites;
   private boolean isCommitNotificationPending;
+
+  /** When the round that follows the last entry's is due. */
+  long nextRoundNanos;
 
   /** Receives every committed row while this is an old shard of a reshard. */
   @Nullable ShardExporter exporter;
@@ -110,22 +105,16 @@ final class ShardWriter implements Primary.Listener {
     return producer.waiting.getReadyByteCount() >= limits.writeBytes();
   }
 
-  /** Returns whether an entry is due, and if so starts the next interval. */
-  boolean tryBeginEntry(long nowNanos, BatchLimits limits) {
-    long intervalNanos =
-        (primary.getPeerCount() - UNPACED_PEER_COUNT) * ENTRY_INTERVAL_PER_PEER_NANOS;
-    if (Math.abs(nowNanos - lastEntryNanos) < intervalNanos && !hasFullBatch(limits)) {
-      return false;
-    }
-    // Intervals begin at the same instants in all shards, so that their entries share frames.
-    lastEntryNanos = nowNanos - Math.floorMod(nowNanos, Math.max(1, intervalNanos));
-    return true;
+  /** Returns whether writes that were waiting for the last entry found no room in it. */
+  boolean hasDeferredWrites() {
+    return hasDeferredWrites;
   }
 
   /** Appends at most one entry, and returns the bytes of source rows that it processed. */
   int appendEntry(BatchLimits limits, long clusterTimeMicros) {
     int inputBytes = producer.produceEntry(limits, materializer.getRole(this), clusterTimeMicros);
     LogEntry.Content content = entry.finish(clusterTimeMicros);
+    hasDeferredWrites = producer.waiting.isReady();
     if (content.isEmpty()) {
       producer.handleCommit();
     } else {

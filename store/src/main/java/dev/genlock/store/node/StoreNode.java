@@ -14,6 +14,7 @@ import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.archive.ArchiveFiles;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.congestion.LinkThrottle;
+import dev.genlock.store.congestion.SlownessReporter;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.BackfillReportQueue;
 import dev.genlock.store.lease.Lease;
@@ -30,7 +31,6 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ReplicationMetrics;
 import dev.genlock.store.serving.ClientService;
 import dev.genlock.store.table.TableFactory;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +52,7 @@ public final class StoreNode {
   private final Host host;
   private final RegistrySession session;
   private final LinkThrottle throttle;
-  private final Counter peerFrames;
+  private final SlownessReporter slowness;
   private final PeerLinks links;
   private final ArchiveStore archives;
   private final ReplicaSet replicas;
@@ -104,10 +104,14 @@ public final class StoreNode {
             settings.registryAddresses(),
             registration,
             new SessionListener());
-    peerFrames = host.meterRegistry.counter("genlock.store.peer.frames");
     links =
         new PeerLinks(
-            host.loop, host.network, session, this::recordPeerFrame, this::handlePeerMessage);
+            host.loop,
+            host.network,
+            session,
+            settings.frameBudget(),
+            host.meterRegistry,
+            new PeerListener());
     throttle = new LinkThrottle(host.loop, settings.batchLimits(), session::getLease, links);
     archives =
         new ArchiveStore(
@@ -128,6 +132,7 @@ public final class StoreNode {
             host.loop,
             session,
             replicas,
+            links,
             host.compiler,
             host.workers,
             settings.batchLimits(),
@@ -137,6 +142,9 @@ public final class StoreNode {
     resharding =
         new ReshardParticipant(
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
+    slowness =
+        new SlownessReporter(
+            host.loop, session, replicas::takeMinSyncNanos, throttle.probe::sendProbe);
     sourceComparator = new SourceComparator(session, replicas);
     clients =
         new ClientService(
@@ -164,6 +172,7 @@ public final class StoreNode {
     beforeRegistration.run();
     session.start();
     throttle.start();
+    slowness.start();
     tick();
   }
 
@@ -228,11 +237,6 @@ public final class StoreNode {
     }
   }
 
-  private void recordPeerFrame(String nodeId, int byteCount) {
-    peerFrames.increment();
-    throttle.recordPeerFrame(nodeId, byteCount);
-  }
-
   private void tick() {
     host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
     checkFirstCompilation();
@@ -241,6 +245,23 @@ public final class StoreNode {
     resharding.tick();
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
       host.tables.reclaim();
+    }
+  }
+
+  private final class PeerListener implements PeerLinks.Listener {
+    @Override
+    public void onMessage(Roster.Reader origin, PeerMessage message) {
+      handlePeerMessage(origin, message);
+    }
+
+    @Override
+    public void onFrameSent(String nodeId, int byteCount) {
+      throttle.recordPeerFrame(nodeId, byteCount);
+    }
+
+    @Override
+    public void onRoundTrip(String nodeId, long roundTripNanos) {
+      slowness.recordRoundTrip(nodeId, roundTripNanos);
     }
   }
 
@@ -255,6 +276,7 @@ public final class StoreNode {
     @Override
     public void onLease(ClusterImage previous, List<ImageDelta> deltas) {
       if (!deltas.isEmpty()) {
+        links.updateImage(session.getImage(), deltas);
         replicas.updateImage(session.getImage(), deltas);
         materializer.updateImage(session.getImage(), deltas);
         checkFirstCompilation();

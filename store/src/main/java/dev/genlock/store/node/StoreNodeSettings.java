@@ -2,6 +2,7 @@ package dev.genlock.store.node;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.control.NodeCapabilities;
+import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.state.BatchLimits;
 import java.util.List;
 
@@ -20,9 +21,10 @@ public record StoreNodeSettings(
     List<Address> registryAddresses,
     long memoryLimitBytes,
     BatchLimits batchLimits,
+    FrameBudget frameBudget,
     NodeCapabilities capabilities) {
 
-  /** Uses the capabilities of this process. */
+  /** Uses the frame budget and the capabilities of this process. */
   public StoreNodeSettings(
       String nodeId,
       String zone,
@@ -39,6 +41,7 @@ public record StoreNodeSettings(
         registryAddresses,
         memoryLimitBytes,
         batchLimits,
+        FrameBudget.selectForThisProcess(),
         NodeCapabilities.OF_THIS_PROCESS);
   }
 }

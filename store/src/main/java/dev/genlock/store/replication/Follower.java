@@ -118,9 +118,6 @@ final class Follower implements ReplicaRole {
     replica.commit(Math.min(append.commitIndex(), getMatchIndex()));
     isAckPending |= append.needsAck();
     sendPendingAck();
-    if (isAckPending) {
-      context.links.expectMessage(primaryId);
-    }
   }
 
   private void handleDecision(Decision decision) {
@@ -188,11 +185,6 @@ final class Follower implements ReplicaRole {
             log.getKind(),
             accepted,
             index);
-    if (log.hasDisk()) {
-      context.links.send(primaryId, ack);
-    } else {
-      // The commit waits for the voters' disks anyway, so this can share a frame with their acks.
-      context.links.sendDeferrable(primaryId, ack);
-    }
+    context.links.reply(primaryId, ack);
   }
 }

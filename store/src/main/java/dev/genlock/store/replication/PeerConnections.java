@@ -1,7 +1,6 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.NodeInfo;
-import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -9,7 +8,7 @@ import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.lease.RegistrySession;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ final class PeerConnections {
   private final EventLoop loop;
   private final Network network;
   private final RegistrySession session;
-  private final BiConsumer<Roster.Reader, PeerMessage> receiver;
+  private final Consumer<PeerFrames.Frame> receiver;
   private final Map<String, Channel> outboundChannels = new HashMap<>();
   private final Map<String, Channel> offeredChannels = new HashMap<>();
 
@@ -33,7 +32,7 @@ final class PeerConnections {
       EventLoop loop,
       Network network,
       RegistrySession session,
-      BiConsumer<Roster.Reader, PeerMessage> receiver) {
+      Consumer<PeerFrames.Frame> receiver) {
     this.loop = loop;
     this.network = network;
     this.session = session;
@@ -105,8 +104,7 @@ final class PeerConnections {
         acceptOffer(frame);
       } else if (frame.clusterId().equals(session.getClusterId())) {
         // A failure of the receiver must stop the node, not only close this connection.
-        loop.execute(
-            () -> frame.messages().forEach(message -> receiver.accept(frame.sender(), message)));
+        loop.execute(() -> receiver.accept(frame));
       }
     }
 

@@ -13,6 +13,8 @@ import dev.genlock.store.replication.PeerMessage.CommitReply;
 import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
+import dev.genlock.store.replication.PeerMessage.Forward;
+import dev.genlock.store.replication.PeerMessage.Forwarded;
 import dev.genlock.store.replication.PeerMessage.Import;
 import dev.genlock.store.replication.PeerMessage.ImportAck;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
@@ -28,12 +30,13 @@ import dev.genlock.store.state.LogEntry;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Encodes replication frames: the frame type, the sender's cluster id, node id and incarnation, and
- * then any number of messages, each as a kind, shard id, term and its other fields.
+ * Encodes replication frames: the frame type, the sender's cluster id, node id and incarnation, two
+ * timestamps, and then any number of messages, each as a kind, shard id, term and its other fields.
  */
 public final class PeerFrames {
   private static final byte APPEND = 1;
@@ -53,6 +56,8 @@ public final class PeerFrames {
   private static final byte WITNESS_REPLY = 15;
   private static final byte PING = 16;
   private static final byte PONG = 17;
+  private static final byte FORWARD = 32;
+  private static final byte FORWARDED = 33;
 
   private static final int MAX_FIXED_BYTES = 64;
   private static final long MAX_RETAINED_BYTES =
@@ -61,17 +66,32 @@ public final class PeerFrames {
   private ByteBuffer output = allocate(1024);
 
   /** A decoded frame. */
-  record Frame(String clusterId, Roster.Reader sender, List<PeerMessage> messages) {}
+  record Frame(
+      String clusterId,
+      Roster.Reader sender,
+      RoundTripMeter.Timestamps timestamps,
+      List<PeerMessage> messages) {}
 
   void beginFrame(String clusterId, Roster.Reader sender) {
+    beginFrame(clusterId, sender, RoundTripMeter.Timestamps.NONE);
+  }
+
+  void beginFrame(String clusterId, Roster.Reader sender, RoundTripMeter.Timestamps timestamps) {
     output.clear().put(FrameType.REPLICATION);
     putBytes(clusterId.getBytes(UTF_8));
     putBytes(sender.nodeId().getBytes(UTF_8));
-    output.putLong(sender.incarnation());
+    output
+        .putLong(sender.incarnation())
+        .putLong(timestamps.sentNanos())
+        .putLong(timestamps.echoNanos());
   }
 
   int getFrameLength() {
     return output.position();
+  }
+
+  byte[] copyFrame() {
+    return Arrays.copyOf(output.array(), output.position());
   }
 
   void sendFrame(Connection connection) {
@@ -140,6 +160,16 @@ public final class PeerFrames {
               .putLong(pong.processId())
               .putLong(pong.sentNanos())
               .putLong(pong.receivedNanos());
+      case Forward forward -> {
+        putHeader(FORWARD, message).putInt(forward.destinationIds().size());
+        forward.destinationIds().forEach(nodeId -> putBytes(nodeId.getBytes(UTF_8)));
+        output.put(toByte(forward.isAck()));
+        putBytes(forward.frame());
+      }
+      case Forwarded forwarded -> {
+        putHeader(FORWARDED, message);
+        putBytes(forwarded.frame());
+      }
       case LogQuery _ -> putHeader(LOG_QUERY, message);
       case LogReply reply -> {
         putHeader(LOG_REPLY, message).putLong(reply.lastTerm()).putLong(reply.lastIndex());
@@ -161,11 +191,13 @@ public final class PeerFrames {
     }
     String clusterId = getText(input);
     Roster.Reader sender = new Roster.Reader(getText(input), input.getLong());
+    RoundTripMeter.Timestamps timestamps =
+        new RoundTripMeter.Timestamps(input.getLong(), input.getLong());
     List<PeerMessage> messages = new ArrayList<>();
     while (input.hasRemaining()) {
       messages.add(getMessage(input));
     }
-    return new Frame(clusterId, sender, messages);
+    return new Frame(clusterId, sender, timestamps, messages);
   }
 
   private static PeerMessage getMessage(ByteBuffer input) {
@@ -215,6 +247,8 @@ public final class PeerFrames {
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
       case PING -> new Ping(input.getLong(), input.getLong());
       case PONG -> new Pong(input.getLong(), input.getLong(), input.getLong());
+      case FORWARD -> new Forward(getTexts(input), input.get() != 0, getBytes(input));
+      case FORWARDED -> new Forwarded(getBytes(input));
       case LOG_QUERY -> new LogQuery(shardId, term);
       case LOG_REPLY ->
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
@@ -236,6 +270,14 @@ public final class PeerFrames {
       entries.add(new LogEntry(getBytes(input)));
     }
     return entries;
+  }
+
+  private static List<String> getTexts(ByteBuffer input) {
+    List<String> texts = new ArrayList<>();
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      texts.add(getText(input));
+    }
+    return texts;
   }
 
   private static String getText(ByteBuffer input) {

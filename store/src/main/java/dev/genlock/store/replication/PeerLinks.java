@@ -1,51 +1,99 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.lease.RegistrySession;
-import java.util.ArrayList;
-import java.util.HashMap;
+import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.Forward;
+import dev.genlock.store.replication.PeerMessage.Forwarded;
+import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.round.RoundPlan;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.ObjIntConsumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends messages to other store nodes. The messages of all shards for one node in one loop pass
- * share a frame. A message that cannot be sent is dropped; its sender repeats it.
+ * Exchanges messages with other store nodes. The waiting messages of all shards for one node share
+ * a frame. A message that cannot be sent is dropped; its sender repeats it.
  */
 public final class PeerLinks {
   private static final int FRAME_BYTES = 1 << 20;
-  private static final long MAX_DEFERRAL_NANOS = 4_000_000;
 
   private final EventLoop loop;
-  private final PeerConnections connections;
   private final RegistrySession session;
-  private final ObjIntConsumer<String> onFrameSent;
-  private final Map<String, Link> links = new HashMap<>();
-  private final List<Link> dirtyLinks = new ArrayList<>();
+  private final FrameBudget budget;
+  private final Listener listener;
+  private final PeerConnections connections;
+  private final FrameSender sender;
+  private final RelayRouter router;
+  private final RoundTripMeter roundTrips;
   private final PeerFrames frames = new PeerFrames();
+  private final Set<String> directPeerIds = new HashSet<>();
+  private final Counter sentFrames;
+  private final Counter sentBytes;
+  private RoundPlan plan;
 
-  /** {@code onFrameSent} receives the destination's node id and the length of each frame. */
+  /** Runs on the protocol loop. */
+  public interface Listener {
+    /** {@code origin} is the process that made the message, never a relay. */
+    void onMessage(Roster.Reader origin, PeerMessage message);
+
+    default void onFrameSent(String nodeId, int byteCount) {}
+
+    /** Receives a measurement of the direct link to a node, including both nodes' loops. */
+    default void onRoundTrip(String nodeId, long roundTripNanos) {}
+  }
+
   public PeerLinks(
       EventLoop loop,
       Network network,
       RegistrySession session,
-      ObjIntConsumer<String> onFrameSent,
-      BiConsumer<Roster.Reader, PeerMessage> receiver) {
+      FrameBudget budget,
+      MeterRegistry meters,
+      Listener listener) {
     this.loop = loop;
     this.session = session;
-    this.onFrameSent = onFrameSent;
-    connections = new PeerConnections(loop, network, session, receiver);
+    this.budget = budget;
+    this.listener = listener;
+    plan = new RoundPlan(ClusterImage.EMPTY, "", budget);
+    connections = new PeerConnections(loop, network, session, this::receiveFrame);
+    sender = new FrameSender(loop, budget, () -> plan.getFrameGapNanos(), this::writeFrames);
+    router = new RelayRouter(loop, sender, this::getRoundPlan, this::encodeFrame, meters);
+    roundTrips = new RoundTripMeter(listener::onRoundTrip);
+    sentFrames = meters.counter("genlock.store.peer.frames");
+    sentBytes = meters.counter("genlock.store.peer.bytes");
   }
 
   /** Returns the handler of an accepted peer connection. */
   public FrameHandler createHandler(Connection connection) {
     return connections.accept(connection);
+  }
+
+  /** Follows a new image, before the replicas do. */
+  public void updateImage(ClusterImage image, List<ImageDelta> deltas) {
+    if (deltas.stream().anyMatch(delta -> !delta.nodes().isEmpty() || !delta.rosters().isEmpty())) {
+      plan = new RoundPlan(image, session.getSelf().nodeId(), budget);
+    }
+  }
+
+  public RoundPlan getRoundPlan() {
+    return plan;
+  }
+
+  /** Returns how many nodes were sent an entry without a relay since the last call. */
+  public int takeDirectPeerCount() {
+    int peerCount = directPeerIds.size();
+    directPeerIds.clear();
+    return peerCount;
   }
 
   /** See {@link Connection#getNetworkDelayNanos}. */
@@ -55,88 +103,85 @@ public final class PeerLinks {
   }
 
   public void send(String nodeId, PeerMessage message) {
-    Link link = links.computeIfAbsent(nodeId, Link::new);
-    link.queue.add(message);
-    markUrgent(link);
+    sender.send(nodeId, message);
   }
 
   /**
-   * Like {@link #send}, but if this pass calls {@link #expectMessage} for the node, the message
-   * waits for the next frame to it, for at most {@link #MAX_DEFERRAL_NANOS}.
+   * Sends a message that a primary sends to all its peers. If the shard has many caches, the equal
+   * messages of one loop pass reach them through relays.
    */
-  void sendDeferrable(String nodeId, PeerMessage message) {
-    Link link = links.computeIfAbsent(nodeId, Link::new);
-    link.queue.add(message);
-    markDirty(link);
-  }
-
-  /** Notes that a message for the node follows the next disk sync. */
-  void expectMessage(String nodeId) {
-    Link link = links.computeIfAbsent(nodeId, Link::new);
-    link.expectsMessage = true;
-    markDirty(link);
-  }
-
-  private void markUrgent(Link link) {
-    link.urgent = true;
-    markDirty(link);
-  }
-
-  private void markDirty(Link link) {
-    if (!link.dirty) {
-      link.dirty = true;
-      if (dirtyLinks.isEmpty()) {
-        loop.execute(this::flush);
-      }
-      dirtyLinks.add(link);
-    }
-  }
-
-  private void flush() {
-    for (Link link : dirtyLinks) {
-      boolean defers = link.expectsMessage && !link.urgent;
-      link.dirty = false;
-      link.urgent = false;
-      link.expectsMessage = false;
-      if (link.queue.isEmpty()) {
-        continue;
-      }
-      if (!defers) {
-        sendQueue(link);
-      } else if (link.deferralTimer == null) {
-        link.deferralTimer = loop.schedule(MAX_DEFERRAL_NANOS, () -> markUrgent(link));
+  void multicast(String nodeId, PeerMessage message) {
+    if (!router.tryMulticast(nodeId, message)) {
+      sender.send(nodeId, message);
+      if (RelayRouter.needsAck(message)) {
+        directPeerIds.add(nodeId);
       }
     }
-    dirtyLinks.clear();
   }
 
-  private void sendQueue(Link link) {
-    if (link.deferralTimer != null) {
-      link.deferralTimer.cancel();
-      link.deferralTimer = null;
+  /** Returns the usual time for a {@link #multicast} to arrive everywhere, or 0 without relays. */
+  long estimateMulticastNanos(int shardId) {
+    return plan.isRelayed(shardId) ? plan.getMulticastNanos() : 0;
+  }
+
+  /** Sends {@code ack} back the way by which the shard's newest append arrived. */
+  void reply(String primaryId, Ack ack) {
+    router.sendAck(primaryId, ack);
+  }
+
+  private byte[] encodeFrame(PeerMessage message) {
+    frames.beginFrame(session.getClusterId(), session.getSelf());
+    frames.add(message);
+    return frames.copyFrame();
+  }
+
+  private int writeFrames(String nodeId, List<PeerMessage> messages) {
+    Roster.Reader self = session.getSelf();
+    if (nodeId.equals(self.nodeId())) {
+      // This node is the relay of its own group, or a destination of what it relays.
+      loop.execute(() -> messages.forEach(message -> receiveMessage(self, message)));
+      return 0;
     }
-    Connection connection = connections.findOrOpen(link.nodeId);
-    for (int next = 0; connection != null && next < link.queue.size(); ) {
-      frames.beginFrame(session.getClusterId(), session.getSelf());
-      while (next < link.queue.size() && frames.getFrameLength() < FRAME_BYTES) {
-        frames.add(link.queue.get(next++));
+    NodeInfo node = session.getImage().nodes().get(nodeId);
+    Connection connection = connections.findOrOpen(nodeId);
+    if (node == null || connection == null) {
+      return 0;
+    }
+    int frameCount = 0;
+    for (int next = 0; next < messages.size(); frameCount++) {
+      frames.beginFrame(
+          session.getClusterId(),
+          self,
+          roundTrips.createTimestamps(nodeId, node.incarnation(), loop.getNanoTime()));
+      while (next < messages.size() && frames.getFrameLength() < FRAME_BYTES) {
+        frames.add(messages.get(next++));
       }
-      onFrameSent.accept(link.nodeId, frames.getFrameLength());
+      sentFrames.increment();
+      sentBytes.increment(frames.getFrameLength());
+      listener.onFrameSent(nodeId, frames.getFrameLength());
       frames.sendFrame(connection);
     }
-    link.queue.clear();
+    return frameCount;
   }
 
-  private final class Link {
-    private final String nodeId;
-    private final List<PeerMessage> queue = new ArrayList<>();
-    private EventLoop.@Nullable Timer deferralTimer;
-    private boolean dirty;
-    private boolean urgent;
-    private boolean expectsMessage;
+  private void receiveFrame(PeerFrames.Frame frame) {
+    roundTrips.recordFrame(frame.sender(), frame.timestamps(), loop.getNanoTime());
+    frame.messages().forEach(message -> receiveMessage(frame.sender(), message));
+  }
 
-    Link(String nodeId) {
-      this.nodeId = nodeId;
+  private void receiveMessage(Roster.Reader peer, PeerMessage message) {
+    switch (message) {
+      case Forward forward -> router.forwardFrame(forward);
+      case Forwarded forwarded -> {
+        PeerFrames.Frame frame = PeerFrames.decode(forwarded.frame(), 0, forwarded.frame().length);
+        frame.messages().forEach(inner -> deliverMessage(frame.sender(), peer.nodeId(), inner));
+      }
+      default -> deliverMessage(peer, null, message);
     }
+  }
+
+  private void deliverMessage(Roster.Reader origin, @Nullable String relayId, PeerMessage message) {
+    router.recordArrival(origin, relayId, message);
+    listener.onMessage(origin, message);
   }
 }

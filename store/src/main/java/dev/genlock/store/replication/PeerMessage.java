@@ -58,6 +58,28 @@ public sealed interface PeerMessage {
   /** The answer to a {@link Ping}, which arrived at {@code receivedNanos} on the peer's clock. */
   record Pong(long processId, long sentNanos, long receivedNanos) implements PeerMessage {}
 
+  /**
+   * Asks a relay to pass {@code frame} on.
+   *
+   * @param isAck whether the frame is a cache's answer, which waits for those of its group
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Forward(List<String> destinationIds, boolean isAck, byte[] frame) implements PeerMessage {
+    @Override
+    public String toString() {
+      return "Forward to " + destinationIds + ": " + PeerFrames.formatFrame(frame);
+    }
+  }
+
+  /** The frame of a {@link Forward}, unchanged. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Forwarded(byte[] frame) implements PeerMessage {
+    @Override
+    public String toString() {
+      return "Forwarded: " + PeerFrames.formatFrame(frame);
+    }
+  }
+
   /** A reader with pending rows asks for the commit index. */
   record CommitQuery(int shardId, long term, long queryId) implements PeerMessage {}
 

@@ -296,22 +296,22 @@ final class PeerStream {
   private void sendWitnessList() {
     WitnessList list = newestWitnesses.get();
     if (list != null) {
-      context.links.send(peer.nodeId(), list);
+      context.links.multicast(peer.nodeId(), list);
     }
   }
 
   private void sendAppend(
       long previousIndex, long previousTerm, boolean needsAck, List<LogEntry> entries) {
-    context.links.send(
-        peer.nodeId(),
+    long commitIndex = log.getCommitIndex();
+    Append append =
         new Append(
-            state.getShardId(),
-            term,
-            previousIndex,
-            previousTerm,
-            log.getCommitIndex(),
-            needsAck,
-            entries));
+            state.getShardId(), term, previousIndex, previousTerm, commitIndex, needsAck, entries);
+    if (previousIndex < commitIndex) {
+      // No other peer catches up with the same entries.
+      context.links.send(peer.nodeId(), append);
+    } else {
+      context.links.multicast(peer.nodeId(), append);
+    }
   }
 
   /** If no transfer is free, the next probe is rejected and leads here again. */

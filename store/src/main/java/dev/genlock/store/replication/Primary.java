@@ -60,10 +60,6 @@ public final class Primary implements ReplicaRole {
     return commitTracker.isEstablished();
   }
 
-  public int getPeerCount() {
-    return streams.getAll().size();
-  }
-
   /** Appends the next entry. The primary must be idle. */
   public LogEntry append(LogEntry.Content content) {
     return commitTracker.appendWitnessedEntry(content);

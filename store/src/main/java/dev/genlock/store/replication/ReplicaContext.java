@@ -33,6 +33,9 @@ public final class ReplicaContext {
   /** The size of all entries that were appended to the disk. */
   long appendedBytes;
 
+  /** The fastest of the recent appends, from the call until it was durable. */
+  long minSyncNanos = Long.MAX_VALUE;
+
   private final long firstId;
   private long nextId;
   private int transferCount;

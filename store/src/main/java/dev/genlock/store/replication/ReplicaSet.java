@@ -69,6 +69,13 @@ public final class ReplicaSet {
     return List.copyOf(suspects);
   }
 
+  /** Returns the fastest append to the disk since the last call, or {@link Long#MAX_VALUE}. */
+  public long takeMinSyncNanos() {
+    long syncNanos = context.minSyncNanos;
+    context.minSyncNanos = Long.MAX_VALUE;
+    return syncNanos;
+  }
+
   /** Returns the epoch of the newest erasure of which no file of the node holds a row, or 0. */
   public long getPurgedErasureEpoch() {
     return context.purger.getPurgedEpoch();

@@ -108,6 +108,7 @@ final class ShardLog {
     if (hasDisk()) {
       long version = diskVersion;
       long truncationsBefore = truncationCount;
+      long startNanos = context.loop.getNanoTime();
       context.purger.recordWrite(state.getErasedEpoch());
       context.appendedBytes += entry.getBytes().length;
       context.disk.append(
@@ -115,6 +116,8 @@ final class ShardLog {
           index,
           entry.getBytes(),
           () -> {
+            context.minSyncNanos =
+                Math.min(context.minSyncNanos, context.loop.getNanoTime() - startNanos);
             // After a truncation, the callback of the replacing entry covers all earlier ones.
             if (version == diskVersion && truncationsBefore == truncationCount) {
               storedIndex = index;

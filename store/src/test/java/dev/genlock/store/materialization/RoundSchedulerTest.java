@@ -2,8 +2,11 @@ package dev.genlock.store.materialization;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.round.RoundPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,11 +16,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class RoundSchedulerTest {
+  private static final RoundPlan PLAN =
+      new RoundPlan(ClusterImage.EMPTY, "a", FrameBudget.SEVERAL_PROCESSORS);
+
   private final NettyNetwork network = new NettyNetwork();
   private final EventLoop loop = network.createLoop("test");
   private final List<Runnable> waitingWrites = new ArrayList<>();
   private final List<Integer> roundSizes = new ArrayList<>();
-  private final RoundScheduler scheduler = new RoundScheduler(loop, 100, this::runRound);
+  private final RoundScheduler scheduler =
+      new RoundScheduler(loop, 100, () -> PLAN, () -> 0, this::runRound);
 
   @AfterEach
   void close() {
@@ -41,11 +48,11 @@ class RoundSchedulerTest {
   @Test
   void aBacklogIsSplitIntoRoundsOfTheByteLimit() {
     CompletableFuture.supplyAsync(
-            () -> IntStream.range(0, 10).mapToObj(_ -> addWrite(25)).toList(), loop::execute)
+            () -> IntStream.range(0, 12).mapToObj(_ -> addWrite(20)).toList(), loop::execute)
         .join()
         .forEach(CompletableFuture::join);
 
-    assertThat(roundSizes).containsExactly(4, 4, 2);
+    assertThat(roundSizes).containsExactly(5, 5, 2);
   }
 
   private CompletableFuture<Void> addWrite(int byteCount) {

@@ -13,6 +13,7 @@ import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.disk.ArchiveDirectory;
 import dev.genlock.store.disk.DiskStorage;
 import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
@@ -44,7 +45,14 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
     ArchiveStore archives = new ArchiveStore(this, memory, archiveFiles, LIMITS.chunkBytes());
     Network network = createProxy(Network.class, (_, _) -> null);
     RegistrySession session = ReplicaFixture.createUnstartedSession(this, NODE_ID);
-    PeerLinks links = new PeerLinks(this, network, session, (_, _) -> {}, (_, _) -> {});
+    PeerLinks links =
+        new PeerLinks(
+            this,
+            network,
+            session,
+            FrameBudget.SEVERAL_PROCESSORS,
+            new SimpleMeterRegistry(),
+            (_, _) -> {});
     replicas =
         new ReplicaSet(
             new ReplicaContext(this, disk, memory, archives, links, session, LIMITS, metrics));

@@ -15,6 +15,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestArchives;
@@ -75,7 +76,14 @@ final class ReplicaFixture implements AutoCloseable {
     runTimers();
     timers.clear();
     MeterRegistry meters = new SimpleMeterRegistry();
-    links = new PeerLinks(loop, network, session, (_, _) -> {}, (_, _) -> {});
+    links =
+        new PeerLinks(
+            loop,
+            network,
+            session,
+            FrameBudget.SEVERAL_PROCESSORS,
+            new SimpleMeterRegistry(),
+            (_, _) -> {});
     ReplicaContext context =
         new ReplicaContext(
             loop,

@@ -1,0 +1,109 @@
+package dev.genlock.store.congestion;
+
+import dev.genlock.protocol.control.NodeMessage.SlowCause;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Recognizes that this node is the one that delays commits. A node with a slow or lossy network
+ * sees late round trips to most of its peers, and each of them sees late ones to it alone. Only
+ * direct links count, so a slow relay names itself and not its group. The delays must recur, which
+ * those of a single pause do not. See journal/relay-groups.md.
+ */
+final class SlownessDetector {
+  static final long INTERVAL_NANOS = 250_000_000;
+  static final long NO_SAMPLE = Long.MAX_VALUE;
+
+  /** Below TCP's shortest retransmission timeout, and above the usual pauses of a busy machine. */
+  private static final long LATE_ROUND_TRIP_NANOS = 100_000_000;
+
+  private static final long SLOW_SYNC_NANOS = 50_000_000;
+  private static final int HISTORY_INTERVAL_COUNT = 12;
+
+  /** One pause can make two consecutive intervals late. */
+  private static final int MIN_LATE_INTERVAL_COUNT = 4;
+
+  /** The newest first. */
+  private final ArrayDeque<Interval> history = new ArrayDeque<>();
+
+  private Map<String, Long> maxRoundTripNanosByNodeId = new HashMap<>();
+
+  private record Interval(Map<String, Long> maxRoundTripNanosByNodeId, long minSyncNanos) {}
+
+  void recordRoundTrip(String nodeId, long roundTripNanos) {
+    maxRoundTripNanosByNodeId.merge(nodeId, roundTripNanos, Math::max);
+  }
+
+  /**
+   * Returns the delay in nanoseconds of each part of this node that is slow.
+   *
+   * @param minSyncNanos the fastest append to the disk in the interval, or {@link #NO_SAMPLE}
+   */
+  Map<SlowCause, Long> endInterval(long minSyncNanos) {
+    history.addFirst(new Interval(maxRoundTripNanosByNodeId, minSyncNanos));
+    maxRoundTripNanosByNodeId = new HashMap<>();
+    if (history.size() > HISTORY_INTERVAL_COUNT) {
+      history.removeLast();
+    }
+    Map<SlowCause, Long> delays = new EnumMap<>(SlowCause.class);
+    long roundTripNanos = computeMedianOfLongestRoundTrips();
+    if (roundTripNanos > LATE_ROUND_TRIP_NANOS && countLateIntervals() >= MIN_LATE_INTERVAL_COUNT) {
+      delays.put(SlowCause.NETWORK, roundTripNanos);
+    }
+    List<Long> syncNanos =
+        history.stream()
+            .map(Interval::minSyncNanos)
+            .filter(nanos -> nanos != NO_SAMPLE)
+            .limit(MIN_LATE_INTERVAL_COUNT)
+            .toList();
+    if (syncNanos.size() == MIN_LATE_INTERVAL_COUNT
+        && Collections.min(syncNanos) > SLOW_SYNC_NANOS) {
+      delays.put(SlowCause.DISK, Collections.min(syncNanos));
+    }
+    return delays;
+  }
+
+  /** Returns the delay that more than half of the peers have shown, or 0 with a single peer. */
+  private long computeMedianOfLongestRoundTrips() {
+    Map<String, Long> longestByNodeId = new HashMap<>();
+    for (Interval interval : history) {
+      interval.maxRoundTripNanosByNodeId.forEach(
+          (nodeId, nanos) -> longestByNodeId.merge(nodeId, nanos, Math::max));
+    }
+    List<Long> sorted = longestByNodeId.values().stream().sorted().toList();
+    return sorted.size() < 2 ? 0 : sorted.get((sorted.size() - 1) / 2);
+  }
+
+  /** Leaves out the peer that is late most often, because that one may be the slow node. */
+  private long countLateIntervals() {
+    List<Set<String>> lateIdsByInterval =
+        history.stream().map(SlownessDetector::listLatePeers).toList();
+    Set<String> lateIds = new HashSet<>();
+    lateIdsByInterval.forEach(lateIds::addAll);
+    return lateIds.stream()
+        .mapToLong(
+            ignoredId ->
+                lateIdsByInterval.stream()
+                    .filter(ids -> ids.size() > (ids.contains(ignoredId) ? 1 : 0))
+                    .count())
+        .min()
+        .orElse(0);
+  }
+
+  private static Set<String> listLatePeers(Interval interval) {
+    Set<String> lateIds = new HashSet<>();
+    interval.maxRoundTripNanosByNodeId.forEach(
+        (nodeId, nanos) -> {
+          if (nanos > LATE_ROUND_TRIP_NANOS) {
+            lateIds.add(nodeId);
+          }
+        });
+    return lateIds;
+  }
+}

@@ -1,0 +1,40 @@
+package dev.genlock.store.round;
+
+/**
+ * How many frames a store node may send to its peers.
+ *
+ * @param framesPerSecond the limit for any one second
+ * @param maxDirectPeerCount a shard with more peers reaches its caches through relays
+ * @param minRelayRoundNanos the shortest interval between the entries of such a shard
+ */
+public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minRelayRoundNanos) {
+  /** A primary sends each peer an append and a commit, and answers those of the peer's shards. */
+  static final int FRAMES_PER_DIRECT_PEER = 4;
+
+  /** The rest is for probes, queries and joiners. */
+  private static final double ROUND_SHARE = 0.8;
+
+  /** Covers a commit through relays, which takes about half as long. */
+  private static final long MIN_RELAY_ROUND_NANOS = 200_000_000;
+
+  /** For a node whose frames take their CPU time from its reads. */
+  public static final FrameBudget ONE_PROCESSOR = create(400);
+
+  /** For a node whose protocol loop can run beside its reads. */
+  public static final FrameBudget SEVERAL_PROCESSORS = create(5_000);
+
+  public static FrameBudget selectForThisProcess() {
+    return Runtime.getRuntime().availableProcessors() == 1 ? ONE_PROCESSOR : SEVERAL_PROCESSORS;
+  }
+
+  /** Relays begin where direct rounds would be half as long as relayed ones. */
+  private static FrameBudget create(int framesPerSecond) {
+    double framesPerRound = ROUND_SHARE * framesPerSecond * MIN_RELAY_ROUND_NANOS / 2e9;
+    return new FrameBudget(
+        framesPerSecond, (int) (framesPerRound / FRAMES_PER_DIRECT_PEER), MIN_RELAY_ROUND_NANOS);
+  }
+
+  double getRoundFramesPerSecond() {
+    return ROUND_SHARE * framesPerSecond;
+  }
+}
