@@ -17,6 +17,7 @@ import dev.genlock.core.manifest.ManifestBuilder;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
+import dev.genlock.protocol.serving.CacheLocation;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,6 +51,7 @@ final class FakeCluster implements Network {
   final Map<String, FakeNode> nodes = new TreeMap<>();
   final Map<Integer, Keyspace> keyspaces = new TreeMap<>();
   final Map<Integer, ShardLocation> shards = new TreeMap<>();
+  final Map<String, CacheLocation> caches = new LinkedHashMap<>();
   final Map<GenerationName, ViewGeneration> views = new TreeMap<>();
   final Map<String, SourceGeneration> sources = new TreeMap<>();
   final Map<RouteKey, Route> admittedRoutes = new HashMap<>();
@@ -158,6 +161,7 @@ final class FakeCluster implements Network {
             nodes.values().stream().map(FakeNode::describe).toList(), List.<String>of()),
         new TableDelta<>(List.copyOf(keyspaces.values()), List.<Integer>of()),
         new TableDelta<>(List.copyOf(shards.values()), List.<Integer>of()),
+        new TableDelta<>(List.copyOf(caches.values()), List.<String>of()),
         routeKeys.stream().map(this::describeRoute).toList(),
         false);
   }

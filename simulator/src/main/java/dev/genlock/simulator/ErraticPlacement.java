@@ -3,6 +3,8 @@ package dev.genlock.simulator;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.RosterDelta;
+import dev.genlock.registry.placement.CacheChange;
 import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.TargetChange;
 import dev.genlock.registry.state.Command;
@@ -31,6 +33,23 @@ final class ErraticPlacement {
   /** Gives about half of the shards a random primary and caches, and some of them other voters. */
   void moveShards() {
     replaceTargets(_ -> random.nextBoolean(), List.of());
+    if (random.nextBoolean()) {
+      moveCaches();
+    }
+  }
+
+  /** Makes one node a cache of every shard, and another of none. */
+  private void moveCaches() {
+    ClusterImage image = cluster.getImage();
+    List<String> nodeIds = new ArrayList<>(image.nodes().keySet());
+    if (nodeIds.size() >= 2) {
+      Collections.shuffle(nodeIds, random);
+      var edit = new RosterDelta.Edit<>(List.of(nodeIds.get(0)), List.of(nodeIds.get(1)));
+      submitCommand(
+          new Command.SetTargets(
+              List.of(),
+              image.rosters().keySet().stream().map(id -> new CacheChange(id, edit)).toList()));
+    }
   }
 
   /** Gives every shard a cache on each node that is not its voter. */
@@ -104,7 +123,7 @@ final class ErraticPlacement {
           new Roster.Target(voters.get(random.nextInt(voters.size())), voters, caches);
       changes.add(new TargetChange(roster.shardId(), roster.target(), target));
     }
-    submitCommand(new Command.SetTargets(changes));
+    submitCommand(new Command.SetTargets(changes, List.of()));
   }
 
   private void submitCommand(Command command) {

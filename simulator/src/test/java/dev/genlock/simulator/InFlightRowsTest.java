@@ -178,7 +178,7 @@ class InFlightRowsTest {
             target,
             new Roster.Target(target.primary(), target.voters(), cacheIds));
     cluster.consensus.submit(
-        new LogEntry(0, 0, 0, new Command.SetTargets(List.of(change))).encode());
+        new LogEntry(0, 0, 0, new Command.SetTargets(List.of(change), List.of())).encode());
   }
 
   private static void injectFailure(SimulatedCluster cluster, String nodeId, Failure failure) {

@@ -4,6 +4,7 @@ import dev.genlock.client.connection.NodeLink;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.serving.CacheLocation;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ShardLocation;
 import java.util.ArrayList;
@@ -94,6 +95,8 @@ public final class Topology {
   private final Set<Address> seeds;
   private final Map<String, NodeInfo> nodes = new LinkedHashMap<>();
   private final Map<Integer, ShardLocation> locations = new LinkedHashMap<>();
+  private final Map<String, CacheLocation> caches = new LinkedHashMap<>();
+  private final CacheIndex cacheIndex = new CacheIndex();
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
   private final Map<Integer, ShardMap> shardMaps = new LinkedHashMap<>();
   private final Map<Address, NodeLink> readLinks = new LinkedHashMap<>();
@@ -133,6 +136,7 @@ public final class Topology {
     if (whole) {
       List.copyOf(nodes.keySet()).forEach(this::removeNode);
       locations.clear();
+      caches.clear();
     }
     update.nodes().removed().forEach(this::removeNode);
     update.nodes().updated().forEach(node -> removeNode(node.id()));
@@ -141,6 +145,8 @@ public final class Topology {
     }
     update.shards().removed().forEach(locations::remove);
     update.shards().updated().forEach(location -> locations.put(location.shardId(), location));
+    update.caches().removed().forEach(caches::remove);
+    update.caches().updated().forEach(cache -> caches.put(cache.nodeId(), cache));
     if (whole) {
       shardMaps.values().forEach(shardMap -> shardMap.removed = shardMap.isKnown());
     }
@@ -154,6 +160,12 @@ public final class Topology {
       // A failed node and its replacement can share an address, and the live one describes it.
       nodes.values().stream().filter(node -> !node.live()).forEach(this::applyNodeInfo);
       nodes.values().stream().filter(NodeInfo::live).forEach(this::applyNodeInfo);
+    }
+    if (whole
+        || !update.nodes().isEmpty()
+        || !update.caches().isEmpty()
+        || !update.keyspaces().isEmpty()) {
+      cacheIndex.rebuild(caches.values(), liveLinksByNodeId, id -> getShardMap(id).listShards());
       locations.keySet().forEach(this::getShard);
       shards.values().forEach(this::resolveShard);
     } else {
@@ -194,12 +206,11 @@ public final class Topology {
     List<NodeLink> readers = new ArrayList<>();
     for (String nodeId : location == null ? List.<String>of() : location.readers()) {
       NodeLink link = liveLinksByNodeId.get(nodeId);
-      // The selector counts each link once per key.
-      if (link != null && !readers.contains(link)) {
+      if (link != null) {
         readers.add(link);
       }
     }
-    shard.readers = readers.toArray(NO_LINKS);
+    shard.readers = cacheIndex.listReaders(shard.id, readers);
     shard.primary = location == null ? null : nodes.get(location.primary());
   }
 

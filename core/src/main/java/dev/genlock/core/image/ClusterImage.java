@@ -70,7 +70,7 @@ public record ClusterImage(
             .applyTo(base.views, ViewGeneration::id),
         delta.deployments().applyTo(base.deployments, Deployment::name),
         delta.nodes().applyTo(base.nodes, NodeInfo::id),
-        delta.rosters().applyTo(base.rosters, Roster::shardId),
+        delta.rosters().applyTo(base.rosters),
         delta.erasures().applyTo(base.erasures, Erasure::id));
   }
 
@@ -93,7 +93,7 @@ public record ClusterImage(
         computeDelta(older.views, views).mapValues(view -> ViewEntry.of(view, clusterVersion)),
         computeDelta(older.deployments, deployments),
         computeDelta(older.nodes, nodes),
-        computeDelta(older.rosters, rosters),
+        RosterDelta.create(older.rosters, computeDelta(older.rosters, rosters)),
         computeDelta(older.erasures, erasures));
   }
 

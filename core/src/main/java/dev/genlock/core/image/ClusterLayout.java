@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import java.util.List;
 import org.pcollections.TreePMap;
 
 /**
@@ -28,11 +29,11 @@ public record ClusterLayout(ImageDelta tables, int lastViewId, int lastViewNumbe
         image.views().values().stream().mapToInt(ViewGeneration::number).max().orElse(0));
   }
 
-  /** Returns whether the layout of {@code image} differs from that of {@code older}. */
+  /** Returns whether {@code image} needs another layout. Of the rosters, only the voters count. */
   public static boolean hasChanged(ClusterImage older, ClusterImage image) {
     return !older.keyspaces().equals(image.keyspaces())
         || !older.sources().equals(image.sources())
-        || !older.rosters().equals(image.rosters())
+        || !listVoters(older).equals(listVoters(image))
         || !older.erasures().equals(image.erasures())
         || !older.views().keySet().equals(image.views().keySet());
   }
@@ -44,5 +45,9 @@ public record ClusterLayout(ImageDelta tables, int lastViewId, int lastViewNumbe
   /** Returns an image without views, deployments and nodes. */
   public ClusterImage toImage() {
     return ClusterImage.EMPTY.apply(tables);
+  }
+
+  private static List<List<Roster.Voter>> listVoters(ClusterImage image) {
+    return image.rosters().values().stream().map(Roster::voters).toList();
   }
 }

@@ -15,7 +15,7 @@ public record ImageDelta(
     TableDelta<Integer, ViewEntry> views,
     TableDelta<String, Deployment> deployments,
     TableDelta<String, NodeInfo> nodes,
-    TableDelta<Integer, Roster> rosters,
+    RosterDelta rosters,
     TableDelta<Long, Erasure> erasures) {
 
   /** Snapshots of format version 1 have no {@code clusterVersion} and no {@code erasures}. */

@@ -88,7 +88,7 @@ public final class ImageEditor {
         views.toDelta().mapValues(view -> ViewEntry.of(view, clusterVersion)),
         deployments.toDelta(),
         nodes.toDelta(),
-        rosters.toDelta(),
+        RosterDelta.create(base.rosters(), rosters.toDelta()),
         erasures.toDelta());
   }
 

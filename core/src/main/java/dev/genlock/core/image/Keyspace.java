@@ -17,17 +17,36 @@ public record Keyspace(
     List<EntityDefinition> entities,
     List<Integer> shardIds,
     @Nullable Reshard reshard,
-    Reshard.@Nullable Cancellation cancelledReshard) {
+    Reshard.@Nullable Cancellation cancelledReshard,
+    @Nullable Pin pin) {
+
+  /**
+   * The parts of the layout that an operator has chosen. The registry chooses those that are null.
+   */
+  public record Pin(@Nullable Integer shardCount, @Nullable CacheMode cacheMode) {
+    public static final Pin NONE = new Pin(null, null);
+
+    public String describe() {
+      return (shardCount == null ? "automatic shards" : shardCount + " shards")
+          + ", "
+          + (cacheMode == null ? "automatic caches" : "caches " + cacheMode);
+    }
+  }
+
   public Keyspace(int id, List<EntityDefinition> entities, List<Integer> shardIds) {
-    this(id, entities, shardIds, null, null);
+    this(id, entities, shardIds, null, null, null);
   }
 
   public Keyspace withShards(List<Integer> newShardIds, @Nullable Reshard newReshard) {
-    return new Keyspace(id, entities, newShardIds, newReshard, null);
+    return new Keyspace(id, entities, newShardIds, newReshard, null, pin);
   }
 
   public Keyspace withCancelledReshard(Reshard.Cancellation cancellation) {
-    return new Keyspace(id, entities, shardIds, null, cancellation);
+    return new Keyspace(id, entities, shardIds, null, cancellation, pin);
+  }
+
+  public Pin getPinOrNone() {
+    return pin == null ? Pin.NONE : pin;
   }
 
   /** Maps a key hash to a slot by its upper 32 bits. */

@@ -1,5 +1,7 @@
 package dev.genlock.core.image;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,16 @@ public record Roster(
         0);
   }
 
+  public static final Comparator<Reader> READER_ORDER = Comparator.comparing(Reader::nodeId);
+  static final Comparator<Departing> DEPARTING_ORDER =
+      Comparator.comparing(Departing::nodeId).thenComparingLong(Departing::incarnation);
+
+  /** Sorts the lists that can hold every node, so that they can be searched and merged. */
+  public Roster {
+    readers = sortIfNeeded(readers, READER_ORDER);
+    departing = sortIfNeeded(departing, DEPARTING_ORDER);
+  }
+
   /** A replica with a disk. */
   public record Voter(String nodeId, String diskId) {}
 
@@ -72,8 +84,20 @@ public record Roster(
 
   /** The desired members by node id. {@code caches} and {@code voters} are disjoint. */
   public record Target(String primary, List<String> voters, List<String> caches) {
+    public Target {
+      caches = sortIfNeeded(caches, Comparator.naturalOrder());
+    }
+
     public boolean contains(String nodeId) {
-      return voters.contains(nodeId) || caches.contains(nodeId);
+      return voters.contains(nodeId) || hasCache(nodeId);
+    }
+
+    public boolean hasCache(String nodeId) {
+      return Collections.binarySearch(caches, nodeId) >= 0;
+    }
+
+    public Target withCaches(List<String> newCaches) {
+      return new Target(primary, voters, newCaches);
     }
   }
 
@@ -90,16 +114,49 @@ public record Roster(
     return null;
   }
 
+  /** Returns the process of the node that is a reader. */
+  public @Nullable Reader findReader(String nodeId) {
+    int index = Collections.binarySearch(readers, new Reader(nodeId, 0), READER_ORDER);
+    return index < 0 ? null : readers.get(index);
+  }
+
   public boolean hasReader(String nodeId, long incarnation) {
-    return readers.contains(new Reader(nodeId, incarnation));
+    Reader reader = findReader(nodeId);
+    return reader != null && reader.incarnation() == incarnation;
   }
 
   public boolean hasDeparting(String nodeId, long incarnation) {
-    for (Departing member : departing) {
-      if (member.incarnation() == incarnation && member.nodeId().equals(nodeId)) {
-        return true;
+    return Collections.binarySearch(
+            departing, new Departing(nodeId, incarnation, 0), DEPARTING_ORDER)
+        >= 0;
+  }
+
+  Roster withMembers(
+      long newVersion,
+      List<Reader> newReaders,
+      List<Departing> newDeparting,
+      List<String> newCaches) {
+    return new Roster(
+        shardId,
+        keyspaceId,
+        newVersion,
+        term,
+        primary,
+        recovering,
+        voters,
+        durable,
+        newReaders,
+        newDeparting,
+        target.withCaches(newCaches),
+        forcedRecoveryEpoch);
+  }
+
+  private static <T> List<T> sortIfNeeded(List<T> elements, Comparator<T> order) {
+    for (int index = 1; index < elements.size(); index++) {
+      if (order.compare(elements.get(index - 1), elements.get(index)) > 0) {
+        return elements.stream().sorted(order).toList();
       }
     }
-    return false;
+    return List.copyOf(elements);
   }
 }

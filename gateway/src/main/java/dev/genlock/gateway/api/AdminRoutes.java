@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.gateway.http.ApiRequest;
@@ -145,6 +146,12 @@ public final class AdminRoutes {
         callWithoutBody(request -> new AdminRequest.RemoveNode(request.getPathParameter("id"))));
     router.addGet("/v1/keyspaces", List.of(), call(request -> new AdminRequest.GetKeyspaces()));
     router.addChange("/v1/keyspaces/{id}/reshard", call(AdminRoutes::parseReshard));
+    router.addChange(
+        "/v1/keyspaces/{id}/pin",
+        call(
+            request ->
+                new AdminRequest.PinKeyspace(
+                    request.getPathInteger("id"), request.parseBody(Keyspace.Pin.class))));
     router.addChange(
         "/v1/shards/{id}/recover",
         callWithoutBody(request -> new AdminRequest.RecoverShard(request.getPathInteger("id"))));

@@ -2,6 +2,7 @@ package dev.genlock.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.Timestamps;
 import java.time.Instant;
@@ -637,4 +638,7 @@ public sealed interface AdminRequest<R> {
 
   /** Abandons a keyspace's reshard. Refused if none is running, or if it has switched. */
   record CancelReshard(int keyspaceId) implements MembershipChange {}
+
+  /** Replaces the parts of a keyspace's layout that the registry must not choose by itself. */
+  record PinKeyspace(int keyspaceId, Keyspace.Pin pin) implements MembershipChange {}
 }

@@ -15,6 +15,7 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
    * @param shardCount the shards that serve reads
    * @param targetShardCount the shards that remain when the reshard, if any, has ended
    * @param reshardFailure why the last reshard was cancelled, until another one starts
+   * @param readerCount the fewest readers of any shard that serves reads
    */
   public record Entry(
       int id,
@@ -22,15 +23,19 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
       int shardCount,
       int targetShardCount,
       Reshard.@Nullable Phase reshardPhase,
-      @Nullable String reshardFailure) {}
+      @Nullable String reshardFailure,
+      int readerCount,
+      Keyspace.@Nullable Pin pin) {}
 
   public static KeyspacesReply fromImage(ClusterImage image) {
     return new KeyspacesReply(
         image.epoch(),
-        image.keyspaces().values().stream().map(KeyspacesReply::describeKeyspace).toList());
+        image.keyspaces().values().stream()
+            .map(keyspace -> describeKeyspace(keyspace, image))
+            .toList());
   }
 
-  private static Entry describeKeyspace(Keyspace keyspace) {
+  private static Entry describeKeyspace(Keyspace keyspace, ClusterImage image) {
     Reshard reshard = keyspace.reshard();
     return new Entry(
         keyspace.id(),
@@ -38,6 +43,12 @@ public record KeyspacesReply(long epoch, List<Entry> keyspaces) {
         keyspace.shardIds().size(),
         keyspace.countTargetShards(),
         reshard == null ? null : reshard.phase(),
-        keyspace.cancelledReshard() == null ? null : keyspace.cancelledReshard().reason());
+        keyspace.cancelledReshard() == null ? null : keyspace.cancelledReshard().reason(),
+        keyspace.shardIds().stream()
+            .map(image.rosters()::get)
+            .mapToInt(roster -> roster == null ? 0 : roster.readers().size())
+            .min()
+            .orElse(0),
+        keyspace.pin());
   }
 }

@@ -60,6 +60,7 @@ public record ClientReply(long requestId, Body body) {
       TableDelta<String, NodeInfo> nodes,
       TableDelta<Integer, Keyspace> keyspaces,
       TableDelta<Integer, ShardLocation> shards,
+      TableDelta<String, CacheLocation> caches,
       List<RouteState> routes,
       boolean routesOmitted)
       implements Body {}

@@ -9,10 +9,12 @@ import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.roster.RosterRepair;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +44,16 @@ public final class NodeDirectory {
 
   public SortedMap<String, NodeCapabilities> getCapabilities() {
     return Collections.unmodifiableSortedMap(capabilities);
+  }
+
+  /** Returns the smallest heap that any of the nodes has reported. */
+  public long getMinHeapBytes(Collection<String> nodeIds) {
+    return nodeIds.stream()
+        .map(capabilities::get)
+        .filter(Objects::nonNull)
+        .mapToLong(NodeCapabilities::heapBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns true if the process was registered, even if another has superseded it since. */

@@ -52,8 +52,7 @@ final class ImageHistory {
       }
     }
     boolean removesReader =
-        delta.rosters().updated().stream()
-            .flatMap(roster -> roster.departing().stream())
+        delta.rosters().listAddedDeparting().stream()
             .anyMatch(member -> member.epoch() == delta.epoch());
     if (removesReader) {
       unfencedRemovals.addLast(new Removal(delta.epoch(), loop.getNanoTime()));

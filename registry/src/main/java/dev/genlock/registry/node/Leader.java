@@ -3,7 +3,6 @@ package dev.genlock.registry.node;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
-import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -13,8 +12,9 @@ import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.placement.PlacementPlanner;
 import dev.genlock.registry.placement.ReshardStep;
-import dev.genlock.registry.placement.TargetChange;
+import dev.genlock.registry.placement.TargetChanges;
 import dev.genlock.registry.roster.MemberHealth;
+import dev.genlock.registry.roster.RosterEdit;
 import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.RegistryState;
 import java.time.Duration;
@@ -63,7 +63,7 @@ final class Leader {
   private final FailureDetector detector = new FailureDetector();
   private final PlacementPlanner planner;
   private final Map<String, Registration> registrations = new TreeMap<>();
-  private final Map<Integer, NodeMessage.ProposeRoster> proposals = new TreeMap<>();
+  private final ProposalQueue proposals = new ProposalQueue();
   private final Set<String> pendingCommandKinds = new HashSet<>();
   private long tickNanos;
   private boolean flushScheduled;
@@ -87,6 +87,7 @@ final class Leader {
             loop,
             connectedNodes::requestStatus,
             connectedNodes::getMemoryUsedBytes,
+            () -> state.getNodeDirectory().getMinHeapBytes(state.getImage().nodes().keySet()),
             getCatalogReservedBytes);
     this.tickNanos = loop.getNanoTime();
   }
@@ -116,9 +117,12 @@ final class Leader {
     }
     // Shards whose reshard is about to start must not be moved first.
     if (!isPending(Command.SetTargets.class) && !isPending(Command.ChangeShards.class)) {
-      List<TargetChange> changes = planner.planChanges(image, this::isLost);
-      if (!changes.isEmpty()) {
-        submit(new Command.SetTargets(changes.stream().limit(MAX_BATCH_SIZE).toList()));
+      TargetChanges planned = planner.planChanges(image, this::isLost);
+      if (!planned.isEmpty()) {
+        submit(
+            new Command.SetTargets(
+                planned.changes().stream().limit(MAX_BATCH_SIZE).toList(),
+                planned.cacheChanges().stream().limit(MAX_BATCH_SIZE).toList()));
       }
     }
     flushRequests();
@@ -175,10 +179,8 @@ final class Leader {
   }
 
   void onProposal(NodeMessage.ProposeRoster proposal) {
-    if (isCurrent(proposal)) {
-      proposals.put(proposal.shardId(), proposal);
-      scheduleFlush();
-    }
+    proposals.add(proposal, state.getImage(), loop.getNanoTime());
+    scheduleFlush();
   }
 
   void onRegister(NodeConnection connection, NodeMessage.Register request) {
@@ -262,18 +264,13 @@ final class Leader {
       LOG.info("Registering store nodes {}", requests.stream().map(r -> r.nodeId()).toList());
       submit(new Command.RegisterNodes(requests));
     }
-    proposals.values().removeIf(proposal -> !isCurrent(proposal));
-    if (!proposals.isEmpty() && !isPending(Command.ChangeRosters.class)) {
-      List<NodeMessage.ProposeRoster> batch =
-          proposals.values().stream().limit(MAX_BATCH_SIZE).toList();
-      submit(new Command.ChangeRosters(batch));
-      batch.forEach(proposal -> proposals.remove(proposal.shardId()));
+    if (!isPending(Command.EditRosters.class)) {
+      List<RosterEdit> batch =
+          proposals.takeBatch(state.getImage(), MAX_BATCH_SIZE, loop.getNanoTime());
+      if (!batch.isEmpty()) {
+        submit(new Command.EditRosters(batch));
+      }
     }
-  }
-
-  private boolean isCurrent(NodeMessage.ProposeRoster proposal) {
-    Roster roster = state.getImage().rosters().get(proposal.shardId());
-    return roster != null && roster.version() == proposal.expectedVersion();
   }
 
   private @Nullable NodeInfo findNode(ProcessRef process) {

@@ -125,7 +125,7 @@ record NodeCatalogHost(
 
   @Override
   public List<Integer> createShards(ImageEditor editor, int keyspaceId) {
-    return ShardAllocator.createShards(
+    return ShardAllocator.createInitialShards(
         editor, keyspaceId, state.getReplicationFactor(), state.getLastShardId());
   }
 

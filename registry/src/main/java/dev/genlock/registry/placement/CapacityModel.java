@@ -3,6 +3,7 @@ package dev.genlock.registry.placement;
 import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.core.image.NodeInfo;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much of a store node's table memory each kind of work may fill, and how much memory rows
@@ -11,6 +12,9 @@ import java.util.Collection;
 public final class CapacityModel {
   /** A record's header and padding, and its share of the index at the lowest load factor. */
   private static final int OVERHEAD_BYTES_PER_ROW = 32;
+
+  /** The heap that a store node needs for each replica, apart from its tables. */
+  private static final long HEAP_BYTES_PER_REPLICA = 256 << 10;
 
   /** The uses of memory, in the order in which they yield to each other. */
   public enum Limit {
@@ -49,5 +53,33 @@ public final class CapacityModel {
         .filter(node -> !node.draining())
         .mapToLong(NodeInfo::memoryLimitBytes)
         .sum();
+  }
+
+  /** Returns the replicas, voters and caches together, that a store node's heap allows. */
+  static long getMaxReplicaCount(long heapBytes) {
+    return heapBytes / HEAP_BYTES_PER_REPLICA;
+  }
+
+  /** Explains why {@code nodeCount} nodes cannot hold the voters of {@code shardCount} shards. */
+  static @Nullable String findHeapShortage(
+      int shardCount, int voterCount, int nodeCount, long minHeapBytes) {
+    long replicaCount = Math.ceilDiv((long) shardCount * voterCount, nodeCount);
+    return replicaCount <= getMaxReplicaCount(minHeapBytes)
+        ? null
+        : "the cluster would have %d shards and each store node %d replicas, but the smallest heap of %d MiB allows %d; add nodes, raise their --memory, or use fewer shards"
+            .formatted(
+                shardCount, replicaCount, minHeapBytes >> 20, getMaxReplicaCount(minHeapBytes));
+  }
+
+  /**
+   * Returns how many of a keyspace's {@code shardCount} shards one node may hold: all of a compact
+   * keyspace, or its share of at most five voters each.
+   */
+  public static long estimateReplicaCount(int shardCount, int nodeCount) {
+    return Math.min(
+        shardCount,
+        Math.max(
+            4L * KeyspacePolicy.getCompactShardCount(nodeCount),
+            Math.ceilDiv(5L * shardCount, Math.max(1, nodeCount))));
   }
 }

@@ -22,7 +22,7 @@ final class ClusterLoad {
     static final Shard UNMEASURED = new Shard(0, 0, 0, 0, 0);
 
     /** Returns the part of {@code memoryBytes} that a cache would hold. */
-    long getViewMemoryBytes() {
+    long getCacheBytes() {
       return byteCount == 0 ? 0 : (long) ((double) memoryBytes / byteCount * viewByteCount);
     }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
  * The measured size and rates of a keyspace's serving shards.
  *
  * @param isCached whether every serving shard has a cache
+ * @param cacheBytes the memory that a cache of every shard takes
  */
 record KeyspaceLoad(
     Keyspace keyspace,
@@ -17,7 +18,7 @@ record KeyspaceLoad(
     boolean isCached,
     long memoryBytes,
     long byteCount,
-    long viewByteCount,
+    long cacheBytes,
     double readRate,
     double writeRate) {
 
@@ -33,7 +34,7 @@ record KeyspaceLoad(
         targets.stream().noneMatch(target -> target.caches().isEmpty()),
         shards.stream().mapToLong(ClusterLoad.Shard::memoryBytes).sum(),
         shards.stream().mapToLong(ClusterLoad.Shard::byteCount).sum(),
-        shards.stream().mapToLong(ClusterLoad.Shard::viewByteCount).sum(),
+        shards.stream().mapToLong(ClusterLoad.Shard::getCacheBytes).sum(),
         shards.stream().mapToDouble(ClusterLoad.Shard::readRate).sum(),
         shards.stream().mapToDouble(ClusterLoad.Shard::writeRate).sum());
   }

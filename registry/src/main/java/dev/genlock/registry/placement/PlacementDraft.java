@@ -3,25 +3,30 @@ package dev.genlock.registry.placement;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.RosterDelta;
 import dev.genlock.registry.roster.MemberHealth;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The targets under change in one planning pass, and the copies and memory that they commit each
  * node to. It is the throttle: a change is refused while a node is busy or would run out of memory.
  */
 final class PlacementDraft {
-  /** Why a replica is copied, which decides how much a node may take on. */
+  /** Why a voter is copied, which decides how much a node may take on. */
   enum Purpose {
     /** Restores the replication factor, or empties a draining node. */
     REPAIR(4, CapacityModel.Limit.REPAIR),
-    REBALANCE(2, CapacityModel.Limit.REDISTRIBUTION),
-    CACHE(4, CapacityModel.Limit.NEW_CACHE);
+    REBALANCE(2, CapacityModel.Limit.REDISTRIBUTION);
 
     private final int maxCopiesPerNode;
     private final CapacityModel.Limit memoryLimit;
@@ -38,15 +43,27 @@ final class PlacementDraft {
   private final Map<String, Integer> incomingCounts = new HashMap<>();
   private final Map<String, Integer> outgoingCounts = new HashMap<>();
   private final Map<String, Long> promisedBytes = new HashMap<>();
+  private final Map<String, Integer> replicaCounts = new HashMap<>();
+  private final Set<String> joiningCacheIds = new HashSet<>();
   private final MemberHealth health;
+  private final long maxReplicaCount;
 
-  PlacementDraft(ClusterImage image, ClusterLoad load) {
+  PlacementDraft(ClusterImage image, ClusterLoad load, long minHeapBytes) {
     this.image = image;
     this.load = load;
     this.health = new MemberHealth(image.nodes());
+    maxReplicaCount = CapacityModel.getMaxReplicaCount(minHeapBytes);
     for (Roster roster : image.rosters().values()) {
-      if (hasPrimary(roster)) {
-        findJoiners(roster, roster.target()).forEach(id -> countCopy(roster, roster.target(), id));
+      roster.target().voters().forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+      roster.target().caches().forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+      if (!hasPrimary(roster)) {
+        continue;
+      }
+      findJoiningVoters(roster, roster.target()).forEach(id -> countVoterCopy(roster, id));
+      for (String nodeId : roster.target().caches()) {
+        if (roster.findReader(nodeId) == null && health.isLive(nodeId)) {
+          countCacheCopy(roster, nodeId);
+        }
       }
     }
   }
@@ -74,20 +91,27 @@ final class PlacementDraft {
     return load.getMemoryCommittedBytes(nodeId) + promisedBytes.getOrDefault(nodeId, 0L);
   }
 
-  /** Returns true if a cache of {@code byteCount} leaves {@code node} its reserve. */
-  boolean hasRoomForCache(NodeInfo node, long byteCount) {
-    return hasRoom(node, byteCount, Purpose.CACHE);
+  /** Returns the live nodes that have yet to become readers of a shard that they should cache. */
+  Set<String> getJoiningCacheIds() {
+    return Collections.unmodifiableSet(joiningCacheIds);
   }
 
-  private boolean hasRoom(NodeInfo node, long byteCount, Purpose purpose) {
-    return getCommittedBytes(node.id()) + byteCount
-        <= purpose.memoryLimit.getBytes(node.memoryLimitBytes());
+  /**
+   * Returns true if {@code shardCount} caches of {@code byteCount} leave {@code node} its reserves.
+   */
+  boolean hasFreeMemoryForCaches(NodeInfo node, int shardCount, long byteCount) {
+    return replicaCounts.getOrDefault(node.id(), 0) + shardCount <= maxReplicaCount
+        && hasFreeMemory(node, byteCount, CapacityModel.Limit.NEW_CACHE);
   }
 
-  /** Changes the target and returns true, unless the copies that it needs exceed a limit. */
+  private boolean hasFreeMemory(NodeInfo node, long byteCount, CapacityModel.Limit limit) {
+    return getCommittedBytes(node.id()) + byteCount <= limit.getBytes(node.memoryLimitBytes());
+  }
+
+  /** Changes the voters and returns true, unless the copies that they need exceed a limit. */
   boolean trySetTarget(Roster roster, Roster.Target target, Purpose purpose) {
-    List<String> joiners = findJoiners(roster, target);
-    joiners.removeAll(findJoiners(roster, getTarget(roster)));
+    List<String> joiners = findJoiningVoters(roster, target);
+    joiners.removeAll(findJoiningVoters(roster, getTarget(roster)));
     if (!joiners.isEmpty()
         && outgoingCounts.getOrDefault(roster.primary(), 0) >= purpose.maxCopiesPerNode) {
       return false;
@@ -95,53 +119,70 @@ final class PlacementDraft {
     for (String nodeId : joiners) {
       NodeInfo node = Objects.requireNonNull(image.nodes().get(nodeId));
       if (incomingCounts.getOrDefault(nodeId, 0) >= purpose.maxCopiesPerNode
-          || !hasRoom(node, getCopyBytes(roster, target, nodeId), purpose)) {
+          || !hasFreeMemory(
+              node, load.getShard(roster.shardId()).memoryBytes(), purpose.memoryLimit)) {
         return false;
       }
     }
-    joiners.forEach(nodeId -> countCopy(roster, target, nodeId));
+    joiners.forEach(nodeId -> countVoterCopy(roster, nodeId));
     changedTargets.put(roster.shardId(), target);
     return true;
   }
 
-  /** Removes one cache from the target, which needs no copy and is never refused. */
-  void removeCache(Roster roster, String nodeId) {
+  /** The primaries pace the copies to caches, so this is never refused. */
+  void addCache(Roster roster, String nodeId) {
     Roster.Target target = getTarget(roster);
-    List<String> caches = target.caches().stream().filter(id -> !id.equals(nodeId)).toList();
-    changedTargets.put(
-        roster.shardId(), new Roster.Target(target.primary(), target.voters(), caches));
-    promisedBytes.merge(nodeId, -load.getShard(roster.shardId()).getViewMemoryBytes(), Long::sum);
+    List<String> caches = new ArrayList<>(target.caches());
+    caches.add(-1 - Collections.binarySearch(caches, nodeId), nodeId);
+    changedTargets.put(roster.shardId(), target.withCaches(caches));
+    replicaCounts.merge(nodeId, 1, Integer::sum);
+    countCacheCopy(roster, nodeId);
   }
 
-  List<TargetChange> getChanges() {
-    List<TargetChange> changes = new ArrayList<>();
+  void removeCaches(Roster roster, Predicate<String> isRemoved) {
+    Roster.Target target = getTarget(roster);
+    if (target.caches().stream().anyMatch(isRemoved)) {
+      changedTargets.put(
+          roster.shardId(),
+          target.withCaches(target.caches().stream().filter(isRemoved.negate()).toList()));
+    }
+  }
+
+  TargetChanges getChanges() {
+    TargetChanges result = new TargetChanges(new ArrayList<>(), new ArrayList<>());
     changedTargets.forEach(
         (shardId, target) -> {
           Roster.Target expected = Objects.requireNonNull(image.rosters().get(shardId)).target();
-          if (!target.equals(expected)) {
-            changes.add(new TargetChange(shardId, expected, target));
+          if (!target.withCaches(expected.caches()).equals(expected)) {
+            result.changes().add(new TargetChange(shardId, expected, target));
+          } else if (!target.equals(expected)) {
+            result
+                .cacheChanges()
+                .add(
+                    new CacheChange(
+                        shardId,
+                        RosterDelta.Edit.between(
+                            expected.caches(), target.caches(), Comparator.naturalOrder())));
           }
         });
-    return changes;
+    return result;
   }
 
-  /** Returns the live members of {@code target} that still need a copy of the shard. */
-  private List<String> findJoiners(Roster roster, Roster.Target target) {
-    List<String> joiners = new ArrayList<>(target.caches());
-    roster.readers().forEach(reader -> joiners.remove(reader.nodeId()));
-    target.voters().stream().filter(id -> !roster.durable().contains(id)).forEach(joiners::add);
-    joiners.removeIf(id -> !health.isLive(id));
+  /** Returns the live voters of {@code target} that still need a copy of the shard. */
+  private List<String> findJoiningVoters(Roster roster, Roster.Target target) {
+    List<String> joiners = new ArrayList<>(target.voters());
+    joiners.removeIf(id -> roster.durable().contains(id) || !health.isLive(id));
     return joiners;
   }
 
-  private void countCopy(Roster roster, Roster.Target target, String nodeId) {
+  private void countVoterCopy(Roster roster, String nodeId) {
     incomingCounts.merge(nodeId, 1, Integer::sum);
     outgoingCounts.merge(roster.primary(), 1, Integer::sum);
-    promisedBytes.merge(nodeId, getCopyBytes(roster, target, nodeId), Long::sum);
+    promisedBytes.merge(nodeId, load.getShard(roster.shardId()).memoryBytes(), Long::sum);
   }
 
-  private long getCopyBytes(Roster roster, Roster.Target target, String nodeId) {
-    ClusterLoad.Shard shard = load.getShard(roster.shardId());
-    return target.voters().contains(nodeId) ? shard.memoryBytes() : shard.getViewMemoryBytes();
+  private void countCacheCopy(Roster roster, String nodeId) {
+    joiningCacheIds.add(nodeId);
+    promisedBytes.merge(nodeId, load.getShard(roster.shardId()).getCacheBytes(), Long::sum);
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -36,6 +37,9 @@ public final class PlacementPlanner {
 
   private static final long SAMPLING_INTERVAL_NANOS = 2_000_000_000L;
 
+  /** Every replica reports its counters, so this bounds the reports to 5,000 a second. */
+  private static final long SAMPLING_INTERVAL_PER_REPLICA_NANOS = 200_000L;
+
   /** Balancing waits this long after a node comes or goes, since others often follow. */
   private static final long SETTLING_NANOS = 5_000_000_000L;
 
@@ -50,6 +54,7 @@ public final class PlacementPlanner {
   private final EventLoop loop;
   private final StatusSource statusSource;
   private final Supplier<Map<String, Long>> getCatalogReservedBytes;
+  private final LongSupplier getMinHeapBytes;
   private final ClusterLoad load;
   private final CachePlanner cachePlanner = new CachePlanner();
   private final ReshardPlanner reshardPlanner = new ReshardPlanner();
@@ -63,7 +68,9 @@ public final class PlacementPlanner {
       EventLoop loop,
       StatusSource statusSource,
       ToLongFunction<String> getMemoryUsedBytes,
+      LongSupplier getMinHeapBytes,
       Supplier<Map<String, Long>> getCatalogReservedBytes) {
+    this.getMinHeapBytes = getMinHeapBytes;
     this.getCatalogReservedBytes = getCatalogReservedBytes;
     this.load = new ClusterLoad(getMemoryUsedBytes);
     this.loop = loop;
@@ -79,17 +86,20 @@ public final class PlacementPlanner {
    *
    * @param isLost true for a node that has been failed for so long that it must be replaced
    */
-  public List<TargetChange> planChanges(ClusterImage image, Predicate<NodeInfo> isLost) {
+  public TargetChanges planChanges(ClusterImage image, Predicate<NodeInfo> isLost) {
     long nowNanos = loop.getNanoTime();
     long intervalNanos =
         Math.max(
             MIN_PLANNING_INTERVAL_NANOS,
             image.rosters().size() * PLANNING_INTERVAL_PER_ROSTER_NANOS);
     if (nowNanos - plannedNanos < intervalNanos || image.rosters().isEmpty()) {
-      return List.of();
+      return TargetChanges.NONE;
     }
     plannedNanos = nowNanos;
-    if (nowNanos - sampledNanos >= SAMPLING_INTERVAL_NANOS) {
+    long replicaCount =
+        image.rosters().values().stream().mapToLong(roster -> roster.readers().size()).sum();
+    if (nowNanos - sampledNanos
+        >= Math.max(SAMPLING_INTERVAL_NANOS, replicaCount * SAMPLING_INTERVAL_PER_REPLICA_NANOS)) {
       sampledNanos = nowNanos;
       sampleLoad(image);
     }
@@ -106,18 +116,33 @@ public final class PlacementPlanner {
       assignableIds = currentIds;
       membershipChangedNanos = nowNanos;
     }
-    PlacementDraft draft = new PlacementDraft(image, load);
+    PlacementDraft draft = new PlacementDraft(image, load, getMinHeapBytes.getAsLong());
     VoterPlanner voterPlanner = new VoterPlanner(draft);
     voterPlanner.replaceVoters(leavingIds);
     if (nowNanos - membershipChangedNanos >= SETTLING_NANOS) {
       voterPlanner.balance();
     }
-    cachePlanner.planCaches(draft, load, leavingIds, nowNanos);
-    List<TargetChange> changes = draft.getChanges();
-    if (!changes.isEmpty()) {
-      LOG.info("Changing the targets of {} shards, first {}", changes.size(), changes.getFirst());
+    cachePlanner.planCaches(draft, load, computeLayouts(image), leavingIds, nowNanos);
+    TargetChanges planned = draft.getChanges();
+    if (!planned.isEmpty()) {
+      LOG.info(
+          "Changing the voters or primaries of {} shards, and only the caches of {}",
+          planned.changes().size(),
+          planned.cacheChanges().size());
     }
-    return changes;
+    return planned;
+  }
+
+  private Map<Integer, KeyspaceLayout> computeLayouts(ClusterImage image) {
+    return new KeyspacePolicy(measureCapacity(image))
+        .computeLayouts(
+            image.keyspaces().values().stream()
+                .map(keyspace -> KeyspaceLoad.measure(image, load, keyspace))
+                .toList());
+  }
+
+  private ClusterCapacity measureCapacity(ClusterImage image) {
+    return new ClusterCapacity(image, load, getMinHeapBytes.getAsLong());
   }
 
   public void recordReshardReady(NodeMessage.ReshardReady message) {
@@ -135,8 +160,7 @@ public final class PlacementPlanner {
         && nowNanos - reshardPlannedNanos >= SAMPLING_INTERVAL_NANOS) {
       reshardPlannedNanos = nowNanos;
       load.setReservedBytes(getCatalogReservedBytes.get());
-      step =
-          reshardPlanner.planStart(image, load, cachePlanner.getQualifiedKeyspaceIds(), nowNanos);
+      step = reshardPlanner.planStart(image, computeLayouts(image), nowNanos);
     }
     return step;
   }
@@ -149,7 +173,9 @@ public final class PlacementPlanner {
   public @Nullable ReshardStep planRequestedReshard(
       ClusterImage image, int keyspaceId, int shardCount) {
     load.setReservedBytes(getCatalogReservedBytes.get());
-    ReshardStep step = ReshardPlanner.planRequestedStart(image, load, keyspaceId, shardCount);
+    ReshardStep step =
+        ReshardPlanner.planRequestedStart(
+            image, load, measureCapacity(image), keyspaceId, shardCount);
     // This also gives a new leader time to measure the sizes that the memory check needs.
     if (step != null && loop.getNanoTime() - membershipChangedNanos < SETTLING_NANOS) {
       throw new GenlockException(

@@ -5,19 +5,17 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.LeaseTimes;
-import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.protocol.control.NodeMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the reshards that {@link ShardCountPolicy} proposes, and leads one at a time through its
+ * Starts the reshards that {@link KeyspacePolicy} calls for, and leads one at a time through its
  * phases.
  */
 final class ReshardPlanner {
@@ -72,60 +70,36 @@ final class ReshardPlanner {
   }
 
   /**
-   * Returns the start of a reshard, if none is running and one is needed and fits in memory.
-   *
-   * @param qualifiedKeyspaceIds the keyspaces that qualify for caches on all nodes
+   * Returns the start of a reshard, if none is running and a layout has needed one for its delay.
    */
   @Nullable ReshardStep planStart(
-      ClusterImage image, ClusterLoad load, Set<Integer> qualifiedKeyspaceIds, long nowNanos) {
-    if (image.keyspaces().values().stream().anyMatch(keyspace -> keyspace.reshard() != null)) {
-      return null;
+      ClusterImage image, Map<Integer, KeyspaceLayout> layouts, long nowNanos) {
+    boolean isRunning =
+        image.keyspaces().values().stream().anyMatch(keyspace -> keyspace.reshard() != null);
+    if (!isRunning) {
+      reports.clear();
+      firstSeenNanosByPhaseEpoch.clear();
     }
-    reports.clear();
-    firstSeenNanosByPhaseEpoch.clear();
-    List<NodeInfo> nodes = listAssignableNodes(image);
+    mismatches.keySet().retainAll(layouts.keySet());
     ReshardStep start = null;
     for (Keyspace keyspace : image.keyspaces().values()) {
-      KeyspaceLoad measured = KeyspaceLoad.measure(image, load, keyspace);
-      boolean withCaches = measured.isCached() || qualifiedKeyspaceIds.contains(keyspace.id());
-      ShardCountPolicy.Proposal proposal =
-          ShardCountPolicy.proposeCount(image, measured, withCaches);
-      if (proposal == null || isSuspended(image, keyspace)) {
+      KeyspaceLayout layout = Objects.requireNonNull(layouts.get(keyspace.id()));
+      if (layout.shardCount() == keyspace.countTargetShards()) {
         mismatches.remove(keyspace.id());
         continue;
       }
       Mismatch mismatch =
           mismatches.merge(
               keyspace.id(),
-              new Mismatch(proposal.delayNanos(), nowNanos),
+              new Mismatch(layout.reshardDelayNanos(), nowNanos),
               (earlier, current) -> earlier.delayNanos == current.delayNanos ? earlier : current);
-      if (start == null
-          && nowNanos - mismatch.sinceNanos >= mismatch.delayNanos
-          && hasRoom(nodes, load, measured, proposal.shardCount())) {
+      if (start == null && !isRunning && nowNanos - mismatch.sinceNanos >= mismatch.delayNanos) {
         start =
             new ReshardStep.Start(
-                keyspace.id(), keyspace.shardIds().getFirst(), proposal.shardCount());
+                keyspace.id(), keyspace.shardIds().getFirst(), layout.shardCount());
       }
     }
     return start;
-  }
-
-  /** Returns whether a keyspace that is about to be cached on all nodes first gets fewer shards. */
-  static boolean shrinksBeforeCaching(ClusterImage image, ClusterLoad load, KeyspaceLoad measured) {
-    ShardCountPolicy.Proposal proposal = ShardCountPolicy.proposeCount(image, measured, true);
-    return proposal != null
-        && !isSuspended(image, measured.keyspace())
-        && proposal.shardCount() < measured.getShardCount()
-        && hasRoom(listAssignableNodes(image), load, measured, proposal.shardCount());
-  }
-
-  /**
-   * Without more memory, a new attempt would fail as the last did, or undo an operator's choice.
-   */
-  private static boolean isSuspended(ClusterImage image, Keyspace keyspace) {
-    Reshard.Cancellation cancellation = keyspace.cancelledReshard();
-    return cancellation != null
-        && CapacityModel.sumMemoryLimits(image.nodes().values()) <= cancellation.memoryLimitBytes();
   }
 
   /** Returns the memory that each node needs for the rows that a reshard has yet to copy. */
@@ -149,24 +123,27 @@ final class ReshardPlanner {
     return bytesByNode;
   }
 
-  private static List<NodeInfo> listAssignableNodes(ClusterImage image) {
-    return image.nodes().values().stream().filter(VoterLayout::isAssignable).toList();
-  }
-
   /** See {@link PlacementPlanner#planRequestedReshard}. */
   static @Nullable ReshardStep planRequestedStart(
-      ClusterImage image, ClusterLoad load, int keyspaceId, int shardCount) {
-    if (shardCount < 1 || shardCount > ShardAllocator.MAX_SHARD_COUNT) {
-      throw GenlockException.invalidArgument(
-          "shard_count must be between 1 and %d, but is %d"
-              .formatted(ShardAllocator.MAX_SHARD_COUNT, shardCount));
-    }
+      ClusterImage image,
+      ClusterLoad load,
+      ClusterCapacity capacity,
+      int keyspaceId,
+      int shardCount) {
+    ShardAllocator.checkShardCount(shardCount);
     Keyspace keyspace = image.keyspaces().get(keyspaceId);
     if (keyspace == null) {
       throw new GenlockException(ErrorCode.NOT_FOUND, "keyspace " + keyspaceId + " does not exist");
     }
     if (keyspace.countTargetShards() == shardCount) {
       return null;
+    }
+    Integer pinnedCount = keyspace.getPinOrNone().shardCount();
+    if (pinnedCount != null && pinnedCount != shardCount) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "keyspace %d is pinned to %d shards; change that with 'genlock keyspace pin'"
+              .formatted(keyspaceId, pinnedCount));
     }
     for (Keyspace other : image.keyspaces().values()) {
       if (other.reshard() != null) {
@@ -176,35 +153,12 @@ final class ReshardPlanner {
                 .formatted(other.id(), other.countTargetShards()));
       }
     }
-    List<NodeInfo> nodes = listAssignableNodes(image);
-    KeyspaceLoad measured = KeyspaceLoad.measure(image, load, keyspace);
-    if (!hasRoom(nodes, load, measured, shardCount)) {
-      throw GenlockException.limitExceeded(
-          "the %d available store nodes have no room for %d more replicas of keyspace %d (%d bytes) in %d shards; add nodes"
-              .formatted(
-                  nodes.size(),
-                  measured.voterCount(),
-                  keyspaceId,
-                  measured.memoryBytes(),
-                  shardCount));
+    String shortage =
+        capacity.findShortage(KeyspaceLoad.measure(image, load, keyspace), shardCount);
+    if (shortage != null) {
+      throw GenlockException.limitExceeded(shortage);
     }
     return new ReshardStep.Start(keyspaceId, keyspace.shardIds().getFirst(), shardCount);
-  }
-
-  /** The new replicas are spread evenly, so any node may receive the larger share. */
-  private static boolean hasRoom(
-      List<NodeInfo> nodes, ClusterLoad load, KeyspaceLoad measured, int shardCount) {
-    int voterCount = measured.voterCount();
-    if (nodes.size() < voterCount) {
-      return false;
-    }
-    long bytesPerNode =
-        measured.memoryBytes() / shardCount * Math.ceilDiv(shardCount * voterCount, nodes.size());
-    return nodes.stream()
-        .allMatch(
-            node ->
-                load.getMemoryCommittedBytes(node.id()) + bytesPerNode
-                    <= CapacityModel.Limit.REDISTRIBUTION.getBytes(node.memoryLimitBytes()));
   }
 
   private boolean areReady(List<Integer> shardIds, Reshard reshard, long nowNanos) {

@@ -2,6 +2,7 @@ package dev.genlock.registry.placement;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
@@ -13,12 +14,6 @@ import java.util.SortedMap;
 
 /** Creates the shards of a new keyspace. They are empty, so every replica starts as a reader. */
 public final class ShardAllocator {
-  private static final int SHARDS_PER_NODE = 2;
-
-  /** Up to this size, fewer shards make reads and writes cheaper; see journal/read-batching.md. */
-  private static final int MAX_SMALL_NODE_COUNT = 8;
-
-  static final int MIN_SHARD_COUNT = 6;
   public static final int MAX_SHARD_COUNT = 2048;
 
   private ShardAllocator() {}
@@ -29,28 +24,33 @@ public final class ShardAllocator {
    * @param lastShardId the highest id of an earlier command. An id is never reused, because a node
    *     that missed a shard's removal still holds its rows.
    */
-  public static List<Integer> createShards(
+  public static List<Integer> createInitialShards(
       ImageEditor editor, int keyspaceId, int replicationFactor, int lastShardId) {
-    long nodeCount = countAssignable(editor.nodes.getAll().values());
+    int nodeCount = (int) countAssignable(editor.nodes.getAll().values());
     if (nodeCount < replicationFactor) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE,
           "a new keyspace needs %d live store nodes that are not draining, but the cluster has %d"
               .formatted(replicationFactor, nodeCount));
     }
-    return createShards(
-        editor, keyspaceId, replicationFactor, lastShardId, getInitialShardCount(nodeCount));
+    // The log of release 0.1.0 must have its original effect.
+    int shardCount =
+        editor.getClusterVersion() == ClusterVersion.UNVERSIONED
+            ? KeyspacePolicy.getSpreadShardCount(nodeCount)
+            : KeyspacePolicy.getCompactShardCount(nodeCount);
+    return createShards(editor, keyspaceId, replicationFactor, lastShardId, shardCount);
+  }
+
+  /** Refuses a count that no keyspace may have. */
+  public static void checkShardCount(int shardCount) {
+    if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+      throw GenlockException.invalidArgument(
+          "shard_count must be between 1 and %d, but is %d".formatted(MAX_SHARD_COUNT, shardCount));
+    }
   }
 
   static long countAssignable(Collection<NodeInfo> nodes) {
     return nodes.stream().filter(VoterLayout::isAssignable).count();
-  }
-
-  static int getInitialShardCount(long nodeCount) {
-    if (nodeCount > 0 && nodeCount <= MAX_SMALL_NODE_COUNT) {
-      return (int) (Math.ceilDiv(MIN_SHARD_COUNT, nodeCount) * nodeCount);
-    }
-    return Math.clamp(SHARDS_PER_NODE * nodeCount, MIN_SHARD_COUNT, MAX_SHARD_COUNT);
   }
 
   /** The keyspace's existing shards are about to be replaced, so they do not count as load. */

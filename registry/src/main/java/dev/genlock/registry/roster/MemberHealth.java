@@ -37,10 +37,12 @@ public record MemberHealth(Map<String, NodeInfo> nodes) {
 
   /** Returns the nodes that hold every committed entry on disk and in their current process. */
   public List<String> findPrimaryCandidates(Roster roster) {
-    return roster.readers().stream()
-        .filter(this::isCurrent)
-        .map(Roster.Reader::nodeId)
-        .filter(id -> roster.durable().contains(id) && isCurrent(roster.findVoter(id)))
+    return roster.durable().stream()
+        .filter(
+            id -> {
+              Roster.Reader reader = roster.findReader(id);
+              return reader != null && isCurrent(reader) && isCurrent(roster.findVoter(id));
+            })
         .toList();
   }
 }

@@ -3,7 +3,9 @@ package dev.genlock.registry.roster;
 import dev.genlock.core.image.Roster;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A roster under change. {@link #build} sorts the members and raises the version. */
 public final class RosterDraft {
@@ -40,13 +42,14 @@ public final class RosterDraft {
 
   /** Replaces the readers. Those that are removed become departing as of {@code epoch}. */
   void setReaders(List<Roster.Reader> newReaders, long epoch) {
+    Set<Roster.Reader> keptReaders = new HashSet<>(newReaders);
     for (Roster.Reader reader : readers) {
-      if (!newReaders.contains(reader)) {
+      if (!keptReaders.contains(reader)) {
         departing.add(new Roster.Departing(reader.nodeId(), reader.incarnation(), epoch));
       }
     }
     departing.removeIf(
-        member -> newReaders.contains(new Roster.Reader(member.nodeId(), member.incarnation())));
+        member -> keptReaders.contains(new Roster.Reader(member.nodeId(), member.incarnation())));
     readers.clear();
     readers.addAll(newReaders);
   }
@@ -76,12 +79,8 @@ public final class RosterDraft {
         recovering,
         voters.stream().sorted(Comparator.comparing(Roster.Voter::nodeId)).toList(),
         durable.stream().sorted().toList(),
-        readers.stream().sorted(Comparator.comparing(Roster.Reader::nodeId)).toList(),
-        departing.stream()
-            .sorted(
-                Comparator.comparing(Roster.Departing::nodeId)
-                    .thenComparingLong(Roster.Departing::incarnation))
-            .toList(),
+        readers,
+        departing,
         target,
         forcedRecoveryEpoch);
   }

@@ -25,6 +25,14 @@ public final class RosterProposals {
     this.repair = new RosterRepair(editor);
   }
 
+  /** As {@link #apply(NodeMessage.ProposeRoster)}. */
+  public void applyEdit(RosterEdit edit) {
+    Roster roster = editor.rosters.find(edit.shardId());
+    if (roster != null) {
+      apply(edit.toProposal(roster));
+    }
+  }
+
   /** Raises the version if it matches, and changes the members if they are also valid. */
   public void apply(NodeMessage.ProposeRoster proposal) {
     Roster roster = editor.rosters.find(proposal.shardId());
@@ -34,7 +42,7 @@ public final class RosterProposals {
     RosterDraft draft = new RosterDraft(roster);
     String violation = findViolation(roster, proposal);
     if (violation != null) {
-      LOG.warn("Rejected {} because {}", proposal, violation);
+      LOG.warn("Rejected {} because {}", RosterEdit.fromProposal(proposal, roster), violation);
       editor.rosters.put(draft.build());
       return;
     }
@@ -74,7 +82,7 @@ public final class RosterProposals {
       return "the shard has no live primary";
     }
     for (Roster.Reader reader : proposal.readers()) {
-      if (!roster.readers().contains(reader) && !health.isCurrent(reader)) {
+      if (!roster.hasReader(reader.nodeId(), reader.incarnation()) && !health.isCurrent(reader)) {
         return reader + " is not the current process of a live node";
       }
     }

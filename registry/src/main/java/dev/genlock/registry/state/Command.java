@@ -5,9 +5,12 @@ import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.membership.ProcessRef;
+import dev.genlock.registry.placement.CacheChange;
 import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.TargetChange;
+import dev.genlock.registry.roster.RosterEdit;
 import java.util.List;
+import java.util.Objects;
 
 /** A change to the registry state. Every command may be committed late or twice. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -31,6 +34,9 @@ public sealed interface Command {
   record SetLiveness(List<ProcessRef> failed, List<ProcessRef> returned) implements Command {}
 
   /** Applies the proposals of primaries. */
+  record EditRosters(List<RosterEdit> edits) implements Command {}
+
+  /** As {@link EditRosters}, in the log of release 0.1.0. */
   record ChangeRosters(List<NodeMessage.ProposeRoster> proposals) implements Command {}
 
   /** States that a fence time has passed since {@code fencedEpoch} committed. */
@@ -40,7 +46,12 @@ public sealed interface Command {
   record ClearFailedReaders(long epoch, List<Roster.Reader> processes) implements Command {}
 
   /** Applies the decisions of the placement planner. */
-  record SetTargets(List<TargetChange> changes) implements Command {}
+  record SetTargets(List<TargetChange> changes, List<CacheChange> cacheChanges) implements Command {
+    /** The log of release 0.1.0 has no {@code cacheChanges}. */
+    public SetTargets {
+      cacheChanges = Objects.requireNonNullElse(cacheChanges, List.of());
+    }
+  }
 
   /** Starts or advances the reshard of a keyspace. */
   record ChangeShards(ReshardStep step) implements Command {}

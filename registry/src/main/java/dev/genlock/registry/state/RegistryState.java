@@ -101,6 +101,8 @@ public final class RegistryState {
       case Command.RegisterNodes command -> nodeDirectory.register(editor, command.requests());
       case Command.SetLiveness command ->
           NodeDirectory.setLiveness(editor, command.failed(), command.returned());
+      case Command.EditRosters command ->
+          command.edits().forEach(new RosterProposals(editor, replicationFactor)::applyEdit);
       case Command.ChangeRosters command ->
           command.proposals().forEach(new RosterProposals(editor, replicationFactor)::apply);
       case Command.ClearDeparting command -> {
@@ -115,7 +117,10 @@ public final class RegistryState {
                           && command
                               .processes()
                               .contains(new Roster.Reader(member.nodeId(), member.incarnation())));
-      case Command.SetTargets command -> command.changes().forEach(change -> change.apply(editor));
+      case Command.SetTargets command -> {
+        command.changes().forEach(change -> change.apply(editor));
+        command.cacheChanges().forEach(change -> change.apply(editor));
+      }
       case Command.ChangeShards command ->
           command.step().apply(editor, replicationFactor, lastShardId);
       case Command.CatalogCommand command -> {

@@ -1,15 +1,18 @@
 package dev.genlock.registry.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.CacheMode;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,48 +52,84 @@ class CachePlacementTest {
   }
 
   @Test
-  void largerClusterCachesTheSmallKeyspacesTogetherOnFortyEightNodesOfAllZones() {
-    loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 0, 0));
-    startCluster(54);
+  void largeClusterReshardsOnlyTheLargestKeyspaceAndCachesTheOthersOnEveryNode() {
+    startCluster(60);
+    List<Integer> courierShardIds = registry.getImage().keyspaces().get(COURIERS).shardIds();
 
     registry.loop.runUntil(
-        120_000,
+        20_000,
         () ->
-            Stream.of(RESTAURANTS, ZONES)
-                .allMatch(id -> Collections.min(getReaderCounts(id)) >= 48));
-    registry.loop.runForMillis(5000);
+            getShardCount(CUSTOMERS) == 120
+                && Stream.of(COURIERS, RESTAURANTS, ZONES)
+                    .allMatch(id -> getReaderCounts(id).equals(Set.of(60))));
 
-    Set<String> completeIds = new HashSet<>(registry.stores.keySet());
-    registry.getRosters().stream()
-        .filter(roster -> roster.keyspaceId() >= RESTAURANTS)
-        .forEach(
-            roster ->
-                completeIds.retainAll(
-                    roster.readers().stream().map(Roster.Reader::nodeId).toList()));
-    assertThat(
-            completeIds.stream()
-                .collect(
-                    Collectors.groupingBy(
-                        id -> registry.getImage().nodes().get(id).zone(), Collectors.counting()))
-                .values())
-        .containsExactly(16L, 16L, 16L);
+    assertThat(courierShardIds)
+        .hasSize(8)
+        .isEqualTo(registry.getImage().keyspaces().get(COURIERS).shardIds());
+    assertThat(getShardCount(RESTAURANTS)).isEqualTo(8);
+    assertThat(getShardCount(ZONES)).isEqualTo(8);
+  }
+
+  @Test
+  void largeKeyspaceSpreadsBeforeAnyRead() {
+    loads.replaceAll((_, load) -> new FakeStoreNode.ShardLoad(load.viewByteCount(), 0, 200_000));
+    startCluster(24);
+
+    registry.loop.runForMillis(30_000);
+
+    assertThat(Stream.of(CUSTOMERS, COURIERS, RESTAURANTS, ZONES).map(this::getShardCount))
+        .containsExactly(48, 6, 6, 6);
+  }
+
+  @Test
+  void smallLargestKeyspaceIsCachedInsteadOfResharded() {
+    loads.put(CUSTOMERS, new FakeStoreNode.ShardLoad(400 * MIB, 100_000, 30_000));
+    startCluster(12);
+
+    registry.loop.runForMillis(30_000);
+
+    assertThat(getShardCount(CUSTOMERS)).isEqualTo(6);
+    assertThat(getReaderCounts(CUSTOMERS)).containsOnly(12);
   }
 
   @Test
   void keyspaceShrinksBeforeItIsCachedAndGrowsOnlyForLastingWrites() {
     loads.put(COURIERS, new FakeStoreNode.ShardLoad(350 * MIB, 0, 0));
     loads.put(RESTAURANTS, new FakeStoreNode.ShardLoad(200 * MIB, 0, 0));
+    loads.put(ZONES, new FakeStoreNode.ShardLoad(2 * MIB, 0, 0));
     startCluster(12);
+    registry.pinLayout(ZONES, new Keyspace.Pin(24, null));
+    registry.loop.runUntil(60_000, () -> getShardCount(ZONES) == 24);
+    registry.pinLayout(ZONES, Keyspace.Pin.NONE);
+    loads.put(ZONES, new FakeStoreNode.ShardLoad(2 * MIB, 100_000, 2_000));
 
     registry.loop.runUntil(60_000, () -> Collections.max(getReaderCounts(ZONES)) > 3);
     assertThat(getShardCount(ZONES)).isEqualTo(6);
     registry.loop.runUntil(60_000, () -> getReaderCounts(ZONES).equals(Set.of(12)));
     assertThat(getShardCount(CUSTOMERS)).isEqualTo(24);
 
-    loads.put(ZONES, new FakeStoreNode.ShardLoad(2 * MIB, 100_000, 41_000));
+    loads.put(ZONES, new FakeStoreNode.ShardLoad(2 * MIB, 400_000, 82_000));
     registry.loop.runForMillis(590_000);
     assertThat(getShardCount(ZONES)).isEqualTo(6);
     registry.loop.runUntil(30_000, () -> getShardCount(ZONES) == 20);
+  }
+
+  @Test
+  void pinOverridesTheShardCountAndTheCaches() {
+    loads.put(RESTAURANTS, new FakeStoreNode.ShardLoad(200 * MIB, 0, 0));
+    startCluster(12);
+    registry.pinLayout(CUSTOMERS, new Keyspace.Pin(8, null));
+    registry.pinLayout(RESTAURANTS, new Keyspace.Pin(3, CacheMode.ALL_NODES));
+    registry.loop.runForMillis(30_000);
+    registry.pinLayout(ZONES, new Keyspace.Pin(null, CacheMode.NONE));
+    registry.loop.runForMillis(2_000);
+
+    assertThat(getShardCount(CUSTOMERS)).isEqualTo(8);
+    assertThat(getShardCount(RESTAURANTS)).isEqualTo(3);
+    assertThat(getReaderCounts(RESTAURANTS)).containsOnly(12);
+    assertThat(getReaderCounts(ZONES)).containsOnly(3);
+    assertThatThrownBy(() -> registry.getHost().startReshard(CUSTOMERS, 9, false))
+        .hasMessageContaining("pinned to 8 shards");
   }
 
   @Test
@@ -144,7 +183,7 @@ class CachePlacementTest {
 
   @Test
   void hotShardOfTheLargestKeyspaceGetsMoreReaders() {
-    startCluster(12);
+    startCluster(12, TestRegistry::createKeyspace);
     for (FakeStoreNode store : registry.stores.values()) {
       store.getShardLoad =
           roster ->
@@ -162,7 +201,7 @@ class CachePlacementTest {
 
   @Test
   void cachesOfDifferentHotShardsGoToDifferentNodes() {
-    startCluster(60);
+    startCluster(60, TestRegistry::createKeyspace);
     for (FakeStoreNode store : registry.stores.values()) {
       store.memoryUsedBytes = MIB * Integer.parseInt(store.getRegistration().nodeId().substring(1));
       store.getShardLoad =
@@ -181,6 +220,10 @@ class CachePlacementTest {
   }
 
   private void startCluster(int nodeCount) {
+    startCluster(nodeCount, TestRegistry::createCompactKeyspace);
+  }
+
+  private void startCluster(int nodeCount, ObjIntConsumer<TestRegistry> createKeyspace) {
     registry = new TestRegistry(nodeCount);
     for (FakeStoreNode store : registry.stores.values()) {
       store.followsTargets = true;
@@ -194,7 +237,7 @@ class CachePlacementTest {
                 load.writeRate() / shardCount);
           };
     }
-    IntStream.rangeClosed(CUSTOMERS, ZONES).forEach(registry::createKeyspace);
+    IntStream.rangeClosed(CUSTOMERS, ZONES).forEach(id -> createKeyspace.accept(registry, id));
   }
 
   private int getShardCount(int keyspaceId) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.CacheMode;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -30,7 +32,7 @@ class VoterPlacementTest {
   void refusesAKeyspaceWithTooFewNodes() {
     registry = new TestRegistry(2);
 
-    assertThatThrownBy(() -> registry.createKeyspace(1))
+    assertThatThrownBy(() -> registry.createCompactKeyspace(1))
         .isInstanceOfSatisfying(
             GenlockException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
         .hasMessageContaining("needs 3 live store nodes");
@@ -60,7 +62,7 @@ class VoterPlacementTest {
               "n" + index, 1, "disk", "zone" + index % 3, address, address, 1, true, false));
     }
 
-    IntStream.rangeClosed(1, 4).forEach(id -> ShardAllocator.createShards(editor, id, 3, 0));
+    IntStream.rangeClosed(1, 4).forEach(id -> SpreadShards.createShards(editor, id, 0));
 
     assertThat(editor.rosters.getAll()).hasSize(4800);
     assertThat(editor.rosters.getAll().values().stream().map(Roster::durable).distinct())
@@ -140,10 +142,11 @@ class VoterPlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 12, 250, 8", "12, 99, 1300, 66", "3, 99, 1300, 66"})
+  @CsvSource({"6, 12, 250, 8", "12, 99, 1300, 198", "3, 99, 1300, 198"})
   void growsAShardCountThatDoesNotDivideAmongTheNodes(
       int initialNodeCount, int nodeCount, long mebibytes, int expectedShardCount) {
     startCluster(initialNodeCount, 1);
+    registry.pinLayout(1, new Keyspace.Pin(null, CacheMode.HOT_SHARDS));
     for (int index = initialNodeCount; index < nodeCount; index++) {
       registry.startStore("n" + index, "zone" + index % 3).followsTargets = true;
     }
@@ -159,7 +162,9 @@ class VoterPlacementTest {
     registry.loop.runForMillis(30_000);
 
     assertThat(registry.getRosters()).hasSize(expectedShardCount);
-    assertThat(countByNode(Roster::durable).values()).hasSize(nodeCount).containsOnly(2L);
+    assertThat(countByNode(Roster::durable).values())
+        .hasSize(nodeCount)
+        .containsOnly(3L * expectedShardCount / nodeCount);
   }
 
   @Test

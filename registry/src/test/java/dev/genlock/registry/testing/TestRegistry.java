@@ -6,13 +6,18 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.generation.LayoutPins;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.consensus.ConsensusLog;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.host.CatalogHost;
 import dev.genlock.registry.node.RegistryNode;
 import dev.genlock.registry.node.RegistryNodeSettings;
+import dev.genlock.registry.placement.SpreadShards;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -105,11 +110,32 @@ public final class TestRegistry {
     return startStore(nodeId, getImage().nodes().get(nodeId).zone(), diskId);
   }
 
+  /** Creates a keyspace with shards on every node, as a large one has. */
   public void createKeyspace(int keyspaceId) {
     runCommand(
         editor ->
             editor.keyspaces.put(
+                new Keyspace(
+                    keyspaceId,
+                    List.of(),
+                    SpreadShards.createShards(
+                        editor, keyspaceId, node.getState().getLastShardId()))));
+  }
+
+  /** Creates a keyspace as the catalog does. */
+  public void createCompactKeyspace(int keyspaceId) {
+    runCommand(
+        editor ->
+            editor.keyspaces.put(
                 new Keyspace(keyspaceId, List.of(), host.createShards(editor, keyspaceId))));
+  }
+
+  public void pinLayout(int keyspaceId, Keyspace.Pin pin) {
+    runCommand(
+        image ->
+            LayoutPins.pinLayout(
+                new CatalogEditor(CatalogState.EMPTY, image, 0, 0, false),
+                new AdminRequest.PinKeyspace(keyspaceId, pin)));
   }
 
   /** Commits a catalog command, and throws its refusal. */

@@ -86,8 +86,7 @@ public final class ReplicaSet {
     hasImage = true;
     Set<Integer> shardIds = new TreeSet<>();
     for (ImageDelta delta : deltas) {
-      delta.rosters().updated().forEach(roster -> shardIds.add(roster.shardId()));
-      shardIds.addAll(delta.rosters().removed());
+      shardIds.addAll(delta.rosters().collectShardIds());
       for (Erasure erasure : delta.erasures().updated()) {
         newestErasureEpoch = Math.max(newestErasureEpoch, erasure.epoch());
       }

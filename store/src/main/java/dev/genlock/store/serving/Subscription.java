@@ -1,6 +1,5 @@
 package dev.genlock.store.serving;
 
-import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.LinkedHashMap;
@@ -24,13 +23,13 @@ final class Subscription {
   /** Whether a change of topology awaits the client's next request. Read loops read it. */
   volatile boolean hasOutdatedTopology;
 
-  /** The image of {@link #updateEpoch}. */
-  ClusterImage sentImage = ClusterImage.EMPTY;
+  /** The topology of {@link #updateEpoch}. */
+  ClientTopology sentTopology = ClientTopology.EMPTY;
 
   boolean closed;
 
-  void recordUpdate(ClusterImage image) {
-    sentImage = image;
-    updateEpoch = image.epoch();
+  void recordUpdate(ClientTopology topology) {
+    sentTopology = topology;
+    updateEpoch = topology.image().epoch();
   }
 }

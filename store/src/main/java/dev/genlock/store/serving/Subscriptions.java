@@ -64,6 +64,7 @@ final class Subscriptions {
   private final Map<Long, ClientReply.Update> updatesByFromEpoch = new HashMap<>();
   private final Map<Long, byte[]> framesByFromEpoch = new HashMap<>();
 
+  private ClientTopology topology = ClientTopology.EMPTY;
   private boolean hasUrgentChange;
   private boolean hasPushedRecently;
   private long routeCount;
@@ -75,10 +76,10 @@ final class Subscriptions {
 
   ClientReply.Update subscribe(ClientConnection client) {
     add(client);
-    client.subscription.recordUpdate(session.getImage());
+    client.subscription.recordUpdate(getTopology());
     client.subscription.routes.replaceAll((key, _) -> getState(key));
     return withRoutes(
-        getUpdateFrom(ClusterImage.EMPTY), List.copyOf(client.subscription.routes.values()));
+        getUpdateFrom(ClientTopology.EMPTY), List.copyOf(client.subscription.routes.values()));
   }
 
   /** Sends the deferred changes of topology, which must precede the reply to any request. */
@@ -262,25 +263,33 @@ final class Subscriptions {
     if (subscription.updateEpoch == 0) {
       return;
     }
-    ClientReply.Update update = getUpdateFrom(subscription.sentImage);
+    ClientReply.Update update = getUpdateFrom(subscription.sentTopology);
     if (!routes.isEmpty()) {
       client.send(new ClientReply(0, withRoutes(update, routes)));
     } else if (update.nodes().isEmpty()
         && update.keyspaces().isEmpty()
-        && update.shards().isEmpty()) {
+        && update.shards().isEmpty()
+        && update.caches().isEmpty()) {
       return;
     } else {
       client.sendFrame(
           framesByFromEpoch.computeIfAbsent(
               update.fromEpoch(), _ -> MessageCodec.encodeFrame(new ClientReply(0, update))));
     }
-    subscription.recordUpdate(session.getImage());
+    subscription.recordUpdate(getTopology());
   }
 
-  private ClientReply.Update getUpdateFrom(ClusterImage sentImage) {
+  private ClientReply.Update getUpdateFrom(ClientTopology sent) {
     return updatesByFromEpoch.computeIfAbsent(
-        sentImage.epoch(),
-        _ -> TopologyUpdates.createUpdate(session.getClusterId(), sentImage, session.getImage()));
+        sent.image().epoch(),
+        _ -> TopologyUpdates.createUpdate(session.getClusterId(), sent, getTopology()));
+  }
+
+  private ClientTopology getTopology() {
+    if (topology.image().epoch() != session.getImage().epoch()) {
+      topology = topology.withImage(session.getImage());
+    }
+    return topology;
   }
 
   private void add(ClientConnection client) {
@@ -319,6 +328,7 @@ final class Subscriptions {
         topology.nodes(),
         topology.keyspaces(),
         topology.shards(),
+        topology.caches(),
         fits ? routes : List.of(),
         !fits);
   }

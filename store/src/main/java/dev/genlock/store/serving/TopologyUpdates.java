@@ -4,6 +4,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.RosterDelta;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ShardLocation;
@@ -38,25 +39,33 @@ final class TopologyUpdates {
     }
     boolean hasChanged = deltas.stream().anyMatch(delta -> !delta.nodes().isEmpty());
     Set<Integer> shardIds = new TreeSet<>(hasChanged ? image.rosters().keySet() : Set.of());
-    deltas.forEach(delta -> delta.rosters().addKeysTo(shardIds, Roster::shardId));
+    deltas.forEach(delta -> shardIds.addAll(delta.rosters().collectShardIds()));
     for (int shardId : shardIds) {
       Roster before = previous.rosters().get(shardId);
       Roster after = image.rosters().get(shardId);
       if (before == null
           || after == null
-          || (!hasLiveReader(before, previous) && hasLiveReader(after, image))
-          || before.readers().stream()
-              .anyMatch(
-                  reader -> image.isLive(reader.nodeId()) && !after.readers().contains(reader))) {
+          || (!hasLiveReader(before, previous) && hasLiveReader(after, image))) {
         return Urgency.URGENT;
       }
-      hasChanged = hasChanged || !ShardLocation.of(before).equals(ShardLocation.of(after));
+      RosterDelta.Edit<Roster.Reader> readers =
+          RosterDelta.Edit.between(before.readers(), after.readers(), Roster.READER_ORDER);
+      if (readers.removed().stream().anyMatch(reader -> image.isLive(reader.nodeId()))) {
+        return Urgency.URGENT;
+      }
+      hasChanged |=
+          !readers.added().isEmpty()
+              || !readers.removed().isEmpty()
+              || !ShardLocation.of(before).equals(ShardLocation.of(after));
     }
     return hasChanged ? Urgency.DEFERRABLE : Urgency.NONE;
   }
 
   /** Returns the net change between two images, without routes. */
-  static ClientReply.Update createUpdate(String clusterId, ClusterImage from, ClusterImage to) {
+  static ClientReply.Update createUpdate(
+      String clusterId, ClientTopology older, ClientTopology newer) {
+    ClusterImage from = older.image();
+    ClusterImage to = newer.image();
     return new ClientReply.Update(
         clusterId,
         from.epoch(),
@@ -64,6 +73,7 @@ final class TopologyUpdates {
         collectChanges(from.nodes(), to.nodes(), node -> node),
         collectChanges(from.keyspaces(), to.keyspaces(), keyspace -> keyspace),
         collectChanges(from.rosters(), to.rosters(), ShardLocation::of),
+        collectChanges(older.caches(), newer.caches(), cache -> cache),
         List.of(),
         false);
   }

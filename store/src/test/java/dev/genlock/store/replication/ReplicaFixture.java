@@ -5,6 +5,7 @@ import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.RosterDelta;
 import dev.genlock.core.image.TableDelta;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeCapabilities;
@@ -235,7 +236,7 @@ final class ReplicaFixture implements AutoCloseable {
         createDelta(List.of()),
         createDelta(List.of()),
         createDelta(nodes),
-        createDelta(List.of()),
+        RosterDelta.EMPTY,
         createDelta(List.of()));
   }
 

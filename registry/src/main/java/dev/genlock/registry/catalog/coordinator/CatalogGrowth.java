@@ -47,6 +47,9 @@ final class CatalogGrowth {
               findWriter(open, open.writer(), state) == null ? WRITER_BYTES : 0);
       case AdminRequest.CheckpointWriter checkpoint -> estimatePartitions(checkpoint, state);
       case AdminRequest.ReshardKeyspace reshard -> estimateReshard(reshard, image);
+      case AdminRequest.PinKeyspace(int keyspaceId, Keyspace.Pin pin)
+          when pin.shardCount() != null ->
+          estimateReshard(new AdminRequest.ReshardKeyspace(keyspaceId, pin.shardCount()), image);
       case AdminRequest.UploadCatalogPart part -> new CatalogSize(0, part.bytes().length);
       default -> CatalogSize.ZERO;
     };

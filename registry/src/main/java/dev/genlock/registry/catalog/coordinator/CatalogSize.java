@@ -13,7 +13,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.state.CatalogState;
-import dev.genlock.registry.placement.CachePlanner;
+import dev.genlock.registry.placement.CapacityModel;
 import java.util.Collection;
 import java.util.Objects;
 
@@ -32,6 +32,7 @@ record CatalogSize(long storeBytes, long registryBytes) {
   private static final int OPERATOR_BYTES = 900;
 
   private static final int TABLE_REPLICA_BYTES = 600;
+  private static final int REPLICA_BYTES = 32 << 10;
   private static final int SHARD_BYTES = 2048;
   private static final int ROUTE_BYTES = 512;
   private static final int ROUTED_VIEW_BYTES = 64;
@@ -53,6 +54,9 @@ record CatalogSize(long storeBytes, long registryBytes) {
         derivedBytes += estimateFeatureBytes(feature);
       }
     }
+    long voterCount =
+        image.rosters().values().stream().mapToLong(roster -> roster.voters().size()).sum();
+    derivedBytes += REPLICA_BYTES * voterCount / Math.max(1, image.nodes().size());
     for (Deployment deployment : image.deployments().values()) {
       for (Route route : deployment.routes()) {
         derivedBytes += estimateRouteBytes(route.viewIds().size());
@@ -102,11 +106,9 @@ record CatalogSize(long storeBytes, long registryBytes) {
     return GENERATION_BYTES + estimateReplicaBytes(image, keyspace.countTargetShards());
   }
 
-  /** A node of a small cluster may cache every shard. */
   private static long estimateReplicaBytes(ClusterImage image, int shardCount) {
-    int nodeCount = Math.max(image.nodes().size(), CachePlanner.MAX_READER_COUNT);
     return TABLE_REPLICA_BYTES
-        * Math.ceilDiv((long) shardCount * CachePlanner.MAX_READER_COUNT, nodeCount);
+        * CapacityModel.estimateReplicaCount(shardCount, image.nodes().size());
   }
 
   private static long estimateFeatureBytes(FeatureDefinition feature) {

@@ -20,6 +20,7 @@ import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
+import dev.genlock.registry.catalog.generation.LayoutPins;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
@@ -300,6 +301,7 @@ public final class CatalogStateMachine {
         }
         editor.recordChange("recover shard", "shard " + recover.shardId(), List.of());
       }
+      case AdminRequest.PinKeyspace pin -> LayoutPins.pinLayout(editor, pin);
       case AdminRequest.CancelReshard cancel ->
           ReshardManager.cancelReshard(editor, cancel.keyspaceId());
       case AdminRequest.BackfillView _, AdminRequest.ReshardKeyspace _ ->

@@ -53,7 +53,7 @@ public final class SalvagedCatalog {
     }
     ImageEditor editor = new ImageEditor(image);
     if (image.rosters().isEmpty()) {
-      saved.tables().rosters().updated().forEach(editor.rosters::put);
+      saved.toImage().rosters().values().forEach(editor.rosters::put);
     }
     return ClusterLayout.fromImage(image.apply(editor.toDelta()));
   }

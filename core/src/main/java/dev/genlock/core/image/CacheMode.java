@@ -1,0 +1,10 @@
+package dev.genlock.core.image;
+
+/** Which nodes other than its voters hold the shards of a keyspace. */
+public enum CacheMode {
+  /** Every node that has the memory caches every shard. */
+  ALL_NODES,
+  /** Only a shard with more reads than its voters should answer gets caches. */
+  HOT_SHARDS,
+  NONE
+}

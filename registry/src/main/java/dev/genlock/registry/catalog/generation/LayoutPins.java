@@ -1,0 +1,37 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Keyspace;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.placement.ShardAllocator;
+import java.util.List;
+
+/** Records the layouts that operators choose. The placement then moves towards them. */
+public final class LayoutPins {
+  private LayoutPins() {}
+
+  /** Also lifts the suspension of reshards that follows a cancellation. */
+  public static void pinLayout(CatalogEditor editor, AdminRequest.PinKeyspace request) {
+    Keyspace keyspace = editor.image.keyspaces.find(request.keyspaceId());
+    if (keyspace == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND, "keyspace " + request.keyspaceId() + " does not exist");
+    }
+    Keyspace.Pin pin = request.pin();
+    if (pin.shardCount() != null) {
+      ShardAllocator.checkShardCount(pin.shardCount());
+    }
+    editor.image.keyspaces.put(
+        new Keyspace(
+            keyspace.id(),
+            keyspace.entities(),
+            keyspace.shardIds(),
+            keyspace.reshard(),
+            pin.shardCount() == null ? keyspace.cancelledReshard() : null,
+            pin.equals(Keyspace.Pin.NONE) ? null : pin));
+    editor.recordChange(
+        "pin keyspace", "keyspace " + keyspace.id() + ": " + pin.describe(), List.of());
+  }
+}
