@@ -84,6 +84,10 @@ public record RosterDelta(
     memberChanges = Objects.requireNonNullElse(memberChanges, List.of());
   }
 
+  public boolean isEmpty() {
+    return updated.isEmpty() && removed.isEmpty() && memberChanges.isEmpty();
+  }
+
   /** Returns the ids of the shards that were added, changed or removed. */
   public SortedSet<Integer> collectShardIds() {
     SortedSet<Integer> shardIds = new TreeSet<>(removed);
