@@ -70,7 +70,7 @@ final class ErraticPlacement {
               target,
               new Roster.Target(target.primary(), target.voters(), caches)));
     }
-    submitCommand(new Command.SetTargets(changes));
+    submitCommand(new Command.SetTargets(changes, List.of()));
   }
 
   /** Moves every replica off a node, if enough other nodes exist. */
