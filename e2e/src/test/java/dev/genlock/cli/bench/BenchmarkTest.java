@@ -42,6 +42,8 @@ class BenchmarkTest {
               "tiny.yaml",
               "reads.timeout_seconds=10",
               "reads.vectors_per_call=2",
+              "reads.single_call_fraction=0.2",
+              "key_type=composite",
               "views.unused_column_count=3",
               "deployments.unused_feature_fraction=0.3",
               "measurement.warmup_seconds=2"));

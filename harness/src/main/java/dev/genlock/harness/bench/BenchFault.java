@@ -19,6 +19,8 @@ public enum BenchFault {
   KILL_REGISTRY_LEADER,
   /** A store node is killed and started again at once. */
   RESTART,
+  /** All nodes are killed and started again at once. */
+  RESTART_ALL,
   /** A store node is killed, and stays down until its replicas are rebuilt on the others. */
   LOSE,
   /** See {@link OverloadRun}. */
@@ -44,6 +46,7 @@ public enum BenchFault {
   /** Returns whether the run lasts until the change has ended. */
   boolean extendsRun() {
     return this == REPLACE
+        || this == RESTART_ALL
         || this == DOUBLE_STORES
         || this == DRAIN
         || this == ROLLING_RESTART

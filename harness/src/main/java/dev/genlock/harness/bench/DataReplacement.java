@@ -112,12 +112,11 @@ final class DataReplacement {
   private String probeVersions() {
     int keyCount = view.getEntity().spec().keyCount();
     try (FeatureReader reader = client.openViewReader(view.getName(), 1)) {
-      String keyField = view.getEntity().createDefinition().key();
-      List<Map<String, Long>> keys =
+      List<Map<String, Object>> keys =
           LongStream.range(0, PROBED_KEY_COUNT)
               .map(index -> index * keyCount / PROBED_KEY_COUNT)
               .filter(key -> Oracle.isCovered(view, key))
-              .mapToObj(key -> Map.of(keyField, key))
+              .mapToObj(view.getEntity()::createKeyFields)
               .toList();
       boolean[] hasSwitched = new boolean[keys.size()];
       boolean[] hasReturned = new boolean[keys.size()];

@@ -139,6 +139,14 @@ final class FaultInjector implements AutoCloseable {
               return nodeId + " was started, and is a reader of all its shards again";
             });
       }
+      case RESTART_ALL ->
+          events.runStep(
+              "the restart",
+              () -> {
+                cluster.killAllNodes();
+                cluster.startMissingNodes();
+                return "all nodes were killed and started, and every shard serves again";
+              });
       case LOSE -> {
         events.runStep("the kill", () -> killNode(nodeId));
         events.runStep(

@@ -5,7 +5,6 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.manifest.Manifest;
-import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.harness.workload.Oracle;
@@ -61,7 +60,7 @@ final class GenlockTarget implements Target {
       if (view.isStreaming() && view.getEntity().spec().keyCount() == 1) {
         int keyspaceId =
             new AdminCalls(adminClient).getSources(List.of(view)).getFirst().keyspaceId();
-        byte[] key = KeyCodec.encodeInt64(0);
+        byte[] key = view.getEntity().createKeyEncoder().apply(0);
         return adminClient
             .getAdminClient()
             .findPrimaryAddress(keyspaceId, KeyHash.compute(key, 0, key.length))

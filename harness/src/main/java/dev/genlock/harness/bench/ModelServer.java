@@ -2,17 +2,14 @@ package dev.genlock.harness.bench;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
-import dev.genlock.client.KeyBatch;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadDeployment;
-import dev.genlock.harness.workload.WorkloadEntity;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.transport.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +36,7 @@ final class ModelServer implements Target.ReadClient {
   private final Map<Integer, String> activeManifestIds = new HashMap<>();
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Model(
-      FeatureReader reader, KeyBatch keys, int[] entityIndexes, int[] generations) {}
+  private record Model(FeatureReader reader, ReaderKeys keys, int[] generations) {}
 
   ModelServer(
       int clientIndex,
@@ -74,14 +70,8 @@ final class ModelServer implements Target.ReadClient {
   @Override
   public void read(CheckedRead call) {
     Model model = Objects.requireNonNull(modelsByDeployment.get(call.getDeployment().index()));
-    for (int vectorIndex = 0; vectorIndex < call.getVectorCount(); vectorIndex++) {
-      for (int column = 0; column < model.entityIndexes.length; column++) {
-        model.keys.setLong(
-            vectorIndex, column, call.getKey(vectorIndex, model.entityIndexes[column]));
-      }
-    }
     call.setGenerations(model.generations);
-    model.reader.read(model.keys, call);
+    model.reader.read(model.keys.fillBatch(call), call);
   }
 
   private void installReader(WorkloadDeployment deployment, FeatureReader reader) {
@@ -91,18 +81,12 @@ final class ModelServer implements Target.ReadClient {
       return;
     }
     WorkloadSpec spec = workload.getSpec();
-    List<String> keyFields =
-        workload.getEntities().stream().map(WorkloadEntity::getKeyField).toList();
+
     int[] generations =
         deployment.views().stream()
             .mapToInt(v -> ManifestCache.getGeneration(manifest, v))
             .toArray();
-    Model model =
-        new Model(
-            reader,
-            reader.createKeyBatch(spec.reads().vectorsPerCall()),
-            reader.getKeyColumns().stream().mapToInt(c -> keyFields.indexOf(c.name())).toArray(),
-            generations);
+    Model model = new Model(reader, new ReaderKeys(workload, reader), generations);
     Model previous = modelsByDeployment.put(deployment.index(), model);
     if (previous != null) {
       loop.schedule(spec.reads().toTimeout().toNanos(), previous.reader::close);

@@ -96,7 +96,7 @@ public record OverloadRun(
         capacity,
         OVERLOAD_FACTOR * capacity,
         overloaded.getSuccessCountWithin(spec.reads().toTimeout())
-            * spec.reads().vectorsPerCall()
+            * spec.reads().computeMeanVectorsPerCall()
             / seconds,
         overloaded.getSuccessPercentileMillis(50),
         overloaded.getSuccessPercentileMillis(99),

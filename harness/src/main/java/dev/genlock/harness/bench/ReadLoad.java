@@ -73,7 +73,7 @@ final class ReadLoad implements PoissonDriver.Operation {
     return new PoissonDriver(
         loop,
         schedule,
-        vectorsPerSecond * share / reads.vectorsPerCall(),
+        vectorsPerSecond * share / reads.computeMeanVectorsPerCall(),
         reads.toTimeout(),
         random,
         this);
@@ -84,7 +84,8 @@ final class ReadLoad implements PoissonDriver.Operation {
     int slot = random.nextInt(clientIndexes.length);
     int deploymentIndex = getDeploymentIndex(clientIndexes[slot], random.nextDouble());
     WorkloadDeployment deployment = workload.getDeployments().get(deploymentIndex);
-    int vectorCount = workload.getSpec().reads().vectorsPerCall();
+    WorkloadSpec.Reads reads = workload.getSpec().reads();
+    int vectorCount = random.nextDouble() < reads.singleCallFraction() ? 1 : reads.vectorsPerCall();
     long nowMicros =
         preparedReads.isEmpty()
             ? loop.getWallTimeMicros()
@@ -106,6 +107,11 @@ final class ReadLoad implements PoissonDriver.Operation {
     if (preparedReads.size() * vectorCount >= MAX_PREPARED_VECTOR_COUNT) {
       finishGroup();
     }
+  }
+
+  @Override
+  public double getBurstFraction() {
+    return workload.getSpec().reads().burstFraction();
   }
 
   /** Loads the versions of several reads in one loop, so that their cache misses overlap. */

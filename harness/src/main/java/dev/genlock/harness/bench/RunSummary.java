@@ -100,7 +100,7 @@ public record RunSummary(
     }
     double worstP99Millis =
         measured.stream().mapToDouble(w -> w.getPercentileMillis(99)).max().orElseThrow();
-    double vectorCount = (double) reads.getSuccessCount() * spec.reads().vectorsPerCall();
+    double vectorCount = reads.getSuccessCount() * spec.reads().computeMeanVectorsPerCall();
     double divisor = Math.max(1, vectorCount);
     RunRecord.Counters counters = run.counters();
     return new RunSummary(

@@ -92,7 +92,9 @@ public final class BenchCommand implements ToolCommand {
       description = "Add a JVM option to the local cluster's nodes. Repeatable.")
   private List<String> serverJvmOptions = new ArrayList<>();
 
-  @Option(names = "--secure", description = "Run the local cluster with TLS and tokens.")
+  @Option(
+      names = "--secure",
+      description = "Run the local cluster with TLS and tokens, and Valkey with TLS.")
   private boolean secure;
 
   @Spec private CommandSpec specification;
@@ -109,7 +111,7 @@ public final class BenchCommand implements ToolCommand {
             findCapacity,
             checkHistory,
             faults,
-            peerOptions.createPeer(),
+            peerOptions.createPeer(secure),
             peerOptions.isPeerOnly(),
             ClusterOptions.DEFAULT
                 .withFreeBasePort()

@@ -49,7 +49,7 @@ final class PeerOptions {
     return peerOnly;
   }
 
-  @Nullable Peer createPeer() {
+  @Nullable Peer createPeer(boolean secure) {
     if (peerName == null) {
       return null;
     }
@@ -64,6 +64,6 @@ final class PeerOptions {
                     GenlockException.invalidArgument(
                         "valkey-server is not on PATH; install it (conda-forge has valkey-server),"
                             + " or give --peer-server"));
-    return new ValkeyPeer(program, shardCount, settings);
+    return new ValkeyPeer(program, shardCount, settings, secure);
   }
 }

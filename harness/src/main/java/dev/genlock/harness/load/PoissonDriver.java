@@ -29,6 +29,7 @@ public final class PoissonDriver {
 
   private final EventLoop loop;
   private final RunSchedule schedule;
+  private final double burstFraction;
   private final double meanIntervalNanos;
   private final long timeoutNanos;
   private final RandomGenerator random;
@@ -44,6 +45,11 @@ public final class PoissonDriver {
 
     /** Follows each group of calls that fell due together. */
     default void finishGroup() {}
+
+    /** Returns the probability that a call is due together with the previous one. */
+    default double getBurstFraction() {
+      return 0;
+    }
   }
 
   /** Starts the run. */
@@ -56,14 +62,15 @@ public final class PoissonDriver {
       Operation operation) {
     this.loop = loop;
     this.schedule = schedule;
-    this.meanIntervalNanos = 1e9 / callsPerSecond;
+    burstFraction = operation.getBurstFraction();
+    meanIntervalNanos = 1e9 / callsPerSecond / (1 - burstFraction);
     this.timeoutNanos = timeout.toNanos();
     this.random = random;
     this.operation = operation;
     windows = new Window[schedule.getWindowCount() + 1];
 
     nextNanos = schedule.startNanos();
-    advance();
+    scheduleNextCall();
     loop.execute(startDueCalls);
   }
 
@@ -110,7 +117,7 @@ public final class PoissonDriver {
       Call call = new Call(getWindow(windowIndex), nextNanos);
       call.window.pendingCount++;
       call.window.lastStartNanos = nowNanos;
-      advance();
+      scheduleNextCall();
       if (nowNanos - call.scheduledNanos > timeoutNanos) {
         call.recordFailure("NOT_SENT", "the load generator was more than the timeout behind");
       } else {
@@ -142,8 +149,10 @@ public final class PoissonDriver {
     return window;
   }
 
-  private void advance() {
-    nextNanos += (long) (random.nextExponential() * meanIntervalNanos);
+  private void scheduleNextCall() {
+    if (burstFraction == 0 || random.nextDouble() >= burstFraction) {
+      nextNanos += (long) (random.nextExponential() * meanIntervalNanos);
+    }
     while (windowIndex < windows.length
         && nextNanos - schedule.getWindowEndNanos(windowIndex) >= 0) {
       windowIndex++;

@@ -22,6 +22,7 @@ final class HashSchema {
 
   private final byte[][] fields;
   private final Plan[] plans;
+  private final List<WorkloadEntity> entities;
 
   /**
    * The commands of one deployment's reads.
@@ -34,6 +35,7 @@ final class HashSchema {
       PackedVector.Layout layout, byte[][] fields, int[] firstViewIndexes, int[] generations) {}
 
   HashSchema(Workload workload) {
+    entities = workload.getEntities();
     List<WorkloadView> views = workload.getViews();
     fields =
         views.stream()
@@ -73,8 +75,19 @@ final class HashSchema {
     return plans[deployment.index()];
   }
 
+  byte[] encodeKey(int entityIndex, long key) {
+    WorkloadEntity entity = entities.get(entityIndex);
+    return switch (entity.keyType()) {
+      case INT64 -> encodeNumber(entityIndex, key);
+      case STRING -> entity.formatKey(key).getBytes(StandardCharsets.US_ASCII);
+      case COMPOSITE ->
+          (entity.formatKey(key) + ":" + entity.getKeyPart(key, 1))
+              .getBytes(StandardCharsets.US_ASCII);
+    };
+  }
+
   /** Returns the entity's index and the key's 6-bit digits, in bytes that form no hash tag. */
-  static byte[] encodeKey(int entityIndex, long key) {
+  private static byte[] encodeNumber(int entityIndex, long key) {
     byte[] bytes = new byte[1 + Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(key), 6)];
     bytes[0] = (byte) ('a' + entityIndex);
     for (int i = 1; i < bytes.length; i++) {

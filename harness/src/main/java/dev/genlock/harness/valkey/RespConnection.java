@@ -8,11 +8,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pipelined RESP2 connection. The commands of one pass of the event loop share a write, and
@@ -49,9 +52,19 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Connects, and permits reads from a replica. May be called from any thread. */
-  CompletableFuture<Void> open(NettyNetwork network, int port) {
+  CompletableFuture<Void> open(NettyNetwork network, int port, @Nullable SslContext sslContext) {
+    ChannelInitializer<Channel> initializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            if (sslContext != null) {
+              channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+            }
+            channel.pipeline().addLast(RespConnection.this);
+          }
+        };
     ChannelFuture future =
-        network.createBootstrap(loop).handler(this).connect(ValkeyCluster.HOST, port);
+        network.createBootstrap(loop).handler(initializer).connect(ValkeyCluster.HOST, port);
     var _ =
         future.addListener(
             result -> {

@@ -52,7 +52,11 @@ final class ValkeyClient implements Target.ReadClient, Target.WriteClient {
   /** Connects to the given copy of each shard. May be called from any thread. */
   CompletableFuture<ValkeyClient> open(NettyNetwork network, int copy) {
     CompletableFuture<?>[] opened = new CompletableFuture<?>[connections.length];
-    Arrays.setAll(opened, shard -> connections[shard].open(network, cluster.getPort(shard, copy)));
+    Arrays.setAll(
+        opened,
+        shard ->
+            connections[shard].open(
+                network, cluster.getPort(shard, copy), cluster.getSslContext()));
     return CompletableFuture.allOf(opened).thenApply(connected -> this);
   }
 
@@ -112,7 +116,7 @@ final class ValkeyClient implements Target.ReadClient, Target.WriteClient {
     RespConnection.ReplyCounter replies = new RespConnection.ReplyCounter(rowBlock.getRowCount());
     for (RowBlockReader rows = new RowBlockReader(block, 0, rowBlock.size()); rows.next(); ) {
       byte[] key =
-          HashSchema.encodeKey(
+          schema.encodeKey(
               view.getEntity().index(), LittleEndian.getLong(block, rows.getKeyOffset()));
       RespConnection connection = connections[cluster.getShard(HashSchema.getSlot(key))];
       connection.beginCommand(4, replies);
@@ -129,7 +133,7 @@ final class ValkeyClient implements Target.ReadClient, Target.WriteClient {
     int viewCount = read.plan.firstViewIndexes()[entityIndex + 1] - firstView;
     Lookup lookup = new Lookup(read, viewCount);
     read.pendingLookupCount++;
-    byte[] encodedKey = HashSchema.encodeKey(entityIndex, key);
+    byte[] encodedKey = schema.encodeKey(entityIndex, key);
     int shard = cluster.getShard(HashSchema.getSlot(encodedKey));
     usedShards[shard] = true;
     RespConnection connection = connections[shard];

@@ -5,6 +5,10 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.harness.fault.Commands;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.launcher.cluster.CpuShares;
+import dev.genlock.launcher.cluster.Directories;
+import dev.genlock.launcher.credentials.Authority;
+import dev.genlock.protocol.security.NodeCredentials;
+import io.netty.handler.ssl.SslContext;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,11 +17,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The processes of a temporary Valkey Cluster on loopback: each shard has a primary, two replicas
@@ -36,13 +40,16 @@ final class ValkeyCluster implements AutoCloseable {
   private final int shardCount;
   private final int basePort = ClusterOptions.DEFAULT.withFreeBasePort().basePort();
   private final Path directory;
+  private final @Nullable Authority authority;
+  private final @Nullable SslContext sslContext;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final Thread cleanupHook = new Thread(this::destroy, "valkey-cleanup");
 
   /**
    * Starts the cluster. {@code settings} are {@code name=value} pairs that override the defaults.
    */
-  ValkeyCluster(Path server, int shardCount, List<Integer> cpus, List<String> settings) {
+  ValkeyCluster(
+      Path server, int shardCount, List<Integer> cpus, List<String> settings, boolean secure) {
     this.server = server;
     this.shardCount = shardCount;
     try {
@@ -50,6 +57,8 @@ final class ValkeyCluster implements AutoCloseable {
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
+    authority = secure ? Authority.create(directory.resolve("credentials"), List.of()) : null;
+    sslContext = authority == null ? null : authority.getAdminCredentials().getNettyContext();
     Runtime.getRuntime().addShutdownHook(cleanupHook);
     try {
       for (int port : getPorts()) {
@@ -64,6 +73,11 @@ final class ValkeyCluster implements AutoCloseable {
       close();
       throw error;
     }
+  }
+
+  /** Returns the TLS context that Genlock's clients would use, or null without TLS. */
+  @Nullable SslContext getSslContext() {
+    return sslContext;
   }
 
   int getShardCount() {
@@ -131,6 +145,19 @@ final class ValkeyCluster implements AutoCloseable {
                 // tables.
                 "hash-max-listpack-entries=0",
                 "hash-max-listpack-value=4096"));
+    if (authority != null) {
+      Path nodeDirectory = authority.getNodeDirectory();
+      allSettings.addAll(
+          List.of(
+              "port=0",
+              "tls-port=" + port,
+              "tls-cluster=yes",
+              "tls-replication=yes",
+              "tls-auth-clients=no",
+              "tls-ca-cert-file=" + authority.getCaFile(),
+              "tls-cert-file=" + nodeDirectory.resolve(NodeCredentials.CERTIFICATE_FILE),
+              "tls-key-file=" + nodeDirectory.resolve(NodeCredentials.KEY_FILE)));
+    }
     allSettings.addAll(settings);
     for (String setting : allSettings) {
       String[] parts = setting.split("=", 2);
@@ -190,6 +217,9 @@ final class ValkeyCluster implements AutoCloseable {
     List<String> words =
         new ArrayList<>(
             List.of(server.resolveSibling(client).toString(), "-h", HOST, "-p", "" + port));
+    if (authority != null) {
+      words.addAll(List.of("--tls", "--cacert", authority.getCaFile().toString()));
+    }
     words.addAll(List.of(command.split(" ")));
     try {
       return Commands.run(words.toArray(String[]::new)).strip();
@@ -225,9 +255,6 @@ final class ValkeyCluster implements AutoCloseable {
   private synchronized void destroy() {
     processes.forEach(Process::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
-    for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
-      file.delete();
-    }
-    directory.toFile().delete();
+    Directories.deleteTree(directory);
   }
 }

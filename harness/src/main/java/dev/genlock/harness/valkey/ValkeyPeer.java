@@ -31,8 +31,10 @@ import java.util.stream.Stream;
  *     client
  * @param shardCount 0 for one process per server CPU
  * @param settings {@code name=value} pairs for the servers' configuration
+ * @param secure whether all connections use TLS
  */
-public record ValkeyPeer(Path server, int shardCount, List<String> settings) implements Peer {
+public record ValkeyPeer(Path server, int shardCount, List<String> settings, boolean secure)
+    implements Peer {
   private static final int MAX_SHARD_COUNT = 32;
   private static final int LOAD_THREAD_COUNT = 4;
 
@@ -82,7 +84,7 @@ public record ValkeyPeer(Path server, int shardCount, List<String> settings) imp
     progress.accept("  %d shards with %d copies each".formatted(shards, ValkeyCluster.COPY_COUNT));
     RunningCluster instance =
         new RunningCluster(
-            workload, new ValkeyCluster(server, shards, serverCpus, settings), network);
+            workload, new ValkeyCluster(server, shards, serverCpus, settings, secure), network);
     try {
       instance.load(progress);
       return instance;

@@ -65,7 +65,7 @@ public final class Workload {
   }
 
   private void addEntity(String name, WorkloadSpec.Entity entitySpec, RandomGenerator random) {
-    WorkloadEntity entity = new WorkloadEntity(entities.size(), name, entitySpec);
+    WorkloadEntity entity = new WorkloadEntity(entities.size(), name, entitySpec, spec.keyType());
     entities.add(entity);
     int ordinal = 0;
     for (WorkloadSpec.ViewGroup group : entitySpec.viewGroups().values()) {

@@ -27,6 +27,8 @@ public final class WorkloadFile {
   private static final int MAX_EXTENDS_DEPTH = 8;
   private static final String DEFAULTS =
       """
+      key_type: int64
+      reads: {single_call_fraction: 0, burst_fraction: 0}
       views: {unused_column_count: 0}
       deployments: {unused_feature_fraction: 0}
       cluster: {link_megabits_per_second: 0, link_queue_millis: 2000}

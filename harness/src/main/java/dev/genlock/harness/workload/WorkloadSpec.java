@@ -2,6 +2,7 @@ package dev.genlock.harness.workload;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The parameters of a workload file. Every constructor refuses a value outside its range. Maps keep
@@ -9,6 +10,7 @@ import java.util.Map;
  */
 public record WorkloadSpec(
     long seed,
+    KeyType keyType,
     Map<String, Entity> entities,
     Views views,
     Deployments deployments,
@@ -19,6 +21,8 @@ public record WorkloadSpec(
     Measurement measurement) {
 
   public WorkloadSpec {
+    // Result files of format versions 1 and 2 have no key type.
+    keyType = Objects.requireNonNullElse(keyType, KeyType.INT64);
     checkRange("the number of entities", entities.size(), 1, 16);
     if (reads.vectorsPerCall() > 1 && !entities.containsKey(reads.candidateEntity())) {
       throw new IllegalArgumentException(
@@ -27,7 +31,7 @@ public record WorkloadSpec(
     }
   }
 
-  /** One keyspace with the int64 keys 0 to {@code keyCount - 1}. */
+  /** One keyspace with the key numbers 0 to {@code keyCount - 1}. */
   public record Entity(
       int keyCount,
       double zipfExponent,
@@ -107,12 +111,16 @@ public record WorkloadSpec(
    * The read traffic.
    *
    * @param candidateEntity the one entity whose key differs between the vectors of a call
+   * @param singleCallFraction the calls that read one vector instead of {@code vectorsPerCall}
+   * @param burstFraction the calls that arrive together with the previous one
    * @param driftKeysPerSecond how fast the popularity ranks move through the keys
    */
   public record Reads(
       double vectorsPerSecond,
       int clientCount,
       int vectorsPerCall,
+      double singleCallFraction,
+      double burstFraction,
       String candidateEntity,
       double unknownKeyFraction,
       double driftKeysPerSecond,
@@ -121,9 +129,15 @@ public record WorkloadSpec(
       checkRange("vectors_per_second", vectorsPerSecond, 0.1, 1e9);
       checkRange("client_count", clientCount, 1, 100_000);
       checkRange("vectors_per_call", vectorsPerCall, 1, 10_000);
+      checkRange("single_call_fraction", singleCallFraction, 0, 1);
+      checkRange("burst_fraction", burstFraction, 0, 0.999);
       checkRange("unknown_key_fraction", unknownKeyFraction, 0, 1);
       checkRange("drift_keys_per_second", driftKeysPerSecond, 0, 1e6);
       checkRange("timeout_seconds", timeoutSeconds, 0.001, 60);
+    }
+
+    public double computeMeanVectorsPerCall() {
+      return singleCallFraction + (1 - singleCallFraction) * vectorsPerCall;
     }
 
     public Duration toTimeout() {

@@ -159,7 +159,7 @@ public final class WorkloadView {
     }
     return new SourceDefinition(
         getSourceName(),
-        List.of(entity.createDefinition()),
+        entity.createDefinitions(),
         TIMESTAMP_FIELD,
         null,
         columns,

@@ -31,7 +31,7 @@ class ValkeyPeerTest {
         new Workload(
             WorkloadFile.readBundled(
                 "tiny.yaml", "reads.vectors_per_call=3", "reads.timeout_seconds=10"));
-    Peer peer = new ValkeyPeer(server.get(), 2, List.of());
+    Peer peer = new ValkeyPeer(server.get(), 2, List.of(), true);
     BenchOptions options =
         new BenchOptions(
             List.of(), List.of(600.0), false, false, List.of(), peer, true, ClusterOptions.DEFAULT);
