@@ -155,7 +155,7 @@ MUTATIONS = [
     ),
     Mutation(
         "staged-backfill",
-        [("Backfill", "&& view.getStagedRowCount() == source.getStagedRowCount()", "")],
+        [("ColumnTask", "source.getStagedVersionId() != 0", "false")],
     ),
     Mutation(
         "merge-new-as-of",

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.launcher.cluster.Directories;
 import dev.genlock.store.state.ShardState;
@@ -38,7 +39,7 @@ final class RowSpool implements AutoCloseable {
   }
 
   void addShard(ShardState shard) {
-    for (ShardTable.Source source : shard.getSources()) {
+    for (ShardTable source : shard.getSources()) {
       versionIdsBySourceId.merge(source.getId(), source.getVersionId(), Math::max);
       addRows(source.getId(), source.getVersionId(), source.getRows());
       Table stagedRows = source.findStagedRows();
@@ -88,8 +89,9 @@ final class RowSpool implements AutoCloseable {
         new DataOutputStream(Files.newOutputStream(file, CREATE, APPEND))) {
       for (long cursor = 0; cursor != RowTable.SCAN_END; block.clear()) {
         cursor = rows.scan(cursor, BLOCK_BYTES, sourceId, block);
-        output.writeInt(block.size());
-        output.write(block.getBuffer(), 0, block.size());
+        byte[] sourceRows = DerivedColumns.removeColumns(block);
+        output.writeInt(sourceRows.length);
+        output.write(sourceRows);
         blockCounts.merge(file, 1, Integer::sum);
       }
     } catch (IOException e) {

@@ -50,9 +50,9 @@ public final class ScenarioSchema implements ValueOracle {
           source: %2$s
           max_staleness: %5$s
           features:
-            - {name: scaled, type: int64, expression: "%10$s * 1000 + %6$d"}
-            - {name: quotient, type: int64, expression: "amount / divisor"}
-            - {name: label, type: string}
+            - {name: scaled, type: int64, expression: "%10$s * 1000 + %6$d%11$s"}
+            - {name: quotient, type: int64, expression: "amount / divisor%11$s"}
+            - {name: label, type: string%12$s}
       """;
 
   private final String prefix;
@@ -86,6 +86,14 @@ public final class ScenarioSchema implements ValueOracle {
             case REVISED, LOADED -> generation;
             case EXTENDED -> Math.min(MAX_EXTENDED_GENERATION, (generation + 1) / 2);
           });
+    }
+
+    /**
+     * Returns whether the generation's expressions read a string, which makes them derived columns.
+     * Two such generations in a row share two of their three columns; the next is computed on read.
+     */
+    boolean storesFeatures(int generation) {
+      return (generation + name.length()) % 3 != 0;
     }
 
     String getKeyField() {
@@ -306,7 +314,9 @@ public final class ScenarioSchema implements ValueOracle {
             .skip(1)
             .map(name -> "\n      - {name: " + name + ", type: int64}")
             .collect(Collectors.joining()),
-        amountColumns.getLast());
+        amountColumns.getLast(),
+        view.storesFeatures(generation) ? " + 0 * size(label)" : "",
+        view.storesFeatures(generation) ? ", expression: \"label + ''\"" : "");
   }
 
   /** Returns the digest of values, in which a status stands for a missing one. */

@@ -166,6 +166,7 @@ public record NodeStatus(
   /**
    * The rows of a view generation. A backfill is done when {@code rowCount} reaches the source's.
    *
+   * @param byteCount the estimated size of its derived columns, which other generations may share
    * @param freshRowCount the estimated rows that are not deleted, stale or failed; -1 if unsampled
    */
   public record View(int viewId, long rowCount, long byteCount, long freshRowCount) {}

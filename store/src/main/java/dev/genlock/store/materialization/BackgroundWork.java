@@ -2,17 +2,20 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.ShardView;
 import dev.genlock.store.state.TableCommand;
+import dev.genlock.transform.StoredColumn;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +24,14 @@ final class BackgroundWork {
   final Sweeper sweeper;
   private final ShardContext shard;
   private final NodeContext node;
-  private final List<ShardTable.View> incompleteViews = new ArrayList<>();
+  private final List<ShardView> incompleteViews = new ArrayList<>();
   private final List<Backfill> backfills = new ArrayList<>();
+  private final List<ColumnRemoval> removals = new ArrayList<>();
   private final List<VersionMerge> merges = new ArrayList<>();
   private final List<IndexedSource> switchedSources = new ArrayList<>();
+
+  /** True if a view has started, or a column has been completed, since the views were checked. */
+  private boolean mayCompleteViews;
 
   BackgroundWork(ShardContext shard) {
     this.shard = shard;
@@ -37,22 +44,15 @@ final class BackgroundWork {
     close();
     incompleteViews.clear();
     incompleteViews.addAll(tables.incompleteViews);
-    Map<Long, Backfill> running = new HashMap<>();
-    backfills.forEach(
-        backfill -> running.put(getKey(backfill.getView(), backfill.getVersionId()), backfill));
-    backfills.clear();
-    for (ShardTable.View view : incompleteViews) {
-      ShardTable.Source source =
-          (ShardTable.Source) Objects.requireNonNull(shard.state().findTable(view.getSourceId()));
-      for (int versionId : new int[] {source.getVersionId(), source.getStagedVersionId()}) {
-        Backfill backfill = running.get(getKey(view, versionId));
-        if (backfill != null && backfill.getView() == view) {
-          backfills.add(backfill);
-        } else if (versionId != 0) {
-          backfills.add(new Backfill(shard, view, versionId));
-        }
-      }
-    }
+    mayCompleteViews = !incompleteViews.isEmpty();
+    updateColumnTasks(
+        backfills,
+        tables.incompleteColumnIds,
+        (sourceId, columnIds) -> new Backfill(shard, sourceId, columnIds));
+    updateColumnTasks(
+        removals,
+        tables.stoppedColumnIds,
+        (sourceId, columnIds) -> new ColumnRemoval(shard, sourceId, columnIds));
     List<VersionMerge> runningMerges = List.copyOf(merges);
     merges.clear();
     switchedSources.clear();
@@ -84,16 +84,32 @@ final class BackgroundWork {
   }
 
   boolean hasIncompleteViews() {
-    return !incompleteViews.isEmpty();
+    return !incompleteViews.isEmpty() || !backfills.isEmpty();
+  }
+
+  /**
+   * Returns how many records of its source the slowest backfill of a view has scanned, or {@code
+   * Long.MAX_VALUE} if it has none.
+   */
+  long getBackfilledRowCount(int viewId) {
+    return backfills.stream()
+        .filter(backfill -> isNeededBy(backfill, viewId))
+        .mapToLong(Backfill::getScannedRowCount)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns, by view id, why the first {@code maxCount} failed backfills cannot continue. */
   Map<Integer, GenlockException> listBackfillFailures(int maxCount) {
     Map<Integer, GenlockException> failures = new LinkedHashMap<>();
-    for (int i = 0; i < backfills.size() && failures.size() < maxCount; i++) {
-      GenlockException failure = backfills.get(i).findFailure();
-      if (failure != null) {
-        failures.put(backfills.get(i).getView().getId(), failure);
+    for (Backfill backfill : backfills) {
+      GenlockException failure = backfill.findFailure();
+      for (int i = 0;
+          failure != null && i < incompleteViews.size() && failures.size() < maxCount;
+          i++) {
+        if (isNeededBy(backfill, incompleteViews.get(i).getId())) {
+          failures.put(incompleteViews.get(i).getId(), failure);
+        }
       }
     }
     return failures;
@@ -114,35 +130,17 @@ final class BackgroundWork {
   }
 
   boolean hasWork() {
-    for (ShardTable.View view : incompleteViews) {
-      if (Backfill.isComplete(shard.state(), view)) {
-        return true;
-      }
-    }
-    return findReadyTask(backfills) != null
-        || ((findReadyTask(merges) != null || sweeper.hasWork()) && node.hasLease.getAsBoolean());
+return mayCompleteViews || findReadyTask(backfills) != null || findReadyTask(removals) != null
+ || ((findReadyTask(merges) != null || sweeper.hasWork()) && node.hasLease.getAsBoolean());
   }
 
-  /** Adds the ends of complete backfills to the entry, and returns whether there are any. */
+  /** Completes the views whose columns are complete, and returns whether there are any. */
   boolean addCompletions() {
-    Set<Integer> completedViewIds = new HashSet<>();
-    for (ShardTable.View view : incompleteViews) {
-      if (Backfill.isComplete(shard.state(), view)) {
-        node.entry.addCommand(
-            new TableCommand(
-                TableCommand.Kind.COMPLETE_VIEW, view.getId(), view.getBackfillEpoch()));
-        completedViewIds.add(view.getId());
-      }
-    }
-    if (completedViewIds.isEmpty()) {
+    if (!mayCompleteViews) {
       return false;
     }
-    Predicate<Backfill> isCompleted =
-        backfill -> completedViewIds.contains(backfill.getView().getId());
-    backfills.stream().filter(isCompleted).forEach(Backfill::close);
-    backfills.removeIf(isCompleted);
-    incompleteViews.removeIf(view -> completedViewIds.contains(view.getId()));
-    return true;
+    mayCompleteViews = false;
+    return incompleteViews.removeIf(this::tryCompleteView);
   }
 
   /**
@@ -150,7 +148,11 @@ final class BackgroundWork {
    * work has its own budget, which ends {@code maxNanos} after it begins.
    */
   int addRows(int pageBytes, long maxNanos, long nowMicros) {
-    int byteCount = runTasks(backfills, node.backfillPacer, pageBytes, maxNanos, nowMicros);
+int byteCount =
+        runTasks(backfills, node.backfillPacer, pageBytes, maxNanos, nowMicros)
+            + runTasks(removals, node.sweepPacer, pageBytes, maxNanos, nowMicros);
+    mayCompleteViews |= completeFinishedTasks(backfills);
+    completeFinishedTasks(removals);
     // Sweeps and merges discard expired rows. Without a lease the retention may have been
     // lengthened.
     if (!node.hasLease.getAsBoolean()) {
@@ -200,7 +202,57 @@ final class BackgroundWork {
     return null;
   }
 
-  private static long getKey(ShardTable.View view, int versionId) {
-    return (long) view.getId() << Integer.SIZE | versionId;
+  /**
+   * Keeps the tasks all of whose columns are still listed, and starts one for the other listed
+   * columns of each source.
+   */
+  private static <T extends ColumnTask> void updateColumnTasks(
+      List<T> tasks,
+      Map<Integer, Set<Long>> columnIdsBySourceId,
+      BiFunction<Integer, Set<Long>, T> factory) {
+    tasks.removeIf(
+        task ->
+            !columnIdsBySourceId.getOrDefault(task.sourceId, Set.of()).containsAll(task.columnIds));
+    Set<Long> runningIds = new HashSet<>();
+    tasks.forEach(task -> runningIds.addAll(task.columnIds));
+    columnIdsBySourceId.forEach(
+        (sourceId, columnIds) -> {
+          Set<Long> newIds = new TreeSet<>(columnIds);
+          newIds.removeIf(runningIds::contains);
+          if (!newIds.isEmpty()) {
+            tasks.add(factory.apply(sourceId, newIds));
+          }
+        });
+  }
+
+  private static boolean completeFinishedTasks(List<? extends ColumnTask> tasks) {
+    for (ColumnTask task : tasks) {
+      if (task.isFinished()) {
+        task.addCompletion();
+      }
+    }
+    return tasks.removeIf(ColumnTask::isFinished);
+  }
+
+  private boolean tryCompleteView(ShardView view) {
+    ShardTable source = Objects.requireNonNull(shard.state().findTable(view.getSourceId()));
+    for (StoredColumn column : listColumns(view.getId())) {
+      if (source.getColumns().get(column.getId()) != ColumnState.COMPLETE) {
+        return false;
+      }
+    }
+    node.entry.addCommand(
+        new TableCommand(TableCommand.Kind.COMPLETE_VIEW, view.getId(), view.getBackfillEpoch()));
+    return true;
+  }
+
+  private boolean isNeededBy(Backfill backfill, int viewId) {
+    return listColumns(viewId).stream()
+        .anyMatch(column -> backfill.columnIds.contains(column.getId()));
+  }
+
+  private List<StoredColumn> listColumns(int viewId) {
+    GenerationIndex.View view = node.generations.findView(viewId);
+    return view == null ? List.of() : view.listColumns();
   }
 }

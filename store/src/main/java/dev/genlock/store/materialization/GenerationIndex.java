@@ -9,6 +9,7 @@ import dev.genlock.core.image.ViewEntry;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.state.TableIds;
+import dev.genlock.transform.StoredColumn;
 import dev.genlock.transform.ViewTransform;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +41,10 @@ final class GenerationIndex {
   private final IntObjectMap<IndexedSource> sourcesByVersionId = new IntObjectHashMap<>();
   private final IntObjectMap<TransformPlan> plans = new IntObjectHashMap<>();
   private final IntObjectMap<TransformPlan> copyPlans = new IntObjectHashMap<>();
-  private final IntObjectMap<List<TransformPlan.View>> compiledViews = new IntObjectHashMap<>();
+  private final IntObjectMap<TreeMap<Long, StoredColumn>> columnsBySourceId =
+      new IntObjectHashMap<>();
   private final TreeMap<Integer, View> views = new TreeMap<>();
+  private final Map<Integer, ViewTransform> transformsByViewId = new ConcurrentHashMap<>();
 
   /** For each view that this node has not maintained, the number of running fence times. */
   private final Map<Integer, Integer> fenceCountsByViewId = new HashMap<>();
@@ -59,6 +63,11 @@ final class GenerationIndex {
 
     View(ViewGeneration generation) {
       this.generation = generation;
+    }
+
+    /** Returns the derived columns that it needs, which are unknown until it is compiled. */
+    List<StoredColumn> listColumns() {
+      return transform == null ? List.of() : transform.getStoredColumns();
     }
   }
 
@@ -99,24 +108,28 @@ final class GenerationIndex {
     TransformPlan plan = copyPlans.get(versionId);
     IndexedSource source = plan == null ? sourcesByVersionId.get(versionId) : null;
     if (source != null) {
-      boolean hasViews = !TableIds.isArchive(source.getTableId(versionId));
-      plan = Objects.requireNonNull(findPlan(source.getId())).selectOwnGeneration(hasViews);
+      boolean keepsColumns = !TableIds.isArchive(source.getTableId(versionId));
+      plan = Objects.requireNonNull(findPlan(source.getId())).selectOwnGeneration(keepsColumns);
       copyPlans.put(versionId, plan);
     }
     return plan;
   }
 
-  /** Returns the plan for only this view, which must be compiled. */
-  TransformPlan createBackfillPlan(int viewId) {
-    View view = Objects.requireNonNull(views.get(viewId));
-    IndexedSource source = Objects.requireNonNull(sources.get(view.generation.sourceId()));
-    TransformPlan.View compiled =
-        TransformPlan.View.create(view.generation, Objects.requireNonNull(view.transform));
-    return new TransformPlan(List.of(createTarget(source).withViews(List.of(compiled))));
+  /** Returns the plan for only these columns of compiled views. */
+  TransformPlan createBackfillPlan(int sourceId, Set<Long> columnIds) {
+    TransformPlan.Target target = Objects.requireNonNull(findPlan(sourceId)).targets().getFirst();
+    List<StoredColumn> columns =
+        target.columns().stream().filter(column -> columnIds.contains(column.getId())).toList();
+    return new TransformPlan(List.of(target.withColumns(columns)));
   }
 
   @Nullable View findView(int viewId) {
     return views.get(viewId);
+  }
+
+  /** Thread-safe. */
+  @Nullable ViewTransform findTransform(int viewId) {
+    return transformsByViewId.get(viewId);
   }
 
   Collection<View> getViews() {
@@ -173,7 +186,7 @@ final class GenerationIndex {
         views.values().stream().filter(view -> view.compilationFailure != null).toList();
     plans.clear();
     copyPlans.clear();
-    compiledViews.clear();
+    columnsBySourceId.clear();
     onChanged.run();
   }
 
@@ -182,14 +195,8 @@ final class GenerationIndex {
     if (source == null) {
       return null;
     }
-    if (compiledViews.isEmpty()) {
-      for (View view : views.values()) {
-        if (view.transform != null) {
-          compiledViews
-              .computeIfAbsent(view.generation.sourceId(), _ -> new ArrayList<>())
-              .add(TransformPlan.View.create(view.generation, view.transform));
-        }
-      }
+    if (plans.isEmpty()) {
+      collectColumns();
     }
     List<TransformPlan.Target> targets = new ArrayList<>(List.of(createTarget(source)));
     for (int olderId : source.generation().projectionIds()) {
@@ -203,11 +210,22 @@ final class GenerationIndex {
     return plan;
   }
 
+  private void collectColumns() {
+    for (View view : views.values()) {
+      for (StoredColumn column : view.listColumns()) {
+        columnsBySourceId
+            .computeIfAbsent(view.generation.sourceId(), _ -> new TreeMap<>())
+            .put(column.getId(), column);
+      }
+    }
+  }
+
   private TransformPlan.Target createTarget(IndexedSource source) {
+    TreeMap<Long, StoredColumn> columns = columnsBySourceId.get(source.getId());
     return new TransformPlan.Target(
         source.getId(),
         source.generation().definition(),
-        compiledViews.getOrDefault(source.getId(), List.of()));
+        columns == null ? List.of() : List.copyOf(columns.values()));
   }
 
   private void updateSource(ClusterImage image, int sourceId) {
@@ -250,7 +268,12 @@ final class GenerationIndex {
         || generation.backfillEpoch() != known.generation.backfillEpoch()) {
       View stopped = addView(generation == null ? known.generation : generation, known);
       stopped.stopping = true;
-      applyAfterFence(() -> views.remove(viewId, stopped));
+      applyAfterFence(
+          () -> {
+            if (views.remove(viewId, stopped)) {
+              transformsByViewId.remove(viewId);
+            }
+          });
     }
   }
 
@@ -284,6 +307,9 @@ final class GenerationIndex {
     View view = views.get(viewId);
     if (view != null) {
       view.transform = transform;
+      if (transform != null) {
+        transformsByViewId.put(viewId, transform);
+      }
       view.compilationFailure = failure;
     }
   }

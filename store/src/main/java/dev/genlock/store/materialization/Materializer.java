@@ -20,6 +20,7 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.round.RoundPlan;
 import dev.genlock.store.state.BatchLimits;
+import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -127,6 +128,23 @@ public final class Materializer {
     reporter.tick(writers.values());
   }
 
+  /**
+   * Returns the compiled features of a view that a lease may still admit, or null while they
+   * compile. Thread-safe.
+   */
+  public @Nullable ViewTransform findTransform(int viewId) {
+    return generations.findTransform(viewId);
+  }
+
+  /**
+   * Returns the rows of a view's running backfill in a shard that this node leads, or {@code
+   * Long.MAX_VALUE} if none runs.
+   */
+  public long getBackfilledRowCount(int shardId, int viewId) {
+    ShardWriter writer = writers.get(shardId);
+    return writer == null ? 0 : writer.producer.background.getBackfilledRowCount(viewId);
+  }
+
   /** Returns whether a view of the image still lacks its compiled transform. */
   public boolean isCompiling() {
     return generations.isCompiling();
@@ -200,10 +218,7 @@ public final class Materializer {
           writers.values().stream()
               .filter(
                   writer ->
-                      writer
-                              .getState()
-                              .findCompleteRows(generation.id(), generation.backfillEpoch())
-                          != null)
+                      writer.getState().isViewComplete(generation.id(), generation.backfillEpoch()))
               .map(ShardWriter::getShardId)
               .toList();
       if (!shardIds.isEmpty()) {

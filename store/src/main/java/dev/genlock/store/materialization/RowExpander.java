@@ -2,13 +2,15 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.DerivedColumnWriter;
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowProjector;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.transform.StoredColumn;
 import dev.genlock.transform.TransformEvaluator;
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.util.function.IntFunction;
@@ -16,17 +18,17 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the projections and view rows of source rows. The result depends on the input alone, so
- * any thread may do this before the rows are compared with the stored ones. Not thread-safe.
+ * Computes the projections and derived columns of source rows. The result depends on the input
+ * alone, so any thread may do this before the rows are compared with the stored ones. Not
+ * thread-safe.
  *
- * <p>The output is a row block. For each input row it has the row itself, then its view rows, then
- * each projection followed by that one's view rows.
+ * <p>The output is a row block. For each input row it has the row's own record, then that of each
+ * projection.
  */
 final class RowExpander {
-  /** The limit on all rows that follow from one source row, which must share a log entry. */
-  static final int MAX_EXPANDED_ROW_BYTES = 8 << 20;
+  /** The limit on all records that follow from one source row, which must share a log entry. */
+  static final int MAX_EXPANDED_ROW_BYTES = DerivedColumns.MAX_RECORD_SIZE;
 
-  private static final int VIEW_BIT = 1 << 30;
   private static final int PROJECTION_BIT = 1 << 29;
 
   /** An evaluator's buffer keeps the size of its largest row. */
@@ -34,7 +36,8 @@ final class RowExpander {
 
   private final LongSupplier clock;
   private final int rowsPerClockRead;
-  private final IntObjectMap<TransformEvaluator> evaluators = new IntObjectHashMap<>();
+  private final LongObjectMap<TransformEvaluator> evaluators = new LongObjectHashMap<>();
+  private final DerivedColumnWriter record = new DerivedColumnWriter();
   private final LongObjectMap<RowProjector> projectors = new LongObjectHashMap<>();
 
   RowExpander(LongSupplier clock, int rowsPerClockRead) {
@@ -42,17 +45,13 @@ final class RowExpander {
     this.rowsPerClockRead = rowsPerClockRead;
   }
 
-  static boolean isViewRow(int recordId) {
-    return (recordId & VIEW_BIT) != 0;
-  }
-
   static boolean isProjection(int recordId) {
     return (recordId & PROJECTION_BIT) != 0;
   }
 
-  /** Returns the id of the view or projected source, or else the table id of the input row. */
+  /** Returns the id of the projected source, or else the table id of the input row. */
   static int getTableId(int recordId) {
-    return recordId & ~(VIEW_BIT | PROJECTION_BIT);
+    return recordId & ~PROJECTION_BIT;
   }
 
   /** Forgets the evaluators, some of whose generations may have ended. */
@@ -102,15 +101,21 @@ final class RowExpander {
     int valueLength = RowTrailer.getValueLength(block, row.getRowOffset(), row.getRowLength());
     TransformPlan.Target own = plan.targets().getFirst();
     try {
-      output.append(row.getTableId(), row);
-      appendViewRows(own, row, block, row.getRowOffset(), valueLength, maxSize, output);
+      appendRecord(
+          row.getTableId(), own, row, block, row.getRowOffset(), row.getRowLength(), output);
       for (int i = 1; i < plan.targets().size(); i++) {
         TransformPlan.Target older = plan.targets().get(i);
         RowProjector projector = getProjector(own, older);
         int length = projector.apply(block, row.getRowOffset(), valueLength);
-        output.append(older.sourceId() | PROJECTION_BIT, row, projector.getOutput(), 0, length);
+        appendRecord(
+            older.sourceId() | PROJECTION_BIT,
+            older,
+            row,
+            projector.getOutput(),
+            0,
+            length,
+            output);
         checkSize(own, maxSize, output);
-        appendViewRows(older, row, projector.getOutput(), 0, length, maxSize, output);
       }
     } catch (GenlockException e) {
       throw e;
@@ -122,34 +127,53 @@ final class RowExpander {
     }
   }
 
-  private void appendViewRows(
+  /** Appends the row with exactly the target's columns. Those that it has are not recomputed. */
+  private void appendRecord(
+      int recordId,
       TransformPlan.Target target,
       RowBlockReader key,
       byte[] row,
       int offset,
       int length,
-      int maxSize,
       RowBlockWriter output) {
-    for (int i = 0; i < target.views().size(); i++) {
-      TransformPlan.View view = target.views().get(i);
-      TransformEvaluator evaluator = evaluators.get(view.id());
-      if (evaluator == null) {
-        evaluator = view.transform().createEvaluator();
-        evaluators.put(view.id(), evaluator);
-      }
-      int viewLength = evaluator.apply(row, offset, length);
-      output.append(view.id() | VIEW_BIT, key, evaluator.getOutput(), 0, viewLength);
-      if (viewLength > MAX_RETAINED_ROW_BYTES) {
-        evaluators.remove(view.id());
-      }
-      checkSize(target, maxSize, output);
+    if (RowHeader.isTombstone(row, offset)
+        || (target.columns().isEmpty() && !DerivedColumns.isPresent(row, offset))) {
+      output.append(recordId, key, row, offset, length);
+      return;
     }
+    record.begin(row, offset, length);
+    int start = DerivedColumns.getStart(row, offset, length);
+    int end = DerivedColumns.getEnd(offset, length);
+    for (int i = 0; i < target.columns().size(); i++) {
+      StoredColumn column = target.columns().get(i);
+      int position = DerivedColumns.findColumnFrom(row, start, end, column.getId());
+      if (position >= 0) {
+        record.copyColumn(row, position);
+        start = position;
+      } else {
+        computeColumn(column, row, offset, RowTrailer.getValueLength(row, offset, length));
+      }
+    }
+    int recordLength = record.finish();
+    output.append(recordId, key, record.getBuffer(), 0, recordLength);
+  }
+
+  private void computeColumn(StoredColumn column, byte[] row, int offset, int length) {
+    TransformEvaluator evaluator = evaluators.get(column.getId());
+    if (evaluator == null) {
+      evaluator = column.createEvaluator();
+      evaluators.put(column.getId(), evaluator);
+    }
+    if (evaluator.apply(row, offset, length) > MAX_RETAINED_ROW_BYTES) {
+      evaluators.remove(column.getId());
+    }
+    record.addColumn(column.getId(), column.getLayout(), evaluator.getOutput(), 0);
   }
 
   private static void checkSize(TransformPlan.Target target, int maxSize, RowBlockWriter output) {
     if (output.size() > maxSize) {
       throw GenlockException.limitExceeded(
-          "one row of source %s and the rows of its maintained generations exceed %d bytes together"
+          "one row of source %s and the records of its older generations exceed %d bytes together"
               .formatted(target.definition().name(), MAX_EXPANDED_ROW_BYTES));
     }
   }

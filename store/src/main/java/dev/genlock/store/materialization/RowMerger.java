@@ -14,8 +14,8 @@ import dev.genlock.store.table.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which data versions take each expanded source row, and adds it and its view rows to the
- * entry. The shard's tables must match the image.
+ * Decides which data versions take each expanded source row, and adds its record to the entry. The
+ * shard's tables must match the image.
  *
  * <p>A row is dropped if it is erased or expired. Otherwise each version that accepts its time
  * keeps the greater of it and the current row. If the served version does not accept its time, an
@@ -33,7 +33,6 @@ final class RowMerger {
   private long keyHash;
   private @Nullable Erasure erasure;
   private boolean isInServedTable;
-  private boolean isInStagedTable;
 
   RowMerger(GenerationIndex generations, ErasureIndex erasures, EntryBuilder entry) {
     this.generations = generations;
@@ -51,25 +50,15 @@ final class RowMerger {
     prefetchRows(state, write, expandedRows);
     for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
       int id = RowExpander.getTableId(next.getTableId());
-      if (!RowExpander.isViewRow(next.getTableId())) {
-        isInServedTable = false;
-        isInStagedTable = false;
-        // A source without an entry was retired after the write arrived.
-        IndexedSource source = findSource(write, id);
-        boolean isSuperseded =
-            source != null
-                && next.getRowLength() > 0
-                && !addSourceRow(state, write, source, next, nowMicros);
-        if (!RowExpander.isProjection(next.getTableId())) {
-          write.supersededRows.set(write.rowIndex++, isSuperseded);
-        }
-      } else if (state.findTable(id) != null) {
-        if (isInServedTable) {
-          entry.addViewRow(id, false, next);
-        }
-        if (isInStagedTable) {
-          entry.addViewRow(id, true, next);
-        }
+      isInServedTable = false;
+      // A source without an entry was retired after the write arrived.
+      IndexedSource source = findSource(write, id);
+      boolean isSuperseded =
+          source != null
+              && next.getRowLength() > 0
+              && !addSourceRow(state, write, source, next, nowMicros);
+      if (!RowExpander.isProjection(next.getTableId())) {
+        write.supersededRows.set(write.rowIndex++, isSuperseded);
       }
     }
   }
@@ -115,8 +104,7 @@ final class RowMerger {
   private void prefetchRows(ShardState state, Write write, RowBlockWriter expandedRows) {
     for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
       int id = RowExpander.getTableId(next.getTableId());
-      IndexedSource source =
-          RowExpander.isViewRow(next.getTableId()) ? null : findSource(write, id);
+      IndexedSource source = findSource(write, id);
       int tableId = source == null ? 0 : getOwnTableId(write, source, id);
       Table rows = source == null || TableIds.isArchive(tableId) ? null : state.findRows(tableId);
       if (rows != null) {
@@ -227,7 +215,6 @@ final class RowMerger {
     int order = hasCurrentRow ? compareToCurrentRow(row, offset, length) : 1;
     if (order > 0) {
       entry.addSourceRow(tableId, keyHash, key, row, offset, length);
-      isInStagedTable |= TableIds.isStaged(tableId);
       isInServedTable |= !TableIds.isStaged(tableId);
     }
     return order >= 0;

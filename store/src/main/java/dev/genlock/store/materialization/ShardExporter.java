@@ -164,7 +164,7 @@ final class ShardExporter {
     if (TableIds.isArchive(tableId)) {
       return baseId;
     }
-    ShardTable.Source source = (ShardTable.Source) Objects.requireNonNull(state.findTable(baseId));
+    ShardTable source = Objects.requireNonNull(state.findTable(baseId));
     return TableIds.isStaged(tableId) ? source.getStagedVersionId() : source.getVersionId();
   }
 

@@ -4,8 +4,6 @@ import dev.genlock.core.image.Erasure;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTrailer;
-import dev.genlock.store.state.ShardState;
-import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
@@ -133,7 +131,6 @@ final class Sweeper {
     if (scan == null) {
       return true;
     }
-    ShardState state = shard.state();
     int tableId = scan.getTableId();
     IndexedSource source = node.generations.findSourceOfVersion(scan.getVersionId());
     boolean isErasure = scans == erasureScans;
@@ -149,12 +146,7 @@ final class Sweeper {
       return true;
     }
     RowBlockWriter page = node.clearScannedRows();
-    // A removal repeats the key for each view.
-    int viewCount =
-        state.findTable(source.getId()) instanceof ShardTable.Source table
-            ? table.getViews().size()
-            : 0;
-    boolean hasRows = scan.readPage(pageBytes / (1 + viewCount / 4), tableId, page);
+    boolean hasRows = scan.readPage(pageBytes, tableId, page);
     if (!scan.isFinished()) {
       scans.add(scan);
     }
@@ -166,7 +158,7 @@ final class Sweeper {
       if (isRemoved(
           row.getBuffer(), row.getRowOffset(), row.getRowLength(), erasure, floorMicros)) {
         int bytesBefore = node.entry.getRowBytes();
-        node.entry.removeRow(state, tableId, row);
+        node.entry.removeRow(tableId, row);
         if (tableId == source.getId()) {
           removeStagedRow(source, row, erasure, floorMicros);
         }
@@ -184,7 +176,7 @@ final class Sweeper {
     if (entry.findCurrentRow(shard.state(), tableId, key.computeKeyHash(), key)
         && isRemoved(
             entry.currentRow, entry.currentOffset, entry.currentLength, erasure, floorMicros)) {
-      entry.removeRow(shard.state(), tableId, key);
+      entry.removeRow(tableId, key);
     }
   }
 

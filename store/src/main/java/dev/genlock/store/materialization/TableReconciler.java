@@ -1,13 +1,21 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.ShardView;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.state.TableCommand.Kind;
+import dev.genlock.transform.StoredColumn;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a shard's tables with the image, and lists the commands that make them match. */
 final class TableReconciler {
@@ -17,7 +25,13 @@ final class TableReconciler {
   final List<IndexedSource> sources = new ArrayList<>();
 
   /** The maintained views whose backfill has started and not ended. */
-  final List<ShardTable.View> incompleteViews = new ArrayList<>();
+  final List<ShardView> incompleteViews = new ArrayList<>();
+
+  /** By source id, the started columns that a view needs which is not stopping. */
+  final Map<Integer, Set<Long>> incompleteColumnIds = new TreeMap<>();
+
+  /** By source id, the stopped columns. */
+  final Map<Integer, Set<Long>> stoppedColumnIds = new TreeMap<>();
 
   /** True if a view of the keyspace cannot start yet. */
   boolean awaitsCompilation;
@@ -27,6 +41,9 @@ final class TableReconciler {
 
   private final GenerationIndex generations;
   private final ShardState state;
+
+  /** By source id, the columns of the shard's views once the commands have been applied. */
+  private final Map<Integer, Set<Long>> requiredColumnIds = new TreeMap<>();
 
   TableReconciler(GenerationIndex generations, ShardState state, int keyspaceId) {
     this.generations = generations;
@@ -40,11 +57,14 @@ final class TableReconciler {
     sources.forEach(this::reconcileVersions);
     startViews(keyspaceId);
     checkViews();
+    if (canCompute) {
+      reconcileColumns();
+    }
     dropSources();
   }
 
   private void reconcileVersions(IndexedSource source) {
-    ShardTable.Source table = (ShardTable.Source) state.findTable(source.getId());
+    ShardTable table = state.findTable(source.getId());
     int servedId = table == null ? source.getId() : table.getVersionId();
     int stagedId = table == null ? 0 : table.getStagedVersionId();
     if (servedId != source.served().tableId()) {
@@ -55,9 +75,7 @@ final class TableReconciler {
         addCommand(Kind.STAGE_VERSION, source.getId(), source.served().tableId());
       }
       addCommand(Kind.SWITCH_VERSION, source.getId(), 0);
-      if (table != null) {
-        table.getViews().forEach(view -> addCommand(Kind.SWITCH_VERSION, view.getId(), 0));
-      }
+
       stagedId = 0;
     }
     if (stagedId != source.getStagedVersionId()) {
@@ -71,10 +89,11 @@ final class TableReconciler {
       if (generation.keyspaceId() != keyspaceId || view.stopping) {
         continue;
       }
+      ShardView started = state.findView(generation.id());
       if (view.transform == null) {
         awaitsCompilation = true;
-      } else if (!(state.findTable(generation.id()) instanceof ShardTable.View table
-          && table.getBackfillEpoch() >= generation.backfillEpoch())) {
+      } else if (started == null || started.getBackfillEpoch() < generation.backfillEpoch()) {
+        requireColumns(view);
         commands.add(
             new TableCommand(
                 Kind.START_VIEW,
@@ -86,20 +105,65 @@ final class TableReconciler {
   }
 
   private void checkViews() {
-    for (ShardTable.View table : state.getViews()) {
-      GenerationIndex.View view = generations.findView(table.getId());
-      if (generations.isFenced(table.getId())) {
-        addCommand(Kind.DROP_TABLE, table.getId(), 0);
+    for (ShardView started : state.getViews()) {
+      GenerationIndex.View view = generations.findView(started.getId());
+      if (generations.isFenced(started.getId())) {
+        addCommand(Kind.DROP_TABLE, started.getId(), 0);
       } else if (view == null || view.transform == null) {
         canCompute = false;
-      } else if (!view.stopping && table.getCompletedEpoch() < table.getBackfillEpoch()) {
-        incompleteViews.add(table);
+      } else {
+        requireColumns(view);
+        if (!view.stopping && started.getCompletedEpoch() < started.getBackfillEpoch()) {
+          incompleteViews.add(started);
+        }
       }
     }
   }
 
+  /** A complete view lacks its columns too, if a release that had view tables completed it. */
+  private void requireColumns(GenerationIndex.View view) {
+    int sourceId = view.generation.sourceId();
+    for (StoredColumn column : view.listColumns()) {
+      addColumn(requiredColumnIds, sourceId, column.getId());
+      if (!view.stopping && findColumnState(sourceId, column.getId()) == ColumnState.STARTED) {
+        addColumn(incompleteColumnIds, sourceId, column.getId());
+      }
+    }
+  }
+
+  private void reconcileColumns() {
+    requiredColumnIds.forEach(
+        (sourceId, columnIds) -> {
+          for (long columnId : columnIds) {
+            ColumnState columnState = findColumnState(sourceId, columnId);
+            if (columnState == null || columnState == ColumnState.STOPPED) {
+              addCommand(Kind.START_COLUMN, sourceId, columnId);
+            }
+          }
+        });
+    for (ShardTable source : state.getSources()) {
+      Set<Long> requiredIds = requiredColumnIds.getOrDefault(source.getId(), Set.of());
+      for (Map.Entry<Long, ColumnState> column : source.getColumns().entrySet()) {
+        if (column.getValue() == ColumnState.STOPPED) {
+          addColumn(stoppedColumnIds, source.getId(), column.getKey());
+        } else if (!requiredIds.contains(column.getKey())) {
+          addCommand(Kind.STOP_COLUMN, source.getId(), column.getKey());
+        }
+      }
+    }
+  }
+
+  private @Nullable ColumnState findColumnState(int sourceId, long columnId) {
+    ShardTable source = state.findTable(sourceId);
+    return source == null ? null : source.getColumns().get(columnId);
+  }
+
+  private static void addColumn(Map<Integer, Set<Long>> columnIds, int sourceId, long columnId) {
+    columnIds.computeIfAbsent(sourceId, _ -> new TreeSet<>()).add(columnId);
+  }
+
   private void dropSources() {
-    for (ShardTable.Source source : state.getSources()) {
+    for (ShardTable source : state.getSources()) {
       if (generations.findSource(source.getId()) == null && source.getViews().isEmpty()) {
         addCommand(Kind.DROP_TABLE, source.getId(), 0);
       }

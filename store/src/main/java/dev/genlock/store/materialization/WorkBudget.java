@@ -2,7 +2,7 @@ package dev.genlock.store.materialization;
 
 /** The bytes and time that one step may spend on rows. The row that reaches a limit completes. */
 final class WorkBudget {
-  /** Usual rows and two generations of their views stay below this. */
+  /** Usual rows with their projections and derived columns stay below this. */
   private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 4;
 
   private final int maxInputBytes;

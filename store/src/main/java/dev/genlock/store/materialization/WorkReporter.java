@@ -11,8 +11,10 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.WorkKind;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
+import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
+import dev.genlock.store.state.ShardView;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -113,21 +115,31 @@ final class WorkReporter {
   private void collectGrowingWork(
       ShardState state, GenlockException failure, Map<Subject, NodeMessage> reports) {
     addReshardFailure(state.getShardId(), failure, reports);
-    for (ShardTable.View view : state.getViews()) {
-      if (view.getCompletedEpoch() < view.getBackfillEpoch() && view.getRows().getRowCount() > 0) {
-        addBackfillFailure(view.getId(), failure, reports);
+    for (ShardTable table : state.getSources()) {
+      addStagedFailure(table, failure, reports);
+      if (table.getRows().getRowCount() > 0
+          && table.getColumns().containsValue(ColumnState.STARTED)) {
+        addStartedViewFailures(table, failure, reports);
       }
-      addStagedFailure(view, view.getSourceId(), failure, reports);
     }
-    state
-        .getSources()
-        .forEach(source -> addStagedFailure(source, source.getId(), failure, reports));
+  }
+
+  private void addStartedViewFailures(
+      ShardTable table, GenlockException failure, Map<Subject, NodeMessage> reports) {
+    for (ShardView started : table.getViews()) {
+      GenerationIndex.View view = node.generations.findView(started.getId());
+      if (view != null
+          && view.listColumns().stream()
+              .anyMatch(column -> table.getColumns().get(column.getId()) == ColumnState.STARTED)) {
+        addBackfillFailure(started.getId(), failure, reports);
+      }
+    }
   }
 
   private void addStagedFailure(
-      ShardTable table, int sourceId, GenlockException failure, Map<Subject, NodeMessage> reports) {
+      ShardTable table, GenlockException failure, Map<Subject, NodeMessage> reports) {
     IndexedSource source =
-        table.getStagedRowCount() == 0 ? null : node.generations.findSource(sourceId);
+        table.getStagedRowCount() == 0 ? null : node.generations.findSource(table.getId());
     if (source != null && source.staged() != null) {
       addVersionFailure(source.staged(), failure, reports);
     }

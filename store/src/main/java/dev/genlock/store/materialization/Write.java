@@ -47,7 +47,7 @@ final class Write {
     COPY,
     /** Likewise, but also if they have expired, so that a new shard equals the old ones. */
     IMPORT,
-    /** Nowhere: only their view rows are used. */
+    /** Nowhere: only their derived columns are used. */
     BACKFILL
   }
 

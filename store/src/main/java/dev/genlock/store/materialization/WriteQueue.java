@@ -150,7 +150,7 @@ final class WriteQueue {
     for (IntObjectMap.PrimitiveEntry<TransformPlan> used : slice.plans.entries()) {
       TransformPlan current = slice.write.plans.apply(used.key());
       if (current != null && !used.value().covers(current)) {
-        // A view has started since the job did.
+        // A column has started since the job did.
         expandedSlices.clear();
         return;
       }

@@ -64,8 +64,8 @@ final class ShardComparison {
   /** Checks one more sample, which it copies to {@code sampledRows}. */
   SourceComparison.Result compareSample(
       ShardState state, SourceComparison request, long nowMicros, RowBlockWriter sampledRows) {
-    ShardTable.Source older = findSource(state, request.olderId());
-    ShardTable.Source newer = findSource(state, request.newerId());
+    ShardTable older = state.findTable(request.olderId());
+    ShardTable newer = state.findTable(request.newerId());
     if (newer == null) {
       hasSampled = true;
       missedRows.clear();
@@ -170,15 +170,11 @@ final class ShardComparison {
     missedRows.put(key, missed);
   }
 
-  private static ShardTable.@Nullable Source findSource(ShardState state, int sourceId) {
-    return state.findTable(sourceId) instanceof ShardTable.Source source ? source : null;
-  }
-
   /** Looks up rows, with one buffer for all. */
   private static final class RowFinder {
     private byte[] row = new byte[256];
 
-    StoredRow findRow(ShardTable.@Nullable Source table, byte[] key) {
+    StoredRow findRow(@Nullable ShardTable table, byte[] key) {
       if (table == null) {
         return StoredRow.ABSENT;
       }

@@ -3,6 +3,7 @@ package dev.genlock.store.node;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.control.RowSample;
@@ -43,7 +44,7 @@ final class SourceSampler {
       Table table = findTable(replicas, keyspace.getShardId(keyHash), request.sourceId());
       storedKeyCount += table != null && table.contains(keyHash, key, 0, key.length) ? 1 : 0;
     }
-    return new RowSample(rows.toByteArray(), storedKeyCount);
+    return new RowSample(DerivedColumns.removeColumns(rows), storedKeyCount);
   }
 
   private static @Nullable Table findTable(ReplicaSet replicas, int shardId, int sourceId) {

@@ -4,7 +4,6 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
-import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.SourceComparison;
@@ -12,12 +11,14 @@ import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import dev.genlock.store.table.Table;
+import dev.genlock.store.state.ShardView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the state of a node's replicas for the registry. */
@@ -50,20 +51,20 @@ final class StatusCollector {
               state.getShardId(),
               replica.getTerm(),
               replica.isLeading(),
-              countRows(state.getSources()) + countRows(state.getViews()),
-              state.getViewByteCount() + state.getSourceByteCount(),
-              state.getViewByteCount(),
+              countRows(state.getSources()),
+              state.getTableByteCount(),
+              state.getTableByteCount(),
               state.getReadKeyCount(),
               state.getWrittenRowCount(),
               state.getErasedEpoch()));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.
         boolean inUse = isInUse(state.getShardId());
-        select(state, state.getSources(), request.sourceIds(), ShardTable.Source.class)
+        select(state.getSources(), request.sourceIds(), state::findTable)
             .forEach(table -> addSource(table, inUse));
         if (inUse) {
-          select(state, state.getViews(), request.viewIds(), ShardTable.View.class)
-              .forEach(this::addView);
+          select(state.getViews(), request.viewIds(), state::findView)
+              .forEach(view -> addView(state, view));
         }
       }
     }
@@ -76,7 +77,7 @@ final class StatusCollector {
         replicas.getPurgedErasureEpoch());
   }
 
-  private static long countRows(Collection<? extends ShardTable> tables) {
+  private static long countRows(Collection<ShardTable> tables) {
     return tables.stream()
         .mapToLong(table -> table.getRows().getRowCount() + table.getStagedRowCount())
         .sum();
@@ -89,19 +90,14 @@ final class StatusCollector {
     return keyspace != null && keyspace.shardIds().contains(shardId);
   }
 
-  static <T extends ShardTable> Collection<T> select(
-      ShardState state, Collection<T> all, @Nullable List<Integer> tableIds, Class<T> type) {
-    return tableIds == null
+  static <T> Collection<T> select(
+      Collection<T> all, @Nullable List<Integer> ids, Function<Integer, @Nullable T> finder) {
+    return ids == null
         ? all
-        : tableIds.stream()
-            .distinct()
-            .map(state::findTable)
-            .filter(type::isInstance)
-            .map(type::cast)
-            .toList();
+        : ids.stream().distinct().map(finder).filter(Objects::nonNull).toList();
   }
 
-  private void addSource(ShardTable.Source table, boolean inUse) {
+  private void addSource(ShardTable table, boolean inUse) {
     addSource(
         new NodeStatus.Source(
             table.getId(),
@@ -120,16 +116,13 @@ final class StatusCollector {
     }
   }
 
-  private void addView(ShardTable.View table) {
-    ViewGeneration view = image.views().get(table.getId());
-    if (view == null) {
+  private void addView(ShardState state, ShardView view) {
+    if (!image.views().containsKey(view.getId())) {
       return;
     }
-    Table rows = table.getRows();
-    long freshRowCount = request.sampleCoverage() ? sampler.estimateFreshRows(rows, view) : -1;
     views.merge(
-        table.getId(),
-        new NodeStatus.View(table.getId(), rows.getRowCount(), rows.getByteCount(), freshRowCount),
+        view.getId(),
+        sampler.describeView(state, view),
         (first, second) ->
             new NodeStatus.View(
                 first.viewId(),

@@ -307,9 +307,9 @@ public final class StoreNode {
     @Override
     public void collectStatus(
         RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
-      CoverageSampler sampler = new CoverageSampler(host.loop, session);
+      CoverageSampler sampler = new CoverageSampler(host.loop, session, materializer, request);
       SamplingTasks tasks = new SamplingTasks(host.loop);
-      sampler.addSteps(tasks, replicas, request);
+      sampler.addSteps(tasks, replicas);
       Map<Integer, SourceComparison.Result> comparisons =
           sourceComparator.addSteps(tasks, request.comparisons());
       tasks.runSteps(

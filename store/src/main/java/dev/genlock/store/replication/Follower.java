@@ -101,12 +101,7 @@ final class Follower implements ReplicaRole {
   }
 
   private void handleAppend(Append append) {
-    boolean lacksSourceRows =
-        log.hasDisk()
-            && !append.entries().isEmpty()
-            && !append.entries().getFirst().hasSourceRows();
-    if (lacksSourceRows
-        || snapshotReceiver.isActive()
+    if (snapshotReceiver.isActive()
         || !log.contains(append.previousIndex(), append.previousTerm())) {
       if (append.needsAck()) {
         sendAck(false, log.getCommitIndex());
@@ -135,7 +130,7 @@ final class Follower implements ReplicaRole {
   }
 
   private void handleSnapshotChunk(SnapshotChunk chunk) {
-    if (log.hasDisk() && !chunk.hasSourceRows()) {
+    if (log.hasDisk() && !chunk.hasArchives()) {
       sendAck(false, log.getCommitIndex());
       return;
     }

@@ -140,7 +140,7 @@ public final class PeerFrames {
           putHeader(COMMIT_REPLY, message).putLong(reply.queryId()).putLong(reply.commitIndex());
       case SnapshotChunk chunk -> {
         putHeader(SNAPSHOT_CHUNK, message).putLong(chunk.snapshotId()).putInt(chunk.sequence());
-        output.put(toByte(chunk.hasSourceRows())).put(toByte(chunk.last()));
+        output.put(toByte(chunk.hasArchives())).put(toByte(chunk.last()));
         putBytes(chunk.data());
       }
       case SnapshotAck ack ->

@@ -117,7 +117,7 @@ public sealed interface PeerMessage {
       long term,
       long snapshotId,
       int sequence,
-      boolean hasSourceRows,
+      boolean hasArchives,
       boolean last,
       byte[] data)
       implements PeerMessage {}

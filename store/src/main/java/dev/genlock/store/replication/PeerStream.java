@@ -283,13 +283,7 @@ final class PeerStream {
   private void sendEntries(long previousIndex, long previousTerm, List<LogEntry> entries) {
     sentIndex = previousIndex + entries.size();
     sentTerm = entries.isEmpty() ? previousTerm : entries.getLast().getTerm();
-    sendAppend(
-        previousIndex,
-        previousTerm,
-        true,
-        kind == ReplicaKind.VOTER
-            ? entries
-            : entries.stream().map(LogEntry::getWithoutSourceRows).toList());
+    sendAppend(previousIndex, previousTerm, true, entries);
     sendWitnessList();
   }
 

@@ -70,7 +70,7 @@ final class RosterChange {
       voters.remove(nodeId);
       durable.remove(nodeId);
     }
-    // This also removes a cache that must become a voter. It joins again with the source rows.
+    // This also removes a cache that must become a voter. It joins again with the archives.
     readers.keySet().removeIf(id -> !voters.containsKey(id) && !target.caches().contains(id));
   }
 

@@ -212,7 +212,7 @@ final class ShardLog {
   void dropDisk() {
     deleteFromDisk();
     kind = ReplicaKind.CACHE;
-    state.dropSources();
+    state.dropArchives();
   }
 
   private void deleteFromDisk() {

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -278,16 +279,16 @@ public final class ClientService {
           "the primary of shard " + scan.shardId() + " has yet to apply a decided entry");
     }
     ShardState state = replica.getState();
+    if (state.findView(scan.tableId()) != null) {
+      throw GenlockException.invalidArgument(
+          "tableId "
+              + scan.tableId()
+              + " is a view generation, which stores no rows; scan its source");
+    }
     ShardTable table = state.findTable(scan.tableId());
     // A cursor holds the data version above the position, because each has its own scan order.
-    int sourceId =
-        table instanceof ShardTable.View viewTable ? viewTable.getSourceId() : scan.tableId();
     long versionBits =
-        (long)
-                (state.findTable(sourceId) instanceof ShardTable.Source source
-                    ? source.getVersionId()
-                    : sourceId)
-            << Integer.SIZE;
+        (long) (table == null ? scan.tableId() : table.getVersionId()) << Integer.SIZE;
     ClientRequest.ScanCursor cursor = scan.cursor();
     long position = cursor == null ? 0 : cursor.position() ^ versionBits;
     if (cursor != null && !RowTable.isScanCursor(position & 0xFFFF_FFFFL)) {
@@ -307,7 +308,7 @@ public final class ClientService {
             ? Table.SCAN_END
             : table.getRows().scan(position, limits.chunkBytes(), scan.tableId(), rows);
     return new ClientReply.ScanPage(
-        rows.toByteArray(),
+        DerivedColumns.removeColumns(rows),
         nextPosition == Table.SCAN_END
             ? null
             : new ClientRequest.ScanCursor(replica.getTerm(), nextPosition | versionBits));

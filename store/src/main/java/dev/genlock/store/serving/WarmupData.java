@@ -109,7 +109,7 @@ final class WarmupData {
     LogEntry.Content content = createContent();
     for (int i = random.nextInt(SHARD_COUNT * ROWS_PER_ENTRY); i > 0; i--) {
       if (selectKey(random.nextInt(HOT_KEY_COUNT)) == shardIndex) {
-        appendRow(content.viewRows(), getViewId(random.nextInt(KEY_COUNTS.length - 1)));
+
         appendRow(content.sourceRows(), SOURCE_ID);
       }
     }
@@ -161,8 +161,7 @@ final class WarmupData {
   }
 
   private static LogEntry.Content createContent() {
-    return new LogEntry.Content(
-        0, new ArrayList<>(), new RowBlockWriter(), new RowBlockWriter(), new RowBlockWriter());
+    return new LogEntry.Content(0, new ArrayList<>(), new RowBlockWriter(), new RowBlockWriter());
   }
 
   private static LogEntry createEntry(LogEntry.Content content) {

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Everything in a checkpoint or snapshot except its rows. Format version 1 has no {@code
- * erasedEpoch}, {@code timeMicros}, {@code versionId} or {@code stagedVersionId}.
+ * erasedEpoch}, {@code timeMicros}, {@code versionId}, {@code stagedVersionId} or {@code columns},
+ * and its chunks also hold rows of views, which are skipped.
  *
  * @param term the term of the entry at {@code index}
  */
@@ -26,9 +27,17 @@ public record CheckpointHeader(
       long newestEventTimeMicros,
       List<Interval> activity,
       int versionId,
-      int stagedVersionId) {}
+      int stagedVersionId,
+      List<Column> columns) {
+    public Source {
+      columns = columns == null ? List.of() : columns;
+    }
+  }
 
-  /** The metadata of a view table. */
+  /** A derived column of a source table. */
+  public record Column(long id, ColumnState state) {}
+
+  /** A {@link ShardView}. */
   public record View(int id, int sourceId, long backfillEpoch, long completedEpoch) {}
 
   public static CheckpointHeader decode(byte[] bytes) {

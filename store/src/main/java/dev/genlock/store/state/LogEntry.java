@@ -6,11 +6,8 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.transport.Connection;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * One entry of a shard's log, kept in its encoded form, which is the same on disk and on the wire.
@@ -18,17 +15,19 @@ import org.jspecify.annotations.Nullable;
  * replaying one is idempotent.
  *
  * <pre>
- * u8 format, u8 hasSourceRows, i64 term, i64 index, i64 previousTerm, i64 commitIndex, i64 time,
+ * u8 format, u8 unused, i64 term, i64 index, i64 previousTerm, i64 commitIndex, i64 time,
  * i32 commandCount, i32 backfillBytes, i32 viewBytes, i32 sourceBytes,
  * (u8 kind, i32 tableId, i32 sourceId, i64 value)*, backfill rows, view rows, source rows
  * </pre>
  *
- * The backfill rows include every row of a staged view, because no read waits for those. An empty
- * row removes its key. Format 1 has neither of these, and no {@link TableIds} but the plain ones.
+ * Source rows are records that writes produce; an empty one removes its key. Backfill rows are
+ * records that change only in derived columns that no read uses, so no read waits for them.
+ *
+ * <p>Only format 1 has view rows. They are skipped, and so are its backfill rows, which belong to
+ * views too.
  */
 public final class LogEntry {
   private static final byte FORMAT_VERSION = 2;
-  private static final int HAS_SOURCE_ROWS_OFFSET = 1;
   private static final int TERM_OFFSET = 2;
   private static final int INDEX_OFFSET = 10;
   private static final int PREVIOUS_TERM_OFFSET = 18;
@@ -36,29 +35,26 @@ public final class LogEntry {
   private static final int TIME_OFFSET = 34;
   private static final int COMMAND_COUNT_OFFSET = 42;
   private static final int BACKFILL_BYTES_OFFSET = 46;
-  private static final int VIEW_BYTES_OFFSET = 50;
   private static final int SOURCE_BYTES_OFFSET = 54;
   private static final int HEADER_BYTES = 58;
   private static final int COMMAND_BYTES = 17;
   private static final int MAX_FRAME_OVERHEAD_BYTES = 64;
 
   private final byte[] bytes;
-  private @Nullable LogEntry withoutSourceRows;
 
-  /** What an entry changes. Backfill rows are applied first, so view rows override them. */
+  /** What an entry changes. Backfill rows are applied first, so source rows override them. */
   public record Content(
       long timeMicros,
       List<TableCommand> commands,
       RowBlockWriter backfillRows,
-      RowBlockWriter viewRows,
       RowBlockWriter sourceRows) {
     public static Content createEmpty() {
       RowBlockWriter noRows = new RowBlockWriter();
-      return new Content(0, List.of(), noRows, noRows, noRows);
+      return new Content(0, List.of(), noRows, noRows);
     }
 
     public boolean isEmpty() {
-      return commands.isEmpty() && backfillRows.size() + viewRows.size() + sourceRows.size() == 0;
+      return commands.isEmpty() && backfillRows.size() + sourceRows.size() == 0;
     }
   }
 
@@ -75,38 +71,23 @@ public final class LogEntry {
 
   public static LogEntry create(
       long term, long index, long previousTerm, long commitIndex, Content content) {
-    List<RowBlockWriter> blocks =
-        List.of(content.backfillRows, content.viewRows, content.sourceRows);
-    int length = HEADER_BYTES + content.commands.size() * COMMAND_BYTES;
-    for (RowBlockWriter block : blocks) {
-      length += block.size();
-    }
-    byte[] bytes = new byte[length];
+    byte[] bytes =
+        new byte
+            [HEADER_BYTES
+                + content.commands.size() * COMMAND_BYTES
+                + content.backfillRows.size()
+                + content.sourceRows.size()];
     ByteBuffer output = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    output.put(FORMAT_VERSION).put((byte) 1).putLong(term).putLong(index).putLong(previousTerm);
+    output.put(FORMAT_VERSION).put((byte) 0).putLong(term).putLong(index).putLong(previousTerm);
     output.putLong(commitIndex).putLong(content.timeMicros).putInt(content.commands.size());
-    for (RowBlockWriter block : blocks) {
-      output.putInt(block.size());
-    }
+    output.putInt(content.backfillRows.size()).putInt(0).putInt(content.sourceRows.size());
     for (TableCommand command : content.commands) {
       output.put(command.kind().number).putInt(command.tableId());
       output.putInt(command.sourceId()).putLong(command.value());
     }
-    for (RowBlockWriter block : blocks) {
-      output.put(block.getBuffer(), 0, block.size());
-    }
+    output.put(content.backfillRows.getBuffer(), 0, content.backfillRows.size());
+    output.put(content.sourceRows.getBuffer(), 0, content.sourceRows.size());
     return new LogEntry(bytes);
-  }
-
-  /** Returns the form that caches receive. */
-  public LogEntry getWithoutSourceRows() {
-    if (withoutSourceRows == null) {
-      byte[] copy = Arrays.copyOf(bytes, bytes.length - getInt(SOURCE_BYTES_OFFSET));
-      copy[HAS_SOURCE_ROWS_OFFSET] = 0;
-      LittleEndian.putInt(copy, SOURCE_BYTES_OFFSET, 0);
-      withoutSourceRows = new LogEntry(copy);
-    }
-    return withoutSourceRows;
   }
 
   /** Returns whether the entry fits in no frame. Only format 1 has such entries. */
@@ -114,19 +95,10 @@ public final class LogEntry {
     return bytes.length > Connection.MAX_FRAME_BYTES - MAX_FRAME_OVERHEAD_BYTES;
   }
 
-  /**
-   * Returns an entry that has the same effect once backfills have run again: it has no view rows,
-   * and drops the views whose rows this one writes.
-   */
+  /** Returns an entry with the same effect, without the view rows of format 1. */
   public LogEntry removeViewRows() {
-    Set<TableCommand> commands = new LinkedHashSet<>();
-    for (int i = 0; i < getCommandCount(); i++) {
-      commands.add(getCommand(i));
-    }
-    for (RowBlockReader rows = readViewRows(); rows.next(); ) {
-      commands.add(new TableCommand(TableCommand.Kind.DROP_TABLE, rows.getTableId(), 0));
-    }
-    RowBlockWriter noRows = new RowBlockWriter();
+    List<TableCommand> commands =
+        IntStream.range(0, getCommandCount()).mapToObj(this::getCommand).toList();
     RowBlockWriter sourceRows = new RowBlockWriter();
     for (RowBlockReader rows = readSourceRows(); rows.next(); ) {
       sourceRows.append(rows.getTableId(), rows);
@@ -136,7 +108,7 @@ public final class LogEntry {
         getIndex(),
         getPreviousTerm(),
         getCommitIndex(),
-        new Content(getTimeMicros(), List.copyOf(commands), noRows, noRows, sourceRows));
+        new Content(getTimeMicros(), commands, new RowBlockWriter(), sourceRows));
   }
 
   /** Returns the encoded entry, which must not be modified. */
@@ -144,13 +116,9 @@ public final class LogEntry {
     return bytes;
   }
 
-  public boolean hasSourceRows() {
-    return bytes[HAS_SOURCE_ROWS_OFFSET] != 0;
-  }
-
   @Override
   public String toString() {
-    String content = readViewRows().next() ? " with view rows" : "";
+    String content = readSourceRows().next() ? " with rows" : "";
     return "entry " + getIndex() + " of term " + getTerm() + content;
   }
 
@@ -189,22 +157,13 @@ public final class LogEntry {
   }
 
   RowBlockReader readBackfillRows() {
-    return new RowBlockReader(bytes, getRowsOffset(), getInt(BACKFILL_BYTES_OFFSET));
+    int length = bytes[0] == 1 ? 0 : getInt(BACKFILL_BYTES_OFFSET);
+    return new RowBlockReader(bytes, HEADER_BYTES + getCommandCount() * COMMAND_BYTES, length);
   }
 
   public RowBlockReader readSourceRows() {
     int length = getInt(SOURCE_BYTES_OFFSET);
     return new RowBlockReader(bytes, bytes.length - length, length);
-  }
-
-  /** Reads the view rows that writes produced. Backfill rows are not among them. */
-  RowBlockReader readViewRows() {
-    return new RowBlockReader(
-        bytes, getRowsOffset() + getInt(BACKFILL_BYTES_OFFSET), getInt(VIEW_BYTES_OFFSET));
-  }
-
-  private int getRowsOffset() {
-    return HEADER_BYTES + getCommandCount() * COMMAND_BYTES;
   }
 
   private int getInt(int offset) {

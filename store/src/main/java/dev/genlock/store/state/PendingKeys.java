@@ -1,15 +1,14 @@
 package dev.genlock.store.state;
 
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of the (view, key) pairs that uncommitted entries write. It holds 64-bit hashes
- * in an open-addressing array: a collision only sends a read to the primary needlessly. A switch of
- * the data version writes every key of its views.
+ * An immutable set of the (source, key) pairs of served rows that uncommitted entries write. It
+ * holds 64-bit hashes in an open-addressing array: a collision only sends a read to the primary
+ * needlessly. A switch of the data version writes every key of its source.
  */
 public final class PendingKeys {
   public static final PendingKeys NONE = new PendingKeys(new long[1], null, List.of());
@@ -28,8 +27,8 @@ public final class PendingKeys {
     int rowCount = 0;
     BitSet switchedTableIds = null;
     for (LogEntry entry : entries) {
-      for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
-        rowCount++;
+      for (RowBlockReader rows = entry.readSourceRows(); rows.next(); ) {
+        rowCount += TableIds.isServed(rows.getTableId()) ? 1 : 0;
       }
       for (int i = 0; i < entry.getCommandCount(); i++) {
         TableCommand command = entry.getCommand(i);
@@ -44,10 +43,11 @@ public final class PendingKeys {
     }
     long[] slots = new long[Integer.highestOneBit(rowCount | 1) * 4];
     for (LogEntry entry : entries) {
-      for (RowBlockReader rows = entry.readViewRows(); rows.next(); ) {
-        long keyHash = KeyHash.compute(entry.getBytes(), rows.getKeyOffset(), rows.getKeyLength());
-        long element = combine(rows.getTableId(), keyHash);
-        slots[findSlot(slots, element)] = element;
+      for (RowBlockReader rows = entry.readSourceRows(); rows.next(); ) {
+        if (TableIds.isServed(rows.getTableId())) {
+          long element = combine(rows.getTableId(), rows.computeKeyHash());
+          slots[findSlot(slots, element)] = element;
+        }
       }
     }
     return new PendingKeys(slots, switchedTableIds, List.copyOf(entries));
@@ -58,14 +58,14 @@ public final class PendingKeys {
     return entries;
   }
 
-  public boolean contains(int viewId, long keyHash) {
+  public boolean contains(int sourceId, long keyHash) {
     return this != NONE
-        && (slots[findSlot(slots, combine(viewId, keyHash))] != 0
-            || (switchedTableIds != null && switchedTableIds.get(viewId)));
+        && (slots[findSlot(slots, combine(sourceId, keyHash))] != 0
+            || (switchedTableIds != null && switchedTableIds.get(sourceId)));
   }
 
-  private static long combine(int viewId, long keyHash) {
-    return (keyHash + viewId * 0x9E3779B97F4A7C15L) | Long.MIN_VALUE;
+  private static long combine(int sourceId, long keyHash) {
+    return (keyHash + sourceId * 0x9E3779B97F4A7C15L) | Long.MIN_VALUE;
   }
 
   private static int findSlot(long[] slots, long element) {

@@ -11,7 +11,6 @@ import dev.genlock.store.table.SourceTable;
 final class RowLoader {
   private static final int WINDOW_ROWS = 32;
 
-  private final ShardTable[] tables = new ShardTable[WINDOW_ROWS];
   private final SourceTable[] destinations = new SourceTable[WINDOW_ROWS];
   private final long[] hashes = new long[WINDOW_ROWS];
   private final int[] keyOffsets = new int[WINDOW_ROWS];
@@ -31,7 +30,7 @@ final class RowLoader {
    * Puts the rows, apart from a last window, and returns their count. All calls up to a {@link
    * #flush} must read one array.
    *
-   * @param areUnshared true if no other thread can be reading the rows that these replace
+   * @param areUnshared true if no other thread can be reading the served rows that these replace
    */
   int addRows(RowBlockReader rows, boolean areUnshared) {
     byte[] bytes = rows.getBuffer();
@@ -47,17 +46,16 @@ final class RowLoader {
         continue;
       }
       boolean isStaged = TableIds.isStaged(tableId);
-      if (table instanceof ShardTable.Source source && rows.getRowLength() > 0) {
-        (isStaged ? source.newestStagedRow : source.newestRow).recordRow(rows);
+      if (rows.getRowLength() > 0) {
+        (isStaged ? table.newestStagedRow : table.newestRow).recordRow(rows);
       }
-      tables[count] = table;
       destinations[count] = isStaged ? state.getOrCreateStagedRows(table) : table.rows;
       hashes[count] = KeyHash.compute(bytes, rows.getKeyOffset(), rows.getKeyLength());
       keyOffsets[count] = rows.getKeyOffset();
       keyLengths[count] = rows.getKeyLength();
       rowOffsets[count] = rows.getRowOffset();
       rowLengths[count] = rows.getRowLength();
-      unshared[count] = areUnshared;
+      unshared[count] = areUnshared || isStaged;
       if (++count == WINDOW_ROWS) {
         flush(bytes);
       }
@@ -84,7 +82,7 @@ final class RowLoader {
         rows.put(
             hashes[i], bytes, keyOffsets[i], keyLengths[i], bytes, rowOffsets[i], rowLengths[i]);
       }
-      state.addByteCount(tables[i], rows.getByteCount() - byteCount);
+      state.addByteCount(rows.getByteCount() - byteCount);
     }
   }
 }

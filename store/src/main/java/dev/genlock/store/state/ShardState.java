@@ -37,8 +37,8 @@ public final class ShardState {
   private final KeyPrefetcher prefetcher;
   private final ArchiveFactory archiveFactory;
   private final RandomGenerator random;
-  private final TreeMap<Integer, ShardTable.Source> sources = new TreeMap<>();
-  private final TreeMap<Integer, ShardTable.View> views = new TreeMap<>();
+  private final TreeMap<Integer, ShardTable> sources = new TreeMap<>();
+  private final TreeMap<Integer, ShardView> views = new TreeMap<>();
   private final TreeMap<Integer, RowArchive> archives = new TreeMap<>();
   private final RowLoader loader = new RowLoader(this);
   private final TableDirectory completeViews = new TableDirectory();
@@ -46,26 +46,25 @@ public final class ShardState {
   private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
   private long pendingKeysEpoch;
-  private boolean keepsSources;
+  private boolean keepsArchives;
   private long erasedEpoch;
   private long timeMicros;
   private long writtenRowCount;
-  private long viewByteCount;
-  private long sourceByteCount;
+  private long tableByteCount;
 
-  /** A cache passes false for {@code keepsSources}. */
+  /** A cache passes false for {@code keepsArchives}. */
   public ShardState(
       int shardId,
       TableFactory memory,
       ArchiveFactory archiveFactory,
       RandomGenerator random,
-      boolean keepsSources) {
+      boolean keepsArchives) {
     this.archiveFactory = archiveFactory;
     this.shardId = shardId;
     this.memory = memory;
     prefetcher = memory.createPrefetcher();
     this.random = random;
-    this.keepsSources = keepsSources;
+    this.keepsArchives = keepsArchives;
   }
 
   /** Returns the prefetcher for keys of this shard. Flush it within the same call. */
@@ -81,11 +80,14 @@ public final class ShardState {
     return tablesById.get(tableId);
   }
 
-  /** Returns the view's rows if this replica has applied the end of that backfill. */
-  public @Nullable Table findCompleteRows(int viewId, long backfillEpoch) {
-    return findTable(viewId) instanceof ShardTable.View view && view.completedEpoch >= backfillEpoch
-        ? view.getRows()
-        : null;
+  public @Nullable ShardView findView(int viewId) {
+    return views.get(viewId);
+  }
+
+  /** Returns whether this replica has applied the end of that backfill. */
+  public boolean isViewComplete(int viewId, long backfillEpoch) {
+    ShardView view = views.get(viewId);
+    return view != null && view.completedEpoch >= backfillEpoch;
   }
 
   /** Returns the served or staged rows that a {@link TableIds table id} names. */
@@ -113,7 +115,10 @@ public final class ShardState {
     return timeMicros;
   }
 
-  /** Returns the views whose backfill has ended, with its epoch as their version. Thread-safe. */
+  /**
+   * Returns, under the id of each view whose backfill has ended, the served records of its source.
+   * The backfill's epoch is the version. Thread-safe.
+   */
   public TableDirectory getCompleteViews() {
     return completeViews;
   }
@@ -143,38 +148,33 @@ public final class ShardState {
     return writtenRowCount;
   }
 
-  /** Returns the total length of the keys and rows of all views. */
-  public long getViewByteCount() {
-    return viewByteCount;
-  }
-
-  public long getSourceByteCount() {
-    return sourceByteCount;
+  /** Returns the total length of the keys and records of all tables. */
+  public long getTableByteCount() {
+    return tableByteCount;
   }
 
   /** Returns the total length of the keys and rows of all tables and archives. */
   public long getTotalByteCount() {
-    long byteCount = viewByteCount + sourceByteCount;
+    long byteCount = tableByteCount;
     for (RowArchive archive : archives.values()) {
       byteCount += archive.getByteCount();
     }
     return byteCount;
   }
 
-  public Collection<ShardTable.Source> getSources() {
+  public Collection<ShardTable> getSources() {
     return sources.values();
   }
 
-  public Collection<ShardTable.View> getViews() {
+  public Collection<ShardView> getViews() {
     return views.values();
   }
 
   public void apply(LogEntry entry) {
-    boolean areViewRowsUnshared =
+    boolean areRowsUnshared =
         pendingKeys.getEntries().contains(entry) && memory.haveReadersLeft(pendingKeysEpoch);
     loader.addRows(entry.readBackfillRows(), false);
-    writtenRowCount += loader.addRows(entry.readViewRows(), areViewRowsUnshared);
-    loader.addRows(entry.readSourceRows(), true);
+    writtenRowCount += loader.addRows(entry.readSourceRows(), areRowsUnshared);
     loader.flush(entry.getBytes());
     timeMicros = Math.max(timeMicros, entry.getTimeMicros());
     for (int i = 0; i < entry.getCommandCount(); i++) {
@@ -185,16 +185,17 @@ public final class ShardState {
         case COMPLETE_VIEW ->
             completeView(Objects.requireNonNull(views.get(command.tableId())), command.value());
         case DROP_TABLE -> dropTable(command.tableId());
-        case PROGRESS -> {
-          if (keepsSources) {
+        case PROGRESS ->
             getOrCreateSource(command.tableId())
                 .recordProgress(entry.getTimeMicros(), command.value());
-          }
-        }
         case STAGE_VERSION -> stageVersion(command.tableId(), (int) command.value());
         case SWITCH_VERSION -> switchVersion(command.tableId());
         case DROP_ARCHIVE -> dropArchive(command.tableId());
         case COMPLETE_ERASURES -> erasedEpoch = command.value();
+        case START_COLUMN -> setColumnState(command, ColumnState.STARTED);
+        case COMPLETE_COLUMN -> setColumnState(command, ColumnState.COMPLETE);
+        case STOP_COLUMN -> setColumnState(command, ColumnState.STOPPED);
+        case DROP_COLUMN -> getOrCreateSource(command.tableId()).columns.remove(command.value());
       }
     }
   }
@@ -204,13 +205,11 @@ public final class ShardState {
     clear();
     erasedEpoch = header.erasedEpoch();
     timeMicros = header.timeMicros();
-    if (keepsSources) {
-      for (CheckpointHeader.Source saved : header.sources()) {
-        getOrCreateSource(saved.id()).restore(saved);
-      }
+    for (CheckpointHeader.Source saved : header.sources()) {
+      getOrCreateSource(saved.id()).restore(saved);
     }
     for (CheckpointHeader.View saved : header.views()) {
-      ShardTable.View view = getOrCreateView(saved.id(), saved.sourceId());
+      ShardView view = getOrCreateView(saved.id(), saved.sourceId());
       view.backfillEpoch = saved.backfillEpoch();
       completeView(view, saved.completedEpoch());
     }
@@ -223,46 +222,39 @@ public final class ShardState {
   }
 
   /** Turns a voter's state into a cache's. */
-  public void dropSources() {
-    keepsSources = false;
-    dropSourceRows();
+  public void dropArchives() {
+    keepsArchives = false;
+    List.copyOf(archives.keySet()).forEach(this::dropArchive);
   }
 
   public void clear() {
     List.copyOf(views.keySet()).forEach(this::dropTable);
-    dropSourceRows();
+    List.copyOf(sources.keySet()).forEach(this::dropTable);
+    List.copyOf(archives.keySet()).forEach(this::dropArchive);
     erasedEpoch = 0;
   }
 
-  /** Records that the keys and rows of {@code table} grew by {@code byteCount}. */
-  void addByteCount(ShardTable table, long byteCount) {
-    if (table instanceof ShardTable.View) {
-      viewByteCount += byteCount;
-    } else {
-      sourceByteCount += byteCount;
-    }
+  /** Records that the keys and records of a table grew by {@code byteCount}. */
+  void addByteCount(long byteCount) {
+    tableByteCount += byteCount;
   }
 
-  /** View tables are created by a command, so an unknown id is a source. A cache ignores those. */
+  /** Returns null for the id of a view, whose rows a checkpoint of format 1 holds. */
   @Nullable ShardTable findTableForRow(int tableId) {
     ShardTable table = findTable(tableId);
-    return table != null || !keepsSources ? table : getOrCreateSource(tableId);
+    return table != null || views.containsKey(tableId) ? table : getOrCreateSource(tableId);
   }
 
-  SourceTable getOrCreateStagedRows(ShardTable table) {
+  ViewTable getOrCreateStagedRows(ShardTable table) {
     if (table.stagedRows == null) {
-      long seed = random.nextLong();
-      table.stagedRows =
-          table instanceof ShardTable.View
-              ? memory.createViewTable(seed)
-              : memory.createSourceTable(seed);
+      table.stagedRows = memory.createViewTable(random.nextLong());
     }
     return table.stagedRows;
   }
 
   /** Adds or removes the archived row at the reader's position. */
   void applyToArchive(RowBlockReader row) {
-    if (!keepsSources) {
+    if (!keepsArchives) {
       return;
     }
     RowArchive archive = getOrCreateArchive(TableIds.getBaseId(row.getTableId()));
@@ -277,48 +269,42 @@ public final class ShardState {
     return archives.computeIfAbsent(versionId, _ -> archiveFactory.createArchive());
   }
 
-  private void stageVersion(int sourceId, int versionId) {
-    for (ShardTable.View view : views.values()) {
-      if (view.getSourceId() == sourceId) {
-        dropStagedRows(view);
-      }
-    }
-    if (keepsSources) {
-      ShardTable.Source source = getOrCreateSource(sourceId);
-      dropStagedRows(source);
-      source.stagedVersionId = versionId;
-      source.newestStagedRow = new NewestRow();
-    }
+  private void setColumnState(TableCommand command, ColumnState newState) {
+    getOrCreateSource(command.tableId()).columns.put(command.value(), newState);
   }
 
-  private void switchVersion(int tableId) {
-    ShardTable table = findTable(tableId);
-    if (table == null) {
+  private void stageVersion(int sourceId, int versionId) {
+    ShardTable source = getOrCreateSource(sourceId);
+    dropStagedRows(source);
+    source.stagedVersionId = versionId;
+    source.newestStagedRow = new NewestRow();
+  }
+
+  private void switchVersion(int sourceId) {
+    ShardTable source = findTable(sourceId);
+    if (source == null) {
       return;
     }
-    SourceTable replacedRows = table.rows;
-    table.rows = getOrCreateStagedRows(table);
-    table.stagedRows = null;
-    addByteCount(table, -replacedRows.getByteCount());
-    switch (table) {
-      case ShardTable.View view -> {
-        completeView(view, view.completedEpoch);
-        replacedRows.drop();
-      }
-      case ShardTable.Source source -> {
-        getOrCreateArchive(source.versionId).adoptTable(replacedRows);
-        source.versionId = source.stagedVersionId;
-        source.stagedVersionId = 0;
-        source.newestRow = source.newestStagedRow;
-      }
+    SourceTable replacedRows = source.rows;
+    source.rows = getOrCreateStagedRows(source);
+    source.stagedRows = null;
+    addByteCount(-replacedRows.getByteCount());
+    source.views.forEach(view -> completeView(view, view.completedEpoch));
+    if (keepsArchives) {
+      getOrCreateArchive(source.versionId).adoptTable(replacedRows);
+    } else {
+      replacedRows.drop();
     }
+    source.versionId = source.stagedVersionId;
+    source.stagedVersionId = 0;
+    source.newestRow = source.newestStagedRow;
   }
 
   private void dropStagedRows(ShardTable table) {
     SourceTable rows = table.stagedRows;
     if (rows != null) {
       table.stagedRows = null;
-      addByteCount(table, -rows.getByteCount());
+      addByteCount(-rows.getByteCount());
       rows.drop();
     }
   }
@@ -330,56 +316,46 @@ public final class ShardState {
     }
   }
 
-  private void dropSourceRows() {
-    List.copyOf(sources.keySet()).forEach(this::dropTable);
-    List.copyOf(archives.keySet()).forEach(this::dropArchive);
-  }
-
-  private ShardTable.Source getOrCreateSource(int sourceId) {
-    if (findTable(sourceId) instanceof ShardTable.Source existing) {
-      return existing;
+  private ShardTable getOrCreateSource(int sourceId) {
+    ShardTable source = findTable(sourceId);
+    if (source == null) {
+      source = new ShardTable(sourceId, memory.createViewTable(random.nextLong()));
+      sources.put(sourceId, source);
+      tablesById.put(sourceId, source);
     }
-    ShardTable.Source source =
-        new ShardTable.Source(sourceId, memory.createSourceTable(random.nextLong()));
-    sources.put(sourceId, source);
-    tablesById.put(sourceId, source);
     return source;
   }
 
-  private ShardTable.View getOrCreateView(int viewId, int sourceId) {
-    if (findTable(viewId) instanceof ShardTable.View existing) {
-      return existing;
-    }
-    ShardTable.View view =
-        new ShardTable.View(viewId, sourceId, memory.createViewTable(random.nextLong()));
-    views.put(viewId, view);
-    if (keepsSources) {
+  private ShardView getOrCreateView(int viewId, int sourceId) {
+    ShardView view = views.get(viewId);
+    if (view == null) {
+      view = new ShardView(viewId, sourceId);
+      views.put(viewId, view);
       getOrCreateSource(sourceId).views.add(view);
     }
-    tablesById.put(viewId, view);
     return view;
   }
 
-  private void completeView(ShardTable.View view, long backfillEpoch) {
+  private void completeView(ShardView view, long backfillEpoch) {
     view.completedEpoch = backfillEpoch;
-    ((ViewTable) view.rows).publishTo(completeViews, view.getId(), backfillEpoch);
+    getOrCreateSource(view.getSourceId())
+        .rows
+        .publishTo(completeViews, view.getId(), backfillEpoch);
   }
 
+  /** A source is dropped only after its views. */
   private void dropTable(int tableId) {
-    ShardTable table = findTable(tableId);
-    if (table == null) {
-      return;
+    ShardView view = views.remove(tableId);
+    if (view != null) {
+      completeViews.remove(tableId);
+      getOrCreateSource(view.getSourceId()).views.remove(view);
     }
-    tablesById.remove(tableId);
-    completeViews.remove(tableId);
-    sources.remove(tableId);
-    views.remove(tableId);
-    if (table instanceof ShardTable.View view
-        && findTable(view.getSourceId()) instanceof ShardTable.Source source) {
-      source.views.remove(view);
+    ShardTable source = sources.remove(tableId);
+    if (source != null) {
+      tablesById.remove(tableId);
+      dropStagedRows(source);
+      addByteCount(-source.rows.getByteCount());
+      source.rows.drop();
     }
-    dropStagedRows(table);
-    addByteCount(table, -table.getRows().getByteCount());
-    table.rows.drop();
   }
 }

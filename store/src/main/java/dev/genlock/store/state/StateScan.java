@@ -1,7 +1,6 @@
 package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,33 +15,25 @@ import java.util.List;
  */
 public final class StateScan {
   private final CheckpointHeader header;
+  private final boolean includesArchives;
   private final ArrayDeque<SourceCopy> sourceCopies = new ArrayDeque<>();
-  private final ArrayDeque<ViewCopy> viewCopies = new ArrayDeque<>();
   private final RowBlockWriter chunk = new RowBlockWriter();
-  private long viewCursor;
 
   private record SourceCopy(int tableId, VersionScan scan) {}
 
-  private record ViewCopy(int tableId, Table rows) {}
-
-  /** {@code index} and {@code term} identify the last entry applied to {@code state}. */
-  public StateScan(ShardState state, long index, long term, boolean includeSources) {
-    List<CheckpointHeader.Source> sources = new ArrayList<>();
-    List<CheckpointHeader.View> views = new ArrayList<>();
-    if (includeSources) {
-      for (ShardTable.Source source : state.getSources()) {
-        sources.add(source.toHeader());
-      }
-      for (VersionScan scan : VersionScan.listAll(state)) {
-        sourceCopies.add(new SourceCopy(scan.getTableId(), scan));
-      }
+  /**
+   * {@code index} and {@code term} identify the last entry applied to {@code state}. A copy for a
+   * cache has no archives.
+   */
+  public StateScan(ShardState state, long index, long term, boolean includesArchives) {
+    this.includesArchives = includesArchives;
+    List<CheckpointHeader.Source> sources =
+        state.getSources().stream().map(ShardTable::toHeader).toList();
+    for (VersionScan scan : VersionScan.listAll(state)) {
+      sourceCopies.add(new SourceCopy(scan.getTableId(), scan));
     }
-    for (ShardTable.View view : state.getViews()) {
-      viewCopies.add(new ViewCopy(view.getId(), view.getRows()));
-      Table stagedRows = view.findStagedRows();
-      if (stagedRows != null) {
-        viewCopies.add(new ViewCopy(TableIds.toStaged(view.getId()), stagedRows));
-      }
+    List<CheckpointHeader.View> views = new ArrayList<>();
+    for (ShardView view : state.getViews()) {
       views.add(
           new CheckpointHeader.View(
               view.getId(), view.getSourceId(), view.backfillEpoch, view.completedEpoch));
@@ -63,7 +54,7 @@ public final class StateScan {
   }
 
   public boolean isFinished() {
-    return sourceCopies.isEmpty() && viewCopies.isEmpty();
+    return sourceCopies.isEmpty();
   }
 
   /** Returns the next row block. It is short or empty while an archive waits for the disk. */
@@ -72,6 +63,10 @@ public final class StateScan {
     while (!sourceCopies.isEmpty() && chunk.size() < maxBytes) {
       SourceCopy copy = sourceCopies.getFirst();
       int currentTableId = copy.scan.getTableId();
+      if (TableIds.isArchive(currentTableId) && !includesArchives) {
+        sourceCopies.removeFirst();
+        continue;
+      }
       int tableId = TableIds.isArchive(currentTableId) ? currentTableId : copy.tableId;
       if (!copy.scan.readPage(maxBytes - chunk.size(), tableId, chunk)) {
         return chunk.toByteArray();
@@ -80,15 +75,7 @@ public final class StateScan {
         sourceCopies.removeFirst();
       }
     }
-    while (!viewCopies.isEmpty() && chunk.size() < maxBytes) {
-      // A dropped table is empty.
-      ViewCopy copy = viewCopies.getFirst();
-      viewCursor = copy.rows.scan(viewCursor, maxBytes - chunk.size(), copy.tableId, chunk);
-      if (viewCursor == Table.SCAN_END) {
-        viewCopies.removeFirst();
-        viewCursor = 0;
-      }
-    }
+
     return chunk.toByteArray();
   }
 }

@@ -10,14 +10,14 @@ public record TableCommand(Kind kind, int tableId, int sourceId, long value) {
 
   /** The kinds, with their numbers in the log format. */
   public enum Kind {
-    /**
-     * From the next entry on, every write to the source also computes this view's row. The value is
-     * the backfill epoch.
-     */
+    /** The shard maintains the view. The value is the backfill epoch. */
     START_VIEW(0),
-    /** The view has a row for every row of its source. The value is the backfill epoch. */
+    /**
+     * Every derived column of the view is complete, so reads may use it. The value is the backfill
+     * epoch.
+     */
     COMPLETE_VIEW(1),
-    /** Drops a view or source table. */
+    /** Drops a view, or a source table. */
     DROP_TABLE(2),
     /**
      * A push advanced the event time of a key of the source. The value is its {@code max_lag} in
@@ -25,18 +25,24 @@ public record TableCommand(Kind kind, int tableId, int sourceId, long value) {
      */
     PROGRESS(3),
     /**
-     * Discards the staged rows of the source and its views. The value is the id of the data version
-     * that is staged from now on, or 0.
+     * Discards the staged rows of the source. The value is the id of the data version that is
+     * staged from now on, or 0.
      */
     STAGE_VERSION(4),
-    /**
-     * Serves the table's staged rows. A source's served rows are archived, and a view's dropped.
-     */
+    /** Serves the source's staged rows, and archives the served ones. */
     SWITCH_VERSION(5),
     /** Drops the archive of a data version. */
     DROP_ARCHIVE(6),
     /** The shard has executed every erasure up to the epoch in the value. The table id is 0. */
-    COMPLETE_ERASURES(7);
+    COMPLETE_ERASURES(7),
+    /** Later records of the source have the derived column whose id is the value. */
+    START_COLUMN(8),
+    /** All records of the source have the column. */
+    COMPLETE_COLUMN(9),
+    /** Later records of the source may lack the column. */
+    STOP_COLUMN(10),
+    /** The stopped column has been removed from the records. */
+    DROP_COLUMN(11);
 
     private static final Kind[] KINDS = values();
 

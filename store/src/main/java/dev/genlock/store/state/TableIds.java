@@ -10,7 +10,7 @@ public final class TableIds {
 
   private TableIds() {}
 
-  /** Names the rows of a source or view generation in the staged data version. */
+  /** Names the rows of a source generation in the staged data version. */
   public static int toStaged(int generationId) {
     return generationId | STAGED_BIT;
   }
@@ -32,6 +32,10 @@ public final class TableIds {
 
   public static boolean isStaged(int tableId) {
     return (tableId & (STAGED_BIT | ARCHIVE_BIT)) == STAGED_BIT;
+  }
+
+  public static boolean isServed(int tableId) {
+    return (tableId & (STAGED_BIT | ARCHIVE_BIT)) == 0;
   }
 
   /** Is true for removals too. */

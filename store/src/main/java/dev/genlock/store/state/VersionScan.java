@@ -27,7 +27,7 @@ public final class VersionScan {
   /** Returns a scan of each served, staged and archived version of every source. */
   public static List<VersionScan> listAll(ShardState state) {
     List<VersionScan> scans = new ArrayList<>();
-    for (ShardTable.Source source : state.getSources()) {
+    for (ShardTable source : state.getSources()) {
       scans.add(new VersionScan(state, source.getId(), source.getVersionId()));
       if (source.getStagedVersionId() != 0) {
         scans.add(new VersionScan(state, source.getId(), source.getStagedVersionId()));
@@ -47,7 +47,8 @@ public final class VersionScan {
 
   /** Returns the {@link TableIds id} under which log entries hold the version's rows now. */
   public int getTableId() {
-    if (state.findTable(sourceId) instanceof ShardTable.Source source) {
+    ShardTable source = state.findTable(sourceId);
+    if (source != null) {
       if (source.getVersionId() == versionId) {
         return sourceId;
       } else if (source.getStagedVersionId() == versionId) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.store.materialization.ShardFixture.Row;
-import dev.genlock.store.state.ShardTable;
 import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -122,7 +121,7 @@ class CorrectionTest {
     shard.replace(900, new Row(1, 900, -1.0));
     shard.overwrite(new Row(1, 800, 1.0));
     assertThat(shard.read(1)).isEqualTo(1.0);
-    assertThat(((ShardTable.Source) shard.state.findTable(SOURCE_ID)).getActivity()).isEmpty();
+    assertThat(shard.state.findTable(SOURCE_ID).getActivity()).isEmpty();
   }
 
   @Test

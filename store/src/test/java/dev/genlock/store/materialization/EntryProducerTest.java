@@ -10,14 +10,12 @@ import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.LogEntry;
-import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
 import dev.genlock.store.state.TableCommand;
@@ -69,53 +67,33 @@ class EntryProducerTest {
   }
 
   @Test
-  void writeOverridesBackfillOfTheSameEntry() {
-    shard.push(new Row(7, 1, 1.0), new Row(8, 1, 2.0));
-    shard.addView(
-        OTHER_VIEW_ID, SOURCE_ID, List.of(FeatureDefinition.of("x", ValueType.FLOAT64, null)));
-    shard.runStep();
-    shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(7, 2, 10.0));
-    shard.runStep();
-    PendingKeys pending = PendingKeys.collect(List.of(shard.log.getLast()));
-    assertThat(shard.state.findRows(OTHER_VIEW_ID).getRowCount()).isEqualTo(2);
-    shard.runUntilIdle();
-
-    assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 7)).isEqualTo(10.0);
-    assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 8)).isEqualTo(2.0);
-    assertThat(pending.contains(OTHER_VIEW_ID, KeyHash.computeInt64(7))).isTrue();
-    assertThat(pending.contains(OTHER_VIEW_ID, KeyHash.computeInt64(8))).isFalse();
-  }
-
-  @Test
   void byteCountsFollowWritesSwitchesAndDrops() {
     for (int time = 1; time <= 20; time++) {
       shard.push(new Row(time % 7, time, 1.0));
     }
     shard.replace(18, new Row(1, 1, 1.0));
-    assertThat(shard.state.getViewByteCount())
+    assertThat(shard.state.getTableByteCount())
         .isPositive()
-        .isEqualTo(shard.state.findRows(VIEW_ID).getByteCount());
-    assertThat(shard.state.getSourceByteCount())
-        .isEqualTo(shard.state.findRows(SOURCE_ID).getByteCount());
+        .isEqualTo(shard.state.findRows(SOURCE_ID).getByteCount())
+        .isEqualTo(shard.cache.getTableByteCount());
+
     shard.state.apply(createDropEntry(VIEW_ID));
-    assertThat(shard.state.getViewByteCount()).isZero();
-    assertThat(shard.state.getSourceByteCount())
-        .isPositive()
-        .isEqualTo(shard.state.findRows(SOURCE_ID).getByteCount());
-    shard.state.clear();
-    assertThat(shard.state.getViewByteCount()).isZero();
-    assertThat(shard.state.getSourceByteCount()).isZero();
+    shard.state.apply(createDropEntry(SOURCE_ID));
+    assertThat(shard.state.getTableByteCount()).isZero();
+
+    shard.cache.clear();
+    assertThat(shard.cache.getTableByteCount()).isZero();
   }
 
   @Test
   void entriesOfAWideViewAreBoundedByTheirOutput() {
-    shard.push(createRows(5000, 1));
+    shard.push(createRows(2500, 1));
     shard.addView(OTHER_VIEW_ID, SOURCE_ID, createOneHotFeatures(200));
     shard.runUntilIdle();
-    shard.push(createRows(5000, 2));
+    shard.push(createRows(2500, 2));
 
     assertThat(shard.readFeature(shard.cache, OTHER_VIEW_ID, 0)).isEqualTo(1.0);
-    assertThat(shard.state.getViewByteCount()).isGreaterThan(8_000_000);
+    assertThat(shard.state.getTableByteCount()).isGreaterThan(8_000_000);
     assertThat(shard.log)
         .allSatisfy(entry -> assertThat(entry.getBytes().length).isLessThan(3 << 20));
   }
@@ -136,7 +114,9 @@ class EntryProducerTest {
     shard.addSource(OTHER_SOURCE_ID, source);
     for (int viewId = 10; viewId < 20; viewId++) {
       shard.addView(
-          viewId, OTHER_SOURCE_ID, List.of(FeatureDefinition.of("text", ValueType.STRING, null)));
+          viewId,
+          OTHER_SOURCE_ID,
+          List.of(FeatureDefinition.of("text", ValueType.STRING, "text + '" + viewId + "'")));
     }
     RowBlockWriter block = new RowBlockWriter();
     new SourceRowEncoder(source)
@@ -174,7 +154,7 @@ class EntryProducerTest {
     shard.runUntilIdle();
     shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(1, 1, 5.0));
     shard.runStep();
-    shard.addView(5, SOURCE_ID, List.of(FeatureDefinition.of("x", ValueType.FLOAT64, null)));
+    shard.addView(5, SOURCE_ID, ShardFixture.createStoredFeatures(1));
     shard.runUntilIdle();
 
     assertThat(shard.readFeature(shard.state, 5, 1)).isEqualTo(5.0);
@@ -191,7 +171,7 @@ class EntryProducerTest {
     shard.runUntilIdle();
 
     assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 1)).isEqualTo(1.0);
-    assertThat(shard.state.findRows(OTHER_VIEW_ID).getRowCount()).isOne();
+    assertThat(shard.state.findRows(SOURCE_ID).getRowCount()).isOne();
   }
 
   @Test
@@ -250,6 +230,7 @@ class EntryProducerTest {
     List<Runnable> steps =
         List.of(
             () -> shard.push(createRows(60, 10)),
+            shard::addStoredView,
             () -> shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(20), createRows(40, 15)),
             () -> shard.push(new Row(3, 30, 3.0), new Row(70, 30, 4.0)),
             shard::seal,
@@ -258,6 +239,7 @@ class EntryProducerTest {
             () -> shard.beginRollback(0),
             () -> shard.addErasure(5),
             shard::seal,
+            () -> shard.retireView(ShardFixture.STORED_VIEW_ID),
             () -> shard.push(new Row(6, 40, 7.0)));
     List<StateScan> scans = new ArrayList<>();
     List<ShardState> copies = new ArrayList<>();
@@ -303,7 +285,9 @@ class EntryProducerTest {
   private static List<FeatureDefinition> createOneHotFeatures(int count) {
     return IntStream.range(0, count)
         .mapToObj(
-            i -> FeatureDefinition.of("c" + i, ValueType.FLOAT64, "x == " + i + ".0 ? 1.0 : 0.0"))
+            i ->
+                FeatureDefinition.of(
+                    "c" + i, ValueType.FLOAT64, "string(int(x)) == '" + i + "' ? 1.0 : 0.0"))
         .toList();
   }
 }

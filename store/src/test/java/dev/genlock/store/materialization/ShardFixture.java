@@ -18,6 +18,7 @@ import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.KeyCodec;
@@ -36,6 +37,7 @@ import dev.genlock.store.state.StateScan;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestArchives;
 import dev.genlock.store.testing.TestLoop;
+import dev.genlock.transform.ViewProjector;
 import dev.genlock.transform.ViewTransform;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,6 +66,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardFixture implements AutoCloseable {
   static final int SOURCE_ID = 1;
   static final int VIEW_ID = 2;
+  static final int STORED_VIEW_ID = 9;
   static final SourceDefinition SOURCE = createSource(null, "x");
 
   private static final int KEYSPACE_ID = 1;
@@ -139,9 +142,13 @@ final class ShardFixture implements AutoCloseable {
         null);
   }
 
-  ShardState createState(boolean keepsSources) {
+  ShardState createState(boolean keepsArchives) {
     return new ShardState(
-        1, memory, TestArchives.createStore(memory), new SplittableRandom(1).split(), keepsSources);
+        1,
+        memory,
+        TestArchives.createStore(memory),
+        new SplittableRandom(1).split(),
+        keepsArchives);
   }
 
   /** Returns the epoch of the change. */
@@ -331,7 +338,7 @@ final class ShardFixture implements AutoCloseable {
     if (!content.isEmpty()) {
       log.add(LogEntry.create(1, log.size() + 1L, 1, log.size(), content));
       state.apply(log.getLast());
-      cache.apply(log.getLast().getWithoutSourceRows());
+      cache.apply(log.getLast());
     }
     producer.handleCommit();
   }
@@ -362,19 +369,62 @@ final class ShardFixture implements AutoCloseable {
   @Nullable Double read(long key) {
     Double value = readFeature(state, VIEW_ID, key);
     assertThat(readFeature(cache, VIEW_ID, key)).isEqualTo(value);
+    if (state.isViewComplete(STORED_VIEW_ID, 1)) {
+      assertThat(readFeature(state, STORED_VIEW_ID, key)).isEqualTo(value);
+      assertThat(readFeature(cache, STORED_VIEW_ID, key)).isEqualTo(value);
+    }
     return value == null ? null : value / 2;
   }
 
   /** Returns the first feature of a view, which must be a float64. */
   @Nullable Double readFeature(ShardState shard, int viewId, long key) {
-    byte[] row = new byte[RowLayout.MAX_ROW_SIZE / 16];
+    assertThat(shard.isViewComplete(viewId, 1)).isTrue();
+    byte[] record = new byte[RowLayout.MAX_ROW_SIZE / 16];
     int length =
         shard
-            .findCompleteRows(viewId, 1)
-            .copyRow(KeyHash.computeInt64(key), KeyCodec.encodeInt64(key), 0, Long.BYTES, row, 0);
-    return length < 0 || RowHeader.isTombstone(row, 0)
-        ? null
-        : RowLayout.of(image.views().get(viewId).definition()).getDouble(row, 0, 0);
+            .findRows(shard.findView(viewId).getSourceId())
+            .copyRow(
+                KeyHash.computeInt64(key), KeyCodec.encodeInt64(key), 0, Long.BYTES, record, 0);
+    if (length < 0 || RowHeader.isTombstone(record, 0)) {
+      return null;
+    }
+    ViewTransform transform = node.generations.findView(viewId).transform;
+    BitSet features = new BitSet();
+    features.set(0, transform.getOutputLayout().getColumnCount());
+    byte[] row = new byte[record.length];
+    assertThat(
+            transform
+                .createProjector(features)
+                .project(record, 0, length, row, 0, ViewProjector.createScratch()))
+        .isPositive();
+    return transform.getOutputLayout().getDouble(row, 0, 0);
+  }
+
+  /** Adds a view of twice {@code x} whose feature is stored, and which {@link #read} checks too. */
+  void addStoredView() {
+    addView(STORED_VIEW_ID, SOURCE_ID, createStoredFeatures(2));
+    runUntilIdle();
+  }
+
+  /** Returns one feature for each factor, which multiplies {@code x} in the interpreter. */
+  static List<FeatureDefinition> createStoredFeatures(int... factors) {
+    return Arrays.stream(factors)
+        .mapToObj(
+            factor ->
+                FeatureDefinition.of(
+                    "y" + factor,
+                    ValueType.FLOAT64,
+                    "string(x).size() > 0 ? x * " + factor + ".0 : 0.0"))
+        .toList();
+  }
+
+  /** Retires a view, and lets its fence time pass. */
+  void retireView(int id) {
+    changeImage(editor -> editor.views.remove(id));
+    for (int i = 0; i < 2; i++) {
+      loop.advanceTime(Duration.ofNanos(LeaseTimes.FENCE_NANOS));
+    }
+    producer.handleImageChange();
   }
 
   /** Returns the distinct rows of all tables and archives, as text. */

@@ -116,7 +116,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
             index,
             previousTerm,
             index - 1,
-            new LogEntry.Content(0, List.of(commands), noRows, noRows, sourceRows));
+            new LogEntry.Content(0, List.of(commands), noRows, sourceRows));
     receive(
         new PeerMessage.Append(
             shardId, TERM, index - 1, previousTerm, index, false, List.of(entry)));

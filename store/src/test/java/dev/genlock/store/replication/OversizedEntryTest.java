@@ -13,6 +13,8 @@ import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestArchives;
 import dev.genlock.store.testing.TestLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
@@ -27,7 +29,7 @@ class OversizedEntryTest {
   @AutoClose private final TableMemory memory = new TableMemory();
 
   @Test
-  void recoveredEntryKeepsItsSourceRowsAndDropsItsViews() {
+  void recoveredEntryKeepsItsSourceRowsAndDropsItsViewRows() {
     ShardState state =
         new ShardState(1, memory, TestArchives.createStore(memory), new SplittableRandom(1), true);
     ReplicaContext context =
@@ -44,16 +46,9 @@ class OversizedEntryTest {
     RowBlockWriter noRows = new RowBlockWriter();
     TableCommand start = new TableCommand(TableCommand.Kind.START_VIEW, VIEW_ID, SOURCE_ID, 1);
     log.recover(
-        LogEntry.create(
-            1, 1, 0, 0, new LogEntry.Content(0, List.of(start), noRows, noRows, noRows)));
-    LogEntry.Content rows =
-        new LogEntry.Content(
-            0,
-            List.of(),
-            noRows,
-            createRows(VIEW_ID, RowLayout.MAX_ROW_SIZE),
-            createRows(SOURCE_ID, 30));
-    log.recover(LogEntry.create(1, 2, 1, 1, rows));
+        LogEntry.create(1, 1, 0, 0, new LogEntry.Content(0, List.of(start), noRows, noRows)));
+    log.recover(
+        createFormat1Entry(createRows(VIEW_ID, RowLayout.MAX_ROW_SIZE), createRows(SOURCE_ID, 30)));
     log.recover(LogEntry.create(2, 3, 1, 1, LogEntry.Content.createEmpty()));
     assertThat(log.getEntriesAfter(1)).anyMatch(LogEntry::isOversized);
 
@@ -66,6 +61,16 @@ class OversizedEntryTest {
     log.commit(3);
     assertThat(state.findRows(SOURCE_ID).getRowCount()).isEqualTo(ROW_COUNT);
     assertThat(state.findTable(VIEW_ID)).isNull();
+  }
+
+  /** Returns entry 2 of term 1. */
+  private static LogEntry createFormat1Entry(RowBlockWriter viewRows, RowBlockWriter sourceRows) {
+    ByteBuffer entry =
+        ByteBuffer.allocate(58 + viewRows.size() + sourceRows.size())
+            .order(ByteOrder.LITTLE_ENDIAN);
+    entry.put((byte) 1).put((byte) 1).putLong(1).putLong(2).putLong(1).putLong(1).putLong(0);
+    entry.putInt(0).putInt(0).putInt(viewRows.size()).putInt(sourceRows.size());
+    return new LogEntry(entry.put(viewRows.toByteArray()).put(sourceRows.toByteArray()).array());
   }
 
   private static RowBlockWriter createRows(int tableId, int rowLength) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class PrimaryApplyTest {
   private static final int SHARD_ID = 1;
-  private static final int VIEW_ID = 2;
+  private static final int SOURCE_ID = 2;
   private static final String NODE_ID = "node";
 
   private Runnable onTableCreation = () -> {};
@@ -34,30 +34,30 @@ class PrimaryApplyTest {
   void rowsArePendingWhileThePrimaryAppliesThem() {
     try (TableMemory memory = new TableMemory()) {
       ShardReplica replica = startOnlyReplica(memory);
-      replica.getPrimary().append(createContent(VIEW_ID, new RowBlockWriter()));
+      replica.getPrimary().append(createContent(SOURCE_ID, new RowBlockWriter()));
       replica.getPrimary().handleStored();
       byte[] key = {1, 2, 3};
       long keyHash = KeyHash.compute(key, 0, key.length);
       RowBlockWriter rows = new RowBlockWriter();
-      rows.append(VIEW_ID, key, 0, key.length, new byte[32], 0, 32);
+      rows.append(SOURCE_ID, key, 0, key.length, new byte[32], 0, 32);
       List<Boolean> pendingDuringApply = new ArrayList<>();
       onTableCreation =
           () ->
               pendingDuringApply.add(
-                  replica.getState().getPendingKeys().contains(VIEW_ID, keyHash));
+                  replica.getState().getPendingKeys().contains(SOURCE_ID, keyHash));
 
-      replica.getPrimary().append(createContent(VIEW_ID + 1, rows));
+      replica.getPrimary().append(createContent(SOURCE_ID + 1, rows));
       replica.getPrimary().handleStored();
 
       assertThat(pendingDuringApply).containsExactly(true);
-      assertThat(replica.getState().getPendingKeys().contains(VIEW_ID, keyHash)).isFalse();
+      assertThat(replica.getState().getPendingKeys().contains(SOURCE_ID, keyHash)).isFalse();
     }
   }
 
-  private static LogEntry.Content createContent(int newViewId, RowBlockWriter viewRows) {
-    TableCommand start = new TableCommand(TableCommand.Kind.START_VIEW, newViewId, 1, 1);
-    return new LogEntry.Content(
-        0, List.of(start), new RowBlockWriter(), viewRows, new RowBlockWriter());
+  private static LogEntry.Content createContent(int newSourceId, RowBlockWriter sourceRows) {
+    TableCommand start =
+        new TableCommand(TableCommand.Kind.START_VIEW, 10 + newSourceId, newSourceId, 1);
+    return new LogEntry.Content(0, List.of(start), new RowBlockWriter(), sourceRows);
   }
 
   /** Returns a leading replica that has neither peers nor a disk. */

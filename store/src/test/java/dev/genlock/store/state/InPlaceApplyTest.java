@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** A copied row takes new memory until it is reclaimed, which shows how an entry was applied. */
 class InPlaceApplyTest {
-  private static final int VIEW_ID = 2;
+  private static final int SOURCE_ID = 2;
   private static final int ROW_LENGTH = 8000;
   private static final byte[] KEY = {1, 2, 3};
   private static final long KEY_HASH = KeyHash.compute(KEY, 0, KEY.length);
@@ -32,8 +32,7 @@ class InPlaceApplyTest {
 
   @BeforeEach
   void createRow() {
-    TableCommand start = new TableCommand(TableCommand.Kind.START_VIEW, VIEW_ID, 1, 1);
-    state.apply(createEntry(List.of(start), new RowBlockWriter()));
+
     state.apply(createWrite(0));
     initialBytes = memory.getUsedBytes();
   }
@@ -51,7 +50,7 @@ class InPlaceApplyTest {
     reader.exit();
 
     assertThat(memory.getUsedBytes()).isEqualTo(initialBytes);
-    assertThat(readRow()).containsOnly(1);
+    assertThat(readRow()).containsOnly(1 << 4);
   }
 
   @Test
@@ -79,7 +78,8 @@ class InPlaceApplyTest {
             () -> {
               while (writeCount.get() < 20_000) {
                 reader.enter();
-                byte[] row = state.getPendingKeys().contains(VIEW_ID, KEY_HASH) ? null : readRow();
+                byte[] row =
+                    state.getPendingKeys().contains(SOURCE_ID, KEY_HASH) ? null : readRow();
                 reader.exit();
                 if (row != null) {
                   assertThat(Arrays.mismatch(row, 1, row.length, row, 0, row.length - 1))
@@ -103,22 +103,24 @@ class InPlaceApplyTest {
   }
 
   private byte[] readRow() {
-    Table table = state.findTable(VIEW_ID).getRows();
+    Table table = state.findTable(SOURCE_ID).getRows();
     byte[] row = new byte[ROW_LENGTH];
     assertThat(table.copyRow(KEY_HASH, KEY, 0, KEY.length, row, 0)).isEqualTo(ROW_LENGTH);
     return row;
   }
 
+  /** The low four bits of every byte are 0, so the row has no flags. */
   private static LogEntry createWrite(int value) {
     byte[] row = new byte[ROW_LENGTH];
-    Arrays.fill(row, (byte) value);
-    RowBlockWriter viewRows = new RowBlockWriter();
-    viewRows.append(VIEW_ID, KEY, 0, KEY.length, row, 0, row.length);
-    return createEntry(List.of(), viewRows);
+    Arrays.fill(row, (byte) (value << 4));
+    RowBlockWriter sourceRows = new RowBlockWriter();
+    sourceRows.append(SOURCE_ID, KEY, 0, KEY.length, row, 0, row.length);
+    return createEntry(sourceRows);
   }
 
-  private static LogEntry createEntry(List<TableCommand> commands, RowBlockWriter viewRows) {
-    RowBlockWriter noRows = new RowBlockWriter();
-    return LogEntry.create(1, 1, 1, 0, new LogEntry.Content(0, commands, noRows, viewRows, noRows));
+  private static LogEntry createEntry(RowBlockWriter sourceRows) {
+
+    return LogEntry.create(
+        1, 1, 1, 0, new LogEntry.Content(0, List.of(), new RowBlockWriter(), sourceRows));
   }
 }

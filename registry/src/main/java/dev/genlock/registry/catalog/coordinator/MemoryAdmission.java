@@ -12,6 +12,8 @@ import dev.genlock.registry.catalog.generation.MemoryEstimator;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,6 +70,12 @@ final class MemoryAdmission {
   private CompletableFuture<MemoryReport> measureViews(
       CatalogEditor editor, Map<Integer, Map<String, ViewDefinition>> viewsBySourceId) {
     Map<String, Double> rowBytes = new TreeMap<>();
+    Map<Integer, List<ViewDefinition>> storedViews = new HashMap<>();
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      if (view.state().isMaintained() && viewsBySourceId.containsKey(view.sourceId())) {
+        storedViews.computeIfAbsent(view.sourceId(), _ -> new ArrayList<>()).add(view.definition());
+      }
+    }
     CompletableFuture<Void> measured = CompletableFuture.completedFuture(null);
     for (Map.Entry<Integer, Map<String, ViewDefinition>> views : viewsBySourceId.entrySet()) {
       SourceGeneration source = editor.getSource(views.getKey());
@@ -75,7 +83,13 @@ final class MemoryAdmission {
         measured =
             measured
                 .thenCompose(_ -> measurer.fetchSample(source))
-                .thenCompose(rows -> measurer.measureRows(source, rows, views.getValue()))
+                .thenCompose(
+                    rows ->
+                        measurer.measureRows(
+                            source,
+                            rows,
+                            views.getValue(),
+                            storedViews.getOrDefault(source.id(), List.of())))
                 .thenAccept(rowBytes::putAll);
       }
     }
@@ -162,7 +176,7 @@ final class MemoryAdmission {
     return (rows.isEmpty() && ledger.getRowCount(source.id()) > 0
             ? measurer.fetchSample(source)
             : CompletableFuture.completedFuture(rows))
-        .thenCompose(sample -> measurer.measureRows(source, sample, views))
+        .thenCompose(sample -> measurer.measureRows(source, sample, views, List.of()))
         .thenApply(
             measured -> {
               Map<String, Double> rowBytes = new TreeMap<>(measured);

@@ -64,7 +64,7 @@ final class MemoryLedger {
       ViewGeneration view = leader.host.getImage().views().get(report.viewId());
       if (view != null && view.state() == GenerationState.BACKFILLING) {
         backfilledRowCounts.put(view.id(), report.rowCount());
-        if (report.rowCount() > 0) {
+        if (report.byteCount() > 0) {
           recordViewRowBytes(
               Map.of(view.fingerprint(), (double) report.byteCount() / report.rowCount()));
         }

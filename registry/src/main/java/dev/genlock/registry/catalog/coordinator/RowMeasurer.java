@@ -1,34 +1,40 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.DerivedColumnWriter;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowProjector;
 import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.RowSample;
+import dev.genlock.transform.StoredColumn;
 import dev.genlock.transform.TransformEvaluator;
 import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 
 /**
- * Measures the rows of source and view generations on a sample of real source rows. Expressions run
- * on the background executor, so they hold neither a store's loop nor the registry's.
+ * Measures source rows and the derived columns of views on a sample of real source rows.
+ * Expressions run on the background executor, so they hold neither a store's loop nor the
+ * registry's.
  */
 final class RowMeasurer {
   private static final int SAMPLED_NODE_COUNT = 4;
@@ -36,7 +42,7 @@ final class RowMeasurer {
   private static final int MAX_SAMPLE_ROW_COUNT = SAMPLED_NODE_COUNT * ROWS_PER_NODE;
   private static final int MAX_SAMPLE_BYTES = 4 * RowSample.MAX_BYTES;
 
-  /** The rows given to a view whose expressions may each take up to their step limit. */
+  /** The rows given to a derived column, each of which may take up to its step limit. */
   private static final int MAX_COSTLY_ROW_COUNT = 64;
 
   /** One sampled row. */
@@ -107,48 +113,74 @@ final class RowMeasurer {
   }
 
   /**
-   * Returns the mean size of a key and its row, by fingerprint, or nothing if there are no rows.
+   * Returns by fingerprint the mean size of a key and its source row, and the mean bytes that each
+   * view adds to a record. A shared column counts for the first view only. Without rows, only the
+   * views that add nothing have a size.
    *
    * @param views by fingerprint; each reads {@code source} or a projection of it
+   * @param storedViews those whose columns are stored already
    */
   CompletableFuture<Map<String, Double>> measureRows(
-      SourceGeneration source, List<Row> rows, Map<String, ViewDefinition> views) {
-    if (rows.isEmpty()) {
-      return CompletableFuture.completedFuture(Map.of());
-    }
+      SourceGeneration source,
+      List<Row> rows,
+      Map<String, ViewDefinition> views,
+      List<ViewDefinition> storedViews) {
     return leader.runInBackground(
         () -> {
           Map<String, Double> rowBytes = new TreeMap<>();
-          rowBytes.put(source.fingerprint(), computeMean(rows, row -> row.value.length));
+          if (!rows.isEmpty()) {
+            rowBytes.put(
+                source.fingerprint(), computeMean(rows, row -> row.key.length + row.value.length));
+          }
+          Set<Long> countedColumnIds = new HashSet<>();
+          Iterator<ViewDefinition> uncountedViews = storedViews.iterator();
           views.forEach(
-              (fingerprint, view) -> rowBytes.put(fingerprint, measureView(source, rows, view)));
+              (fingerprint, view) -> {
+                List<StoredColumn> columns = new ArrayList<>(listColumns(view));
+                while (!columns.isEmpty() && uncountedViews.hasNext()) {
+                  listColumns(uncountedViews.next())
+                      .forEach(column -> countedColumnIds.add(column.getId()));
+                }
+                columns.removeIf(column -> !countedColumnIds.add(column.getId()));
+                if (columns.isEmpty()) {
+                  rowBytes.put(fingerprint, 0.0);
+                } else if (!rows.isEmpty()) {
+                  rowBytes.put(fingerprint, measureColumns(source, rows, view, columns));
+                }
+              });
           return rowBytes;
         });
   }
 
-  private static double measureView(SourceGeneration source, List<Row> rows, ViewDefinition view) {
-    ViewTransform transform = ViewTransform.compile(view);
-    TransformEvaluator evaluator = transform.createEvaluator();
-    RowProjector projector =
-        Fingerprints.compute(view.source()).equals(source.fingerprint())
-            ? null
-            : new RowProjector(source.definition(), view.source());
-    return computeMean(
-        transform.hasBoundedCost() ? rows : rows.stream().limit(MAX_COSTLY_ROW_COUNT).toList(),
-        row -> {
-          if (projector == null) {
-            return evaluator.apply(row.value, 0, row.value.length);
-          }
-          int length = projector.apply(row.value, 0, row.value.length);
-          return evaluator.apply(projector.getOutput(), 0, length);
-        });
+  private static List<StoredColumn> listColumns(ViewDefinition view) {
+    return ViewTransform.compile(view).getStoredColumns();
   }
 
-  private static double computeMean(List<Row> rows, ToIntFunction<Row> getValueBytes) {
-    return rows.stream()
-        .mapToInt(row -> row.key.length + getValueBytes.applyAsInt(row))
-        .average()
-        .orElse(0);
+  private static double measureColumns(
+      SourceGeneration source, List<Row> rows, ViewDefinition view, List<StoredColumn> columns) {
+    RowProjector projector = new RowProjector(source.definition(), view.source());
+    DerivedColumnWriter record = new DerivedColumnWriter();
+    double byteCount = Integer.BYTES;
+    for (StoredColumn column : columns) {
+      TransformEvaluator evaluator = column.createEvaluator();
+      byteCount +=
+          computeMean(
+              rows.stream().limit(MAX_COSTLY_ROW_COUNT).toList(),
+              row -> {
+                int length = projector.apply(row.value, 0, row.value.length);
+                evaluator.apply(projector.getOutput(), 0, length);
+                record.begin(projector.getOutput(), 0, length);
+                if (!RowHeader.isTombstone(row.value, 0)) {
+                  record.addColumn(column.getId(), column.getLayout(), evaluator.getOutput(), 0);
+                }
+                return Math.max(0, record.finish() - length - Integer.BYTES);
+              });
+    }
+    return byteCount;
+  }
+
+  private static double computeMean(List<Row> rows, ToIntFunction<Row> getByteCount) {
+    return rows.stream().mapToInt(getByteCount).average().orElse(0);
   }
 
   private static List<Row> splitBlock(byte[] block) {

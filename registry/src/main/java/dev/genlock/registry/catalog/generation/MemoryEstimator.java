@@ -50,7 +50,10 @@ public final class MemoryEstimator {
     return freeBytes;
   }
 
-  /** Adds a row for each row of the view's source, and returns the bytes over all replicas. */
+  /**
+   * Adds the view's derived columns to each record of its source, and returns the bytes over all
+   * replicas.
+   */
   long addBackfill(ViewGeneration view) {
     return addViewRows(view, report.getRowCount(view.sourceId()));
   }
@@ -60,15 +63,22 @@ public final class MemoryEstimator {
       return 0;
     }
     double rowBytes = report.getRowBytes(view, editor.getSource(view.sourceId()));
-    return addRows(view.keyspaceId(), rowCount, rowBytes, true);
+    // Under rules version 0, each view had a table of its own.
+    long ownRowCount = editor.rulesVersion == 0 ? rowCount : 0;
+    return addBytes(
+        view.keyspaceId(), CapacityModel.getTableBytes(ownRowCount, rowCount * rowBytes));
   }
 
-  /** Adds new keys, by the id of each source generation, with the rows of its maintained views. */
+  /**
+   * Adds new keys, by the id of each source generation, with the columns of its maintained views.
+   */
   public MemoryEstimator addKeys(Map<Integer, Long> keyCounts) {
     keyCounts.forEach(
         (sourceId, keyCount) -> {
           SourceGeneration source = editor.getSource(sourceId);
-          addRows(source.keyspaceId(), keyCount, report.getRowBytes(source), false);
+          addBytes(
+              source.keyspaceId(),
+              CapacityModel.getTableBytes(keyCount, keyCount * report.getRowBytes(source)));
         });
     for (ViewGeneration view : editor.image.views.getAll().values()) {
       if (view.state().isMaintained()) {
@@ -118,22 +128,19 @@ public final class MemoryEstimator {
   }
 
   /** During a reshard, new rows are stored in both the old and the new shards. */
-  private long addRows(int keyspaceId, long rowCount, double rowBytes, boolean onCaches) {
+  private long addBytes(int keyspaceId, long tableBytes) {
     Keyspace keyspace = Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId));
     List<List<Integer>> copies = new ArrayList<>(List.of(keyspace.shardIds()));
     if (keyspace.reshard() != null && editor.rulesVersion > 0) {
       copies.add(keyspace.reshard().idleShardIds());
     }
-    long tableBytes = CapacityModel.getTableBytes(rowCount, rowCount * rowBytes);
     long totalBytes = 0;
     for (List<Integer> shardIds : copies) {
       long shardBytes = Math.ceilDiv(tableBytes, shardIds.size());
       for (int shardId : shardIds) {
         Roster.Target target = Objects.requireNonNull(editor.image.rosters.find(shardId)).target();
         List<String> nodeIds = new ArrayList<>(target.voters());
-        if (onCaches) {
-          nodeIds.addAll(target.caches());
-        }
+        nodeIds.addAll(target.caches());
         nodeIds.forEach(nodeId -> requiredByNode.merge(nodeId, shardBytes, Long::sum));
         totalBytes += shardBytes * nodeIds.size();
       }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param freeBytes by the id of each live store node, what remains for such work after the
  *     reservations of reshards and loads
  * @param rowCounts by the id of each source generation
- * @param rowBytes the measured mean size of a key and its row, by the fingerprint of a source or
- *     view generation; null in the commands of rules version 0
+ * @param rowBytes by fingerprint, the measured mean size of a source generation's key and row, and
+ *     of the derived columns that a view generation adds to it; null in the commands of rules
+ *     version 0
  */
 public record MemoryReport(
     SortedMap<String, Long> freeBytes,

@@ -1,0 +1,48 @@
+"""Derived columns and their backfills."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "column-completion",
+        [
+            (
+                "BackgroundWork",
+                "source.getColumns().get(column.getId()) != ColumnState.COMPLETE",
+                "source.getColumns().get(column.getId()) == null",
+            )
+        ],
+    ),
+    Mutation(
+        "column-whole-scan",
+        [("ColumnTask", "isArchived || scan.isFinished()", "true")],
+    ),
+    Mutation(
+        "column-current-row",
+        [("Backfill", "&& isCurrentRow(entry, row)", "")],
+    ),
+    Mutation(
+        "column-worker-plan",
+        [("WriteQueue", "current != null && !used.value().covers(current)", "false")],
+        "store",
+        "EntryProducerTest",
+    ),
+    Mutation(
+        "column-restart",
+        [("TableReconciler", "|| columnState == ColumnState.STOPPED", "")],
+        "store",
+        "DerivedColumnTest",
+    ),
+    Mutation(
+        "column-same-entry",
+        [("EntryBuilder", "findRow(backfilledRows, backfillRows,", "findRow(writtenRows, sourceRows,")],
+        "store",
+        "DerivedColumnTest",
+    ),
+    Mutation(
+        "column-order",
+        [("RowOrder", "DerivedColumns.getStart(a, aOffset, aLength)", "aOffset + aLength")],
+        "core",
+        "DerivedColumnsTest",
+    ),
+]
