@@ -15,6 +15,8 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestBuilder;
 import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.LittleEndian;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
 import dev.genlock.protocol.serving.CacheLocation;
@@ -30,6 +32,7 @@ import dev.genlock.protocol.transport.Network;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -144,6 +147,34 @@ final class FakeCluster implements Network {
     ViewGeneration view = getView(generation);
     byte[] keyBytes = KeyCodec.of(view.definition().source().entities()).encodeParts(key);
     rows.put(List.of(view.id(), ByteBuffer.wrap(keyBytes)), row);
+  }
+
+  /** Returns the row as a reply holds it. An empty {@code mask} selects all features. */
+  byte[] readRow(int viewId, byte[] key, BitSet mask) {
+    byte[] row = rows.getOrDefault(List.of(viewId, ByteBuffer.wrap(key)), new byte[0]);
+    if (mask.isEmpty() || row.length == 0 || RowHeader.isTombstone(row, 0)) {
+      return row;
+    }
+    RowLayout whole =
+        RowLayout.of(
+            views.values().stream()
+                .filter(v -> v.id() == viewId)
+                .findFirst()
+                .orElseThrow()
+                .definition());
+    RowWriter writer = new RowWriter(whole.selectColumns(mask));
+    writer.begin(RowHeader.getEventTimeMicros(row, 0), 0);
+    int column = 0;
+    for (int feature : mask.stream().toArray()) {
+      writer.copyColumn(column, whole, row, 0, feature);
+      if (whole.isError(row, 0, feature)) {
+        writer.setError(column);
+      }
+      column++;
+    }
+    byte[] selected = writer.toByteArray();
+    LittleEndian.putInt(selected, RowHeader.TAG_OFFSET, RowHeader.getTag(row, 0));
+    return selected;
   }
 
   /** Sends the current state to every subscriber, in a new epoch. */

@@ -133,20 +133,25 @@ final class FakeNode {
     while (refusal == null && request.hasRemaining()) {
       int[] viewIndexes = new int[request.getChar()];
       int groupKeyCount = request.getChar();
-      Arrays.setAll(viewIndexes, i -> request.getChar());
+      BitSet[] masks = new BitSet[viewIndexes.length];
+      for (int i = 0; i < masks.length; i++) {
+        viewIndexes[i] = request.get() & 0xFF;
+        byte[] mask = new byte[request.get() * Long.BYTES];
+        request.get(mask);
+        masks[i] = BitSet.valueOf(mask);
+      }
       keyCount += groupKeyCount;
       for (int i = 0; i < groupKeyCount; i++) {
         byte[] key = new byte[request.getChar()];
         request.get(key);
-        for (int viewIndex : viewIndexes) {
+        for (int view = 0; view < viewIndexes.length; view++) {
           if (ByteBuffer.wrap(key).equals(pendingKey)
               && request.get(ReadFrames.REQUEST_FLAGS_OFFSET) == ReadFrames.FLAG_SKIP_PENDING) {
             reply.writeBytes(
                 allocateBuffer(Integer.BYTES).putInt(ReadFrames.PENDING_ROW_LENGTH).array());
             continue;
           }
-          List<?> rowKey = List.of(viewIds.get(viewIndex), ByteBuffer.wrap(key));
-          byte[] row = cluster.rows.getOrDefault(rowKey, new byte[0]);
+          byte[] row = cluster.readRow(viewIds.get(viewIndexes[view]), key, masks[view]);
           reply.writeBytes(allocateBuffer(Integer.BYTES).putInt(row.length).array());
           reply.writeBytes(row);
         }

@@ -5,6 +5,8 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.FrameType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -33,14 +35,12 @@ final class ReadFrameCodec {
     for (KeyLookup lookup : attempt.lookups) {
       if (lookup.groupIndex != groupIndex) {
         groupIndex = lookup.groupIndex;
-        int[] viewIndexes = plan.readPlan.groups[groupIndex].bindingIndexes();
-        ensureCapacity(position + Short.BYTES * (2 + viewIndexes.length));
-        keyCountOffset = putShort(position, viewIndexes.length);
+        byte[] header = plan.groupHeaders[groupIndex];
+        ensureCapacity(position + header.length);
+        System.arraycopy(header, 0, buffer, position, header.length);
+        keyCountOffset = position + Short.BYTES;
         keyCount = 0;
-        position = keyCountOffset + Short.BYTES;
-        for (int viewIndex : viewIndexes) {
-          position = putShort(position, viewIndex);
-        }
+        position += header.length;
       }
       putShort(keyCountOffset, ++keyCount);
       byte[] key = lookup.key;
@@ -55,6 +55,22 @@ final class ReadFrameCodec {
       position += keyLength;
     }
     return position;
+  }
+
+  static byte[] encodeGroupHeader(int[] viewIndexes, ViewDecoder[] decoders) {
+    int length = 2 * Short.BYTES;
+    for (ViewDecoder decoder : decoders) {
+      length += 2 + Long.BYTES * decoder.featureMask.length;
+    }
+    ByteBuffer header = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    header.putShort((short) decoders.length).putShort((short) 0);
+    for (int i = 0; i < decoders.length; i++) {
+      header.put((byte) viewIndexes[i]).put((byte) decoders[i].featureMask.length);
+      for (long word : decoders[i].featureMask) {
+        header.putLong(word);
+      }
+    }
+    return header.array();
   }
 
   private int putShort(int position, int value) {

@@ -8,6 +8,8 @@ import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -24,10 +26,13 @@ public final class RoutePlan {
   /** By key group, then in the order of its bindings. */
   public final ViewDecoder[][] decoders;
 
+  /** By key group: its start in a request, up to the keys, with a key count of 0. */
+  final byte[][] groupHeaders;
+
   /** By feature. */
   public final ViewDecoder[] featureDecoders;
 
-  /** By feature: its column in the served generation. */
+  /** By feature: its column in the rows of replies. */
   public final int[] featureColumns;
 
   /**
@@ -51,6 +56,7 @@ public final class RoutePlan {
     routeId = route.routeId();
     shardMaps = new Topology.ShardMap[readPlan.groups.length];
     decoders = new ViewDecoder[readPlan.groups.length][];
+    groupHeaders = new byte[decoders.length][];
     featureDecoders = new ViewDecoder[readPlan.selections.size()];
     featureColumns = new int[featureDecoders.length];
     for (int group = 0; group < decoders.length; group++) {
@@ -61,6 +67,7 @@ public final class RoutePlan {
         decoders[group][i] =
             bindView(bindingIndexes[i], route.views().get(bindingIndexes[i]), group, i);
       }
+      groupHeaders[group] = ReadFrameCodec.encodeGroupHeader(bindingIndexes, decoders[group]);
     }
   }
 
@@ -76,6 +83,7 @@ public final class RoutePlan {
               .formatted(name, served.fingerprint(), readPlan.manifest.id()));
     }
     List<Integer> featureIndexes = new ArrayList<>();
+    BitSet selectedColumns = new BitSet();
     for (int i = 0; i < featureColumns.length; i++) {
       ReadPlan.Selection selection = readPlan.selections.get(i);
       if (selection.bindingIndex() != bindingIndex) {
@@ -90,12 +98,18 @@ public final class RoutePlan {
       }
       featureIndexes.add(i);
       featureColumns[i] = ReadPlan.getColumn(generation.definition(), selection.name());
+      selectedColumns.set(featureColumns[i]);
+    }
+    int[] generationColumns = selectedColumns.stream().toArray();
+    for (int index : featureIndexes) {
+      featureColumns[index] = Arrays.binarySearch(generationColumns, featureColumns[index]);
     }
     ViewDecoder decoder =
         new ViewDecoder(
             name,
             generation.definition(),
             readPlan.getLayout(generation),
+            selectedColumns,
             groupIndex,
             indexInGroup,
             featureIndexes,

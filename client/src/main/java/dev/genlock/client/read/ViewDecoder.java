@@ -2,10 +2,12 @@ package dev.genlock.client.read;
 
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.NumberDecoder;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.Staleness;
+import java.util.BitSet;
 import java.util.List;
 
 /** Checks the rows of one served generation and copies its selected numbers out. Immutable. */
@@ -17,13 +19,18 @@ public final class ViewDecoder {
   public final int groupIndex;
   public final int indexInGroup;
 
+  /** The features that replies hold, as a request names them. */
+  final long[] featureMask;
+
   private final int tag;
   private final int fixedSize;
+  private final int lastVariableSlot;
 
   ViewDecoder(
       GenerationName name,
       ViewDefinition definition,
-      RowLayout layout,
+      RowLayout generationLayout,
+      BitSet selectedColumns,
       int groupIndex,
       int indexInGroup,
       List<Integer> featureIndexes,
@@ -31,10 +38,15 @@ public final class ViewDecoder {
     this.name = name;
     this.groupIndex = groupIndex;
     this.indexInGroup = indexInGroup;
-    this.layout = layout;
+    layout = generationLayout.selectColumns(selectedColumns);
+    featureMask =
+        layout.getColumnCount() == generationLayout.getColumnCount()
+            ? new long[0]
+            : selectedColumns.toLongArray();
     maxStalenessMicros = Staleness.getMaxStalenessMicros(definition);
     tag = layout.getTag();
     fixedSize = layout.getFixedSize();
+    lastVariableSlot = layout.getLastVariableSlot();
     numbers =
         new NumberDecoder(
             layout,
@@ -42,10 +54,17 @@ public final class ViewDecoder {
             featureIndexes.stream().mapToInt(Integer::intValue).toArray());
   }
 
-  /** Returns whether the bytes carry this generation's tag and are long enough to decode. */
+  /** Returns whether the bytes carry this generation's tag and have the size of a selected row. */
   boolean isValidRow(byte[] reply, int offset, int length) {
     return length >= RowHeader.GENERATION_HEADER_SIZE
         && RowHeader.getTag(reply, offset) == tag
-        && (length >= fixedSize || RowHeader.isTombstone(reply, offset));
+        && (RowHeader.isTombstone(reply, offset)
+            || (length >= fixedSize && length == getRowLength(reply, offset)));
+  }
+
+  private int getRowLength(byte[] reply, int offset) {
+    return lastVariableSlot < 0
+        ? fixedSize
+        : LittleEndian.getInt(reply, offset + lastVariableSlot) & RowLayout.END_OFFSET_MASK;
   }
 }

@@ -162,6 +162,13 @@ public final class RowLayout {
     return previousVariableSlots[column];
   }
 
+  /** Returns the offset of the slot that holds the length of the row, or -1 if that is fixed. */
+  public int getLastVariableSlot() {
+    return variableColumns.length == 0
+        ? -1
+        : slotOffsets[variableColumns[variableColumns.length - 1]];
+  }
+
   int getMarkerOffset(int column) {
     return slotOffsets[column + 1] - 1;
   }

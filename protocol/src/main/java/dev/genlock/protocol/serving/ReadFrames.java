@@ -5,12 +5,15 @@ package dev.genlock.protocol.serving;
  *
  * <pre>
  * request: u8 type, i32 requestId, i64 routeId, i64 epoch, u8 flags, group*
- * group:   u16 viewCount, u16 keyCount, u16 viewIndex * viewCount, (u16 length, key) * keyCount
+ * group:   u16 viewCount, u16 keyCount, view * viewCount, (u16 length, key) * keyCount
+ * view:    u8 viewIndex, u8 maskWordCount, i64 maskWord * maskWordCount
  * reply:   u8 type, i32 requestId, u8 status, i64 epoch, i32 leaseMicros, i64 clusterTimeMicros,
  *          (i32 length, row) for each group, then each key, then each view
  * </pre>
  *
- * <p>A {@code viewIndex} indexes the route's views, and the views of a group share a keyspace. The
+ * <p>A {@code viewIndex} indexes the route's views, and the views of a group share a keyspace. Bit
+ * {@code i} of the mask selects feature {@code i} of the served generation, and no words select
+ * all. A row has the tag of the generation and the selected features, in their order there. The
  * request's epoch is the newest that the client has seen; a node that is behind and cannot serve
  * the request renews its lease first. A row of length 0 does not exist. The reply is valid until
  * {@code leaseMicros} after the client sent the request.

@@ -50,7 +50,7 @@ public final class ClientService {
   private final TableFactory memory;
   private final BatchLimits limits;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
-  private final RouteIndex routeIndex = new RouteIndex();
+  private final RouteIndex routeIndex;
   private volatile ServingView view;
 
   public ClientService(
@@ -66,6 +66,7 @@ public final class ClientService {
     this.session = session;
     this.replicas = replicas;
     this.materializer = materializer;
+    routeIndex = new RouteIndex(materializer::findTransform);
     this.memory = memory;
     this.limits = limits;
     this.replyBudget = replyBudget;

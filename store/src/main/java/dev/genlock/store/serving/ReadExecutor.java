@@ -11,6 +11,7 @@ import dev.genlock.store.congestion.ReplyBudget;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.TableFactory;
+import dev.genlock.transform.ViewProjector;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -18,8 +19,8 @@ import java.util.Arrays;
  * Answers read requests on one loop, without locks or allocation.
  *
  * <p>The lookups of a {@link ReadPlanner} run in windows: all slots of a window are loaded, then
- * all rows, and only then are the rows copied, so that the cache misses overlap. The lease is
- * checked last.
+ * all rows, and only then are the features computed from them, so that the cache misses overlap.
+ * The lease is checked last.
  */
 final class ReadExecutor {
 
@@ -40,6 +41,9 @@ final class ReadExecutor {
   final ReadPlanner planner = new ReadPlanner();
 
   private final int[] replyEnds = new int[ReadPlanner.MAX_REQUEST_COUNT];
+  private final boolean[] hasUnreadableRow = new boolean[ReadPlanner.MAX_REQUEST_COUNT];
+  private final long[] scratch = ViewProjector.createScratch();
+  private byte[] sourceRow = new byte[INITIAL_OUTPUT_BYTES];
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
 
   /** Receives reply frames, whose buffer is reused afterwards. */
@@ -94,6 +98,8 @@ final class ReadExecutor {
         sendError(view, planner.requestIds[i], ErrorCode.LEASE_EXPIRED, sink);
       } else if (!lease.isValid(nowNanos)) {
         sendError(view, planner.requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
+      } else if (hasUnreadableRow[i]) {
+        sendError(view, planner.requestIds[i], ErrorCode.UNAVAILABLE, sink);
       } else if (replyEnds[i] > MAX_OUTPUT_BYTES) {
         // A request that shared the limit with others may fit when it is retried.
         sendError(
@@ -120,6 +126,9 @@ final class ReadExecutor {
     if (output.length > MAX_RETAINED_OUTPUT_BYTES) {
       output = new byte[INITIAL_OUTPUT_BYTES];
     }
+    if (sourceRow.length > MAX_RETAINED_OUTPUT_BYTES) {
+      sourceRow = new byte[INITIAL_OUTPUT_BYTES];
+    }
   }
 
   private void copyRows(byte[] buffer) {
@@ -127,7 +136,7 @@ final class ReadExecutor {
     int lookup = 0;
     int touchedEnd = 0;
     for (int i = 0; i < planner.requestCount; i++) {
-
+      hasUnreadableRow[i] = false;
       if (planner.routes[i] == null) {
         lookup = planner.lookupEnds[i];
         replyEnds[i] = position;
@@ -140,32 +149,42 @@ final class ReadExecutor {
           touchedEnd = Math.min(lookup + LookupBatch.WINDOW_SIZE, planner.lookupCount);
           planner.lookups.findRecords(lookup, touchedEnd);
         }
-        position = copyRow(buffer, lookup, position);
+        reserveOutput(position + Integer.BYTES);
+        int length = projectRow(buffer, lookup, position + Integer.BYTES);
+        hasUnreadableRow[i] |= length == ViewProjector.UNREADABLE_ROW;
+        LittleEndian.putInt(output, position, length);
+        position += Integer.BYTES + Math.max(0, length);
       }
       lookup = planner.lookupEnds[i];
       replyEnds[i] = position;
     }
   }
 
-  private int copyRow(byte[] buffer, int lookup, int position) {
-    int keyOffset = planner.keyOffsets[lookup];
-    int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
-    int rowOffset = position + 4;
-    reserveOutput(rowOffset);
+  /** Returns the row's length in the reply, or {@link ViewProjector#UNREADABLE_ROW}. */
+  private int projectRow(byte[] buffer, int lookup, int outputOffset) {
     if (planner.skipped[lookup]) {
       metrics.skippedRows.increment();
-      LittleEndian.putInt(output, position, ReadFrames.PENDING_ROW_LENGTH);
-      return rowOffset;
+      return ReadFrames.PENDING_ROW_LENGTH;
     }
+    int keyOffset = planner.keyOffsets[lookup];
+    int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
     while (true) {
-      int length =
-          Math.max(
-              0, planner.lookups.copyRow(lookup, buffer, keyOffset, keyLength, output, rowOffset));
-      if (length <= output.length - rowOffset) {
-        LittleEndian.putInt(output, position, length);
-        return rowOffset + length;
+      int sourceLength =
+          planner.lookups.copyRow(lookup, buffer, keyOffset, keyLength, sourceRow, 0);
+      if (sourceLength < 0) {
+        return 0;
       }
-      reserveOutput(rowOffset + length);
+      if (sourceLength + ViewProjector.PADDING > sourceRow.length) {
+        sourceRow = new byte[sourceLength + sourceLength / 2];
+        continue;
+      }
+      int length =
+          planner.projectors[lookup].project(
+              sourceRow, 0, sourceLength, output, outputOffset, scratch);
+      if (length != ViewProjector.OUTPUT_FULL) {
+        return length;
+      }
+      reserveOutput(output.length + 1);
     }
   }
 
@@ -195,7 +214,8 @@ final class ReadExecutor {
       case LIMIT_EXCEEDED ->
           "a read may return at most %d rows and %d bytes from one node"
               .formatted(ReadFrames.MAX_ROWS_PER_REQUEST, MAX_OUTPUT_BYTES);
-      default -> "a requested row is being written, and its primary does not answer";
+      default ->
+          "a requested row is being written and its primary does not answer, or the node has not computed a requested feature yet";
     };
   }
 

@@ -10,6 +10,8 @@ import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.Table;
+import dev.genlock.transform.ViewProjector;
+import dev.genlock.transform.ViewTransform;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,11 +42,13 @@ final class ReadPlanner {
   private long[] hashes = new long[0];
   int[] keyOffsets = new int[0];
   private ShardState[] shardStates = new ShardState[0];
-
+  ViewProjector[] projectors = new ViewProjector[0];
+  private int[] sourceIds = new int[0];
   private int[] viewIds = new int[0];
   private long[] backfillEpochs = new long[0];
   int lookupCount;
 
+  private final ProjectorCache projectorCache = new ProjectorCache();
   private final List<ShardState> blockedShards = new ArrayList<>();
   private int keysUntilSample;
 
@@ -56,6 +60,7 @@ final class ReadPlanner {
     PLANNED(ErrorCode.INTERNAL),
     /** A row is pending, or the end of a backfill is not applied, in {@link #getBlockedShards}. */
     BLOCKED(ErrorCode.UNAVAILABLE),
+    NOT_COMPILED(ErrorCode.UNAVAILABLE),
     ROUTE_UNKNOWN(ErrorCode.ROUTE_UNKNOWN),
     NOT_READER(ErrorCode.NOT_READER),
     FORBIDDEN(ErrorCode.PERMISSION_DENIED),
@@ -156,7 +161,7 @@ final class ReadPlanner {
       ShardState shard = shardStates[i];
       // A request that skips pending rows has not waited for their shards, so it always checks.
       PendingKeys pending = checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE;
-      boolean isPending = pending.contains(viewIds[i], hashes[i]);
+      boolean isPending = pending.contains(sourceIds[i], hashes[i]);
       skipped[i] = isPending;
       if (!lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i])
           || (isPending && !skips)) {
@@ -182,18 +187,37 @@ final class ReadPlanner {
       }
       int viewCount = LittleEndian.getUnsignedShort(buffer, position);
       int keyCount = LittleEndian.getUnsignedShort(buffer, position + 2);
-      int viewsStart = position + 4;
-      int viewsEnd = viewsStart + 2 * viewCount;
-      int keyspaceId = viewsEnd > end ? -1 : findKeyspaceId(route, buffer, viewsStart, viewsEnd);
-      if (keyspaceId < 0) {
+      if (viewCount == 0 || keyCount == 0) {
         return Plan.MALFORMED;
       }
       if (lookupCount + (long) viewCount * keyCount > lookupLimit) {
         return Plan.TOO_LARGE;
       }
       reserveLookups(lookupCount + viewCount * keyCount);
+      position += 4;
+      int keyspaceId = -1;
+      // The views are planned in the lookups of the first key.
+      int firstLookup = lookupCount;
+      for (int i = 0; i < viewCount; i++) {
+        int maskOffset = position + 2;
+        if (maskOffset > end) {
+          return Plan.MALFORMED;
+        }
+        int viewIndex = buffer[position] & 0xFF;
+        int wordCount = buffer[position + 1] & 0xFF;
+        position = maskOffset + wordCount * Long.BYTES;
+        if (position > end
+            || viewIndex >= route.getViewCount()
+            || (i > 0 && route.getKeyspaceId(viewIndex) != keyspaceId)) {
+          return Plan.MALFORMED;
+        }
+        keyspaceId = route.getKeyspaceId(viewIndex);
+        Plan plan = planView(firstLookup + i, route, viewIndex, buffer, maskOffset, wordCount);
+        if (plan != Plan.PLANNED) {
+          return plan;
+        }
+      }
       @Nullable ShardState[] shards = view.getShards(keyspaceId);
-      position = viewsEnd;
       for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
         int keyOffset = position + 2;
         if (keyOffset > end) {
@@ -213,10 +237,13 @@ final class ReadPlanner {
           keysUntilSample = KEYS_PER_SAMPLE - 1;
           shard.addReadKeyCount(KEYS_PER_SAMPLE);
         }
-        for (int viewOffset = viewsStart; viewOffset < viewsEnd; viewOffset += 2) {
-          int viewIndex = LittleEndian.getUnsignedShort(buffer, viewOffset);
-          viewIds[lookupCount] = route.viewIds[viewIndex];
-          backfillEpochs[lookupCount] = route.backfillEpochs[viewIndex];
+        for (int planned = firstLookup; planned < firstLookup + viewCount; planned++) {
+          if (keyIndex > 0) {
+            projectors[lookupCount] = projectors[planned];
+            sourceIds[lookupCount] = sourceIds[planned];
+            viewIds[lookupCount] = viewIds[planned];
+            backfillEpochs[lookupCount] = backfillEpochs[planned];
+          }
           shardStates[lookupCount] = shard;
           hashes[lookupCount] = hash;
           keyOffsets[lookupCount++] = keyOffset;
@@ -226,18 +253,25 @@ final class ReadPlanner {
     return Plan.PLANNED;
   }
 
-  /** Returns the keyspace that a group's views share, or -1 if the view indexes are invalid. */
-  private static int findKeyspaceId(ServingRoute route, byte[] buffer, int start, int end) {
-    int keyspaceId = -1;
-    for (int offset = start; offset < end; offset += 2) {
-      int viewIndex = LittleEndian.getUnsignedShort(buffer, offset);
-      if (viewIndex >= route.keyspaceIds.length
-          || (offset > start && route.keyspaceIds[viewIndex] != keyspaceId)) {
-        return -1;
+  private Plan planView(
+      int lookup, ServingRoute route, int viewIndex, byte[] buffer, int maskOffset, int wordCount) {
+    int viewId = route.getViewId(viewIndex);
+    ViewProjector projector = projectorCache.findProjector(viewId, buffer, maskOffset, wordCount);
+    if (projector == null) {
+      ViewTransform transform = route.transforms.apply(viewId);
+      if (transform == null) {
+        return Plan.NOT_COMPILED;
       }
-      keyspaceId = route.keyspaceIds[viewIndex];
+      projector = projectorCache.addProjector(viewId, transform, buffer, maskOffset, wordCount);
+      if (projector == null) {
+        return Plan.MALFORMED;
+      }
     }
-    return keyspaceId;
+    projectors[lookup] = projector;
+    sourceIds[lookup] = route.getSourceId(viewIndex);
+    viewIds[lookup] = viewId;
+    backfillEpochs[lookup] = route.getBackfillEpoch(viewIndex);
+    return Plan.PLANNED;
   }
 
   private void reserveLookups(int count) {
@@ -247,7 +281,8 @@ final class ReadPlanner {
       hashes = Arrays.copyOf(hashes, 2 * count);
       keyOffsets = Arrays.copyOf(keyOffsets, 2 * count);
       shardStates = Arrays.copyOf(shardStates, 2 * count);
-
+      projectors = Arrays.copyOf(projectors, 2 * count);
+      sourceIds = Arrays.copyOf(sourceIds, 2 * count);
       viewIds = Arrays.copyOf(viewIds, 2 * count);
       backfillEpochs = Arrays.copyOf(backfillEpochs, 2 * count);
     }

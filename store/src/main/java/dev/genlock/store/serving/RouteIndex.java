@@ -9,9 +9,11 @@ import dev.genlock.core.image.ViewEntry;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
+import dev.genlock.transform.ViewTransform;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class RouteIndex {
   private final IntObjectMap<View> views = new IntObjectHashMap<>();
   private final ArrayDeque<Withdrawal> withdrawals = new ArrayDeque<>();
+  private final IntFunction<@Nullable ViewTransform> transforms;
   private ServingRoutes routes = ServingRoutes.EMPTY;
 
   private static final class View {
@@ -41,6 +45,11 @@ final class RouteIndex {
   }
 
   private record Withdrawal(long routeId, Lease lastLease) {}
+
+  /** Read loops call {@code transforms}, with a view id. */
+  RouteIndex(IntFunction<@Nullable ViewTransform> transforms) {
+    this.transforms = transforms;
+  }
 
   ServingRoutes getRoutes() {
     return routes;
@@ -159,23 +168,21 @@ final class RouteIndex {
 
     private void refreshRoute(
         long routeId, List<Integer> routeViewIds, Principal.@Nullable RouteRoles roles) {
-      int[] viewIds = new int[routeViewIds.size()];
-      int[] keyspaceIds = new int[viewIds.length];
-      long[] backfillEpochs = new long[viewIds.length];
-      for (int index = 0; index < viewIds.length; index++) {
-        viewIds[index] = routeViewIds.get(index);
-        View view = views.get(viewIds[index]);
-        if (view == null || view.readable == null) {
+      List<ServingRoute.View> routeViews = new ArrayList<>(routeViewIds.size());
+      for (int viewId : routeViewIds) {
+        View view = views.get(viewId);
+        ViewGeneration readable = view == null ? null : view.readable;
+        if (readable == null) {
           withdrawRoute(routeId);
           return;
         }
-        keyspaceIds[index] = view.readable.keyspaceId();
-        backfillEpochs[index] = view.readable.backfillEpoch();
+        routeViews.add(
+            new ServingRoute.View(
+                viewId, readable.sourceId(), readable.keyspaceId(), readable.backfillEpoch()));
       }
       ServingRoute existing = routes.findRoute(routeId);
       AtomicLong lastReadMicros = existing == null ? new AtomicLong() : existing.lastReadMicros;
-      changes.put(
-          routeId, new ServingRoute(viewIds, keyspaceIds, backfillEpochs, roles, lastReadMicros));
+      changes.put(routeId, new ServingRoute(routeViews, transforms, roles, lastReadMicros));
     }
 
     /**

@@ -2,14 +2,21 @@ package dev.genlock.store.serving;
 
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
+import dev.genlock.transform.ViewTransform;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A route that the node may answer, in the form that the read path needs. */
 final class ServingRoute {
-  final int[] viewIds;
-  final int[] keyspaceIds;
-  final long[] backfillEpochs;
+  private static final int VIEW_LENGTH = 4;
+
+  /** The fields of each {@link View}, in one array to save cache misses. */
+  private final long[] views;
+
+  /** Returns the transform of a view id, or null until it is compiled. Thread-safe. */
+  final IntFunction<@Nullable ViewTransform> transforms;
 
   /** Null for a view generation that is read without a manifest, which only an admin may do. */
   private final Principal.@Nullable RouteRoles roles;
@@ -20,15 +27,22 @@ final class ServingRoute {
   /** The cluster time of a recent read, shared by all versions of the route. */
   final AtomicLong lastReadMicros;
 
+  record View(int viewId, int sourceId, int keyspaceId, long backfillEpoch) {}
+
   ServingRoute(
-      int[] viewIds,
-      int[] keyspaceIds,
-      long[] backfillEpochs,
+      List<View> routeViews,
+      IntFunction<@Nullable ViewTransform> transforms,
       Principal.@Nullable RouteRoles roles,
       AtomicLong lastReadMicros) {
-    this.viewIds = viewIds;
-    this.keyspaceIds = keyspaceIds;
-    this.backfillEpochs = backfillEpochs;
+    views = new long[VIEW_LENGTH * routeViews.size()];
+    int index = 0;
+    for (View view : routeViews) {
+      views[index++] = view.viewId;
+      views[index++] = view.sourceId;
+      views[index++] = view.keyspaceId;
+      views[index++] = view.backfillEpoch;
+    }
+    this.transforms = transforms;
     this.roles = roles;
     lastLease = null;
     this.lastReadMicros = lastReadMicros;
@@ -37,11 +51,30 @@ final class ServingRoute {
   /** Copies a route that a new image no longer admits. */
   ServingRoute(ServingRoute route, Lease lastLease) {
     roles = route.roles;
-    viewIds = route.viewIds;
-    keyspaceIds = route.keyspaceIds;
-    backfillEpochs = route.backfillEpochs;
+    views = route.views;
+    transforms = route.transforms;
     lastReadMicros = route.lastReadMicros;
     this.lastLease = lastLease;
+  }
+
+  int getViewCount() {
+    return views.length / VIEW_LENGTH;
+  }
+
+  int getViewId(int viewIndex) {
+    return (int) views[VIEW_LENGTH * viewIndex];
+  }
+
+  int getSourceId(int viewIndex) {
+    return (int) views[VIEW_LENGTH * viewIndex + 1];
+  }
+
+  int getKeyspaceId(int viewIndex) {
+    return (int) views[VIEW_LENGTH * viewIndex + 2];
+  }
+
+  long getBackfillEpoch(int viewIndex) {
+    return views[VIEW_LENGTH * viewIndex + 3];
   }
 
   boolean isReadableBy(Principal principal) {

@@ -4,7 +4,6 @@ import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.transport.FrameType;
@@ -35,7 +34,6 @@ import java.util.stream.IntStream;
 final class WarmupData {
   private static final long ROUTE_ID = -1;
   private static final int SHARD_COUNT = 2;
-  private static final int SOURCE_ID = 0;
   private static final int BACKFILL_EPOCH = 1;
 
   /** The keys of each view. The first has several index segments, and the last has no row. */
@@ -43,14 +41,13 @@ final class WarmupData {
 
   private static final int HOT_KEY_COUNT = 400;
   private static final int ROWS_PER_ENTRY = 16;
-  private static final int MAX_ROW_BYTES = 400;
   private static final long LEASE_NANOS = TimeUnit.DAYS.toNanos(1);
 
   private final RandomGenerator random = new SplittableRandom(1);
   private final ShardState[] shards = new ShardState[SHARD_COUNT];
   private final LogEntry[] pendingEntries = new LogEntry[SHARD_COUNT];
   private final byte[] key = new byte[Long.BYTES];
-  private final byte[] row = new byte[MAX_ROW_BYTES];
+  private final WarmupRows sample = new WarmupRows(random);
 
   WarmupData(TableFactory memory) {
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
@@ -67,7 +64,9 @@ final class WarmupData {
       for (int viewIndex = 0; viewIndex < KEY_COUNTS.length; viewIndex++) {
         int viewId = getViewId(viewIndex);
         for (Kind kind : List.of(Kind.START_VIEW, Kind.COMPLETE_VIEW)) {
-          content.commands().add(new TableCommand(kind, viewId, SOURCE_ID, BACKFILL_EPOCH));
+          content
+              .commands()
+              .add(new TableCommand(kind, viewId, getSourceId(viewIndex), BACKFILL_EPOCH));
         }
       }
       shards[shardIndex].apply(createEntry(content));
@@ -75,7 +74,7 @@ final class WarmupData {
       for (int viewIndex = 0; viewIndex < KEY_COUNTS.length; viewIndex++) {
         for (int keyIndex = 0; keyIndex < KEY_COUNTS[viewIndex]; keyIndex++) {
           if (selectKey(keyIndex) == shardIndex) {
-            appendRow(content.backfillRows(), getViewId(viewIndex));
+            appendRow(content.backfillRows(), getSourceId(viewIndex));
           }
         }
       }
@@ -85,14 +84,13 @@ final class WarmupData {
   }
 
   ServingView createView(long nowNanos) {
-    int viewCount = KEY_COUNTS.length;
-    long[] backfillEpochs = new long[viewCount];
-    Arrays.fill(backfillEpochs, BACKFILL_EPOCH);
     ServingRoute route =
         new ServingRoute(
-            IntStream.range(0, viewCount).map(WarmupData::getViewId).toArray(),
-            new int[viewCount],
-            backfillEpochs,
+            IntStream.range(0, KEY_COUNTS.length)
+                .mapToObj(
+                    i -> new ServingRoute.View(getViewId(i), getSourceId(i), 0, BACKFILL_EPOCH))
+                .toList(),
+            _ -> sample.transform,
             Principal.RouteRoles.of("warmup", "warmup"),
             new AtomicLong());
     long deadlineNanos = nowNanos + LEASE_NANOS;
@@ -109,8 +107,7 @@ final class WarmupData {
     LogEntry.Content content = createContent();
     for (int i = random.nextInt(SHARD_COUNT * ROWS_PER_ENTRY); i > 0; i--) {
       if (selectKey(random.nextInt(HOT_KEY_COUNT)) == shardIndex) {
-
-        appendRow(content.sourceRows(), SOURCE_ID);
+        appendRow(content.sourceRows(), getSourceId(random.nextInt(KEY_COUNTS.length - 1)));
       }
     }
     pendingEntries[shardIndex] = createEntry(content);
@@ -128,7 +125,12 @@ final class WarmupData {
       int keyCount = random.nextInt(64) == 0 ? 50 : 1;
       frame.putShort((short) viewCount).putShort((short) keyCount);
       for (int i = 0; i < viewCount; i++) {
-        frame.putShort((short) random.nextInt(KEY_COUNTS.length));
+        frame.put((byte) random.nextInt(KEY_COUNTS.length));
+        if (random.nextInt(4) == 0) {
+          frame.put((byte) 0);
+        } else {
+          frame.put((byte) 1).putLong(1 | 1L << random.nextInt(WarmupRows.FEATURES.size()));
+        }
       }
       for (int i = 0; i < keyCount; i++) {
         selectKey(random.nextInt(random.nextBoolean() ? HOT_KEY_COUNT : KEY_COUNTS[0]));
@@ -145,19 +147,16 @@ final class WarmupData {
   }
 
   private void appendRow(RowBlockWriter block, int tableId) {
-    int maxLength = random.nextInt(32) == 0 ? MAX_ROW_BYTES : MAX_ROW_BYTES / 4;
-    block.append(
-        tableId,
-        key,
-        0,
-        key.length,
-        row,
-        0,
-        random.nextInt(RowHeader.SOURCE_HEADER_SIZE, maxLength));
+    byte[] row = sample.rows.get(random.nextInt(sample.rows.size()));
+    block.append(tableId, key, 0, key.length, row, 0, row.length);
+  }
+
+  private static int getSourceId(int viewIndex) {
+    return 1 + viewIndex;
   }
 
   private static int getViewId(int viewIndex) {
-    return SOURCE_ID + 1 + viewIndex;
+    return getSourceId(viewIndex) + KEY_COUNTS.length;
   }
 
   private static LogEntry.Content createContent() {

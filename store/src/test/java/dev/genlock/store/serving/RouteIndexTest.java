@@ -20,7 +20,6 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.store.lease.Lease;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +57,7 @@ class RouteIndexTest {
 
   @Test
   void routeIsReadableExactlyUnderTheNewestLeaseThatAdmitsIt() {
-    RouteIndex index = new RouteIndex();
+    RouteIndex index = new RouteIndex(_ -> null);
     Map<Long, Admission> expected = new HashMap<>();
     ClusterImage image = ClusterImage.EMPTY;
     Lease lease = new Lease(0, 0, 0, 0, 0);
@@ -136,7 +135,9 @@ class RouteIndexTest {
             routeId,
             new Admission(
                 route.lastLease == null ? lease : route.lastLease,
-                Arrays.stream(route.backfillEpochs).boxed().toList()));
+                IntStream.range(0, route.getViewCount())
+                    .mapToObj(route::getBackfillEpoch)
+                    .toList()));
       }
     }
     return admissions;
