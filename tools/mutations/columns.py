@@ -35,7 +35,7 @@ MUTATIONS = [
     ),
     Mutation(
         "column-same-entry",
-        [("EntryBuilder", "findRow(backfilledRows, backfillRows,", "findRow(writtenRows, sourceRows,")],
+        [("EntryBuilder", "&& !tryFindRow(backfilledRows, backfillRows, tableId, keyHash, key)", "")],
         "store",
         "DerivedColumnTest",
     ),

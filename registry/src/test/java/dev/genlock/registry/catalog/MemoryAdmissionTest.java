@@ -70,22 +70,31 @@ class MemoryAdmissionTest extends CatalogFixture {
     assertRefused(
         INSUFFICIENT_MEMORY, createApply(formatTextView("twice", "string", "text + text")));
     assertThat(apply(formatTextView("length", "int64", "size(text)")).requiredBytes())
-        .isBetween(3 * 200_000 * 50L, 3 * 200_000 * 80L);
-    assertThat(apply(formatTextView("copy", "string", "text")).requiredBytes())
+        .isBetween(3 * 200_000 * 17L, 3 * 200_000 * 21L);
+    assertThat(apply(formatTextView("copy", "string", "text + 'a'")).requiredBytes())
         .isBetween(3 * 200_000L * TEXT_BYTES, 3 * 200_000L * (TEXT_BYTES + 100));
     assertRefused(
-        INSUFFICIENT_MEMORY, createApply(formatTextView("second_copy", "string", "text")));
+        INSUFFICIENT_MEMORY, createApply(formatTextView("second_copy", "string", "text + 'b'")));
+  }
+
+  @Test
+  void copiedAndSharedColumnsNeedNoMemory() {
+    storeRows(200_000, 0);
+    apply(formatTextView("first", "string", "text + 'a'"));
+
+    assertThat(apply(formatTextView("second", "string", "text + 'a'")).requiredBytes()).isZero();
+    assertThat(apply(formatTextView("plain", "string", "text")).requiredBytes()).isZero();
   }
 
   @Test
   void backfillAndReshardReserveMemoryAgainstEachOther() {
     storeRows(200_000, 0);
     host.reshardReservedBytes.put("store-1", 500L << 20);
-    assertRefused(INSUFFICIENT_MEMORY, createApply(formatTextView("copy", "string", "text")))
+    assertRefused(INSUFFICIENT_MEMORY, createApply(formatTextView("copy", "string", "text + 'a'")))
         .contains("store-1");
 
     host.reshardReservedBytes.clear();
-    apply(formatTextView("copy", "string", "text"));
+    apply(formatTextView("copy", "string", "text + 'a'"));
     assertThat(host.catalog.getReservedBytes().get("store-1")).isGreaterThan(200_000L * TEXT_BYTES);
   }
 
@@ -102,7 +111,7 @@ class MemoryAdmissionTest extends CatalogFixture {
   void firstLoadSizesItsViewsOnItsOwnSample() {
     call(createLoad(200_000));
 
-    applyAndBackfill(formatTextView("copy", "string", "text"));
+    applyAndBackfill(formatTextView("copy", "string", "text + 'a'"));
     assertRefused(INSUFFICIENT_MEMORY, createLoad(200_000));
   }
 
@@ -150,7 +159,7 @@ class MemoryAdmissionTest extends CatalogFixture {
 
   @Test
   void backfillThatANodeCannotContinueStopsAndShowsTheCause() {
-    apply(formatTextView("copy", "string", "text"));
+    apply(formatTextView("copy", "string", "text + 'a'"));
     ViewGeneration view = findView("copy", 1);
     NodeMessage.WorkFailed failure =
         new NodeMessage.WorkFailed(

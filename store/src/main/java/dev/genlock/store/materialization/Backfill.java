@@ -3,9 +3,11 @@ package dev.genlock.store.materialization;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowOrder;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.state.TableCommand;
 import dev.genlock.store.state.TableIds;
+import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,23 +55,28 @@ final class Backfill extends ColumnTask {
     }
     for (RowBlockReader row = expandedRows.createReader(); row.next(); ) {
       long keyHash = row.computeKeyHash();
-      if (entry.findBackfilledRow(shard.state(), tableId, keyHash, row)
-          && isCurrentRow(entry, row)) {
+      if (entry.findCurrentRow(shard.state(), tableId, keyHash, row) && isCurrentRow(entry, row)) {
         mergeColumns(entry, row);
         entry.addBackfillRow(tableId, keyHash, row, record);
       }
     }
   }
 
+  /** Ignores the trailers, which can change while the values stay. */
   private static boolean isCurrentRow(EntryBuilder entry, RowBlockReader row) {
-    return RowOrder.compare(
-            row.getBuffer(),
-            row.getRowOffset(),
-            row.getRowLength(),
+    byte[] block = row.getBuffer();
+    int offset = row.getRowOffset();
+    return RowHeader.getEventTimeMicros(block, offset)
+            == RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset)
+        && Arrays.equals(
+            block,
+            offset + RowHeader.SOURCE_HEADER_SIZE,
+            offset + RowTrailer.getValueLength(block, offset, row.getRowLength()),
             entry.currentRow,
-            entry.currentOffset,
-            entry.currentLength)
-        == 0;
+            entry.currentOffset + RowHeader.SOURCE_HEADER_SIZE,
+            entry.currentOffset
+                + RowTrailer.getValueLength(
+                    entry.currentRow, entry.currentOffset, entry.currentLength));
   }
 
   /** Writes the current record with its own columns and those of {@code computedRow}. */

@@ -130,8 +130,10 @@ final class BackgroundWork {
   }
 
   boolean hasWork() {
-return mayCompleteViews || findReadyTask(backfills) != null || findReadyTask(removals) != null
- || ((findReadyTask(merges) != null || sweeper.hasWork()) && node.hasLease.getAsBoolean());
+    return mayCompleteViews
+        || findReadyTask(backfills) != null
+        || findReadyTask(removals) != null
+        || ((findReadyTask(merges) != null || sweeper.hasWork()) && node.hasLease.getAsBoolean());
   }
 
   /** Completes the views whose columns are complete, and returns whether there are any. */
@@ -148,7 +150,7 @@ return mayCompleteViews || findReadyTask(backfills) != null || findReadyTask(rem
    * work has its own budget, which ends {@code maxNanos} after it begins.
    */
   int addRows(int pageBytes, long maxNanos, long nowMicros) {
-int byteCount =
+    int byteCount =
         runTasks(backfills, node.backfillPacer, pageBytes, maxNanos, nowMicros)
             + runTasks(removals, node.sweepPacer, pageBytes, maxNanos, nowMicros);
     mayCompleteViews |= completeFinishedTasks(backfills);

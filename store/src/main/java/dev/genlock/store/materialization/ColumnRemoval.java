@@ -25,7 +25,7 @@ final class ColumnRemoval extends ColumnTask {
       int tableId = getTableId(key.getTableId());
       long keyHash = key.computeKeyHash();
       // A backfill may have changed the record in this entry.
-      if (entry.findBackfilledRow(shard.state(), tableId, keyHash, key)
+      if (entry.findCurrentRow(shard.state(), tableId, keyHash, key)
           && removeColumns(entry.currentRow, entry.currentOffset, entry.currentLength)) {
         entry.addBackfillRow(tableId, keyHash, key, record);
       }

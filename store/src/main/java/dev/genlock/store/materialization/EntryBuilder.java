@@ -76,32 +76,26 @@ final class EntryBuilder {
 
   /** Looks up the key's row in a served or staged source table, and returns whether it has one. */
   boolean findCurrentRow(ShardState state, int tableId, long keyHash, RowBlockReader key) {
-    return findRow(writtenRows, sourceRows, state, tableId, keyHash, key);
-  }
-
-  /** Like {@link #findCurrentRow}, for a caller that then adds a backfill row. */
-  boolean findBackfilledRow(ShardState state, int tableId, long keyHash, RowBlockReader key) {
-    return findRow(backfilledRows, backfillRows, state, tableId, keyHash, key);
-  }
-
-  private boolean findRow(
-      WrittenRows index,
-      RowBlockWriter block,
-      ShardState state,
-      int tableId,
-      long keyHash,
-      RowBlockReader key) {
-    currentRow = block.getBuffer();
-    int slot = index.findSlot(tableId, keyHash, key, currentRow);
-    currentOffset = index.getRowOffset(slot);
-    currentLength = index.getRowLength(slot);
-    Table rows = currentLength < 0 ? state.findRows(tableId) : null;
-    if (rows != null) {
-      currentLength = copyStoredRow(rows, keyHash, key);
+    if (!tryFindRow(writtenRows, sourceRows, tableId, keyHash, key)
+        && !tryFindRow(backfilledRows, backfillRows, tableId, keyHash, key)) {
+      Table rows = state.findRows(tableId);
+      currentLength = rows == null ? -1 : copyStoredRow(rows, keyHash, key);
       currentRow = storedRow;
       currentOffset = 0;
     }
     return currentLength > 0;
+  }
+
+  private boolean tryFindRow(
+      WrittenRows index, RowBlockWriter block, int tableId, long keyHash, RowBlockReader key) {
+    if (block.size() == 0) {
+      return false;
+    }
+    currentRow = block.getBuffer();
+    int slot = index.findSlot(tableId, keyHash, key, currentRow);
+    currentOffset = index.getRowOffset(slot);
+    currentLength = index.getRowLength(slot);
+    return currentLength >= 0;
   }
 
   /** Adds a row of a served or staged source table. An empty one removes the key. */

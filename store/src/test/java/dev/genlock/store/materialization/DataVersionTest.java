@@ -1,7 +1,6 @@
 package dev.genlock.store.materialization;
 
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
-import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.definition.FeatureDefinition;
@@ -36,7 +35,7 @@ class DataVersionTest {
     assertValues(10.0, null, 30.0);
     assertThat(
             PendingKeys.collect(List.of(shard.log.getLast()))
-                .contains(VIEW_ID, KeyHash.computeInt64(99)))
+                .contains(SOURCE_ID, KeyHash.computeInt64(99)))
         .isTrue();
   }
 

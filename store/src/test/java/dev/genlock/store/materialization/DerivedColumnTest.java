@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DerivedColumnTest {
   private static final int ROW_COUNT = 200;
@@ -46,7 +48,7 @@ class DerivedColumnTest {
   void viewIsIncompleteUntilEveryRecordHasItsColumns() {
     shard.limits = new BatchLimits(1000, 100, 1000, 1000);
     shard.addView(3, SOURCE_ID, createStoredFeatures(3, 4));
-    while (!shard.cache.isViewComplete(3, 1)) {
+    for (int i = 0; i < 1000 && !shard.cache.isViewComplete(3, 1); i++) {
       assertThat(shard.producer.hasAllViews()).isFalse();
       shard.runStep();
       runWorkers();
@@ -84,10 +86,10 @@ class DerivedColumnTest {
     long byteCount = shard.state.getTableByteCount();
     shard.limits = new BatchLimits(1000, 100, 1000, 1000);
     shard.retireView(STORED_VIEW_ID);
-    while (shard.state.getTableByteCount() == byteCount) {
+    for (int i = 0; i < 1000 && shard.state.getTableByteCount() == byteCount; i++) {
       shard.runStep();
     }
-    assertThat(shard.state.getTableByteCount()).isGreaterThan(plainByteCount);
+    assertThat(shard.state.getTableByteCount()).isStrictlyBetween(plainByteCount, byteCount);
 
     shard.addView(3, SOURCE_ID, createStoredFeatures(2));
     shard.runUntilIdle();
@@ -171,6 +173,27 @@ class DerivedColumnTest {
 
     assertThat(shard.push(new Row(7, 10, 7.0)).cardinality()).isOne();
     assertThat(shard.read(7)).isEqualTo(70.0);
+    assertThat(shard.readFeature(shard.cache, 3, 7)).isEqualTo(210.0);
+  }
+
+  /** A future row that loses changes the trailer of the stored record, and nothing else. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordWhoseTrailerChangesDuringTheBackfillGetsItsColumn(boolean sharesEntry) {
+    shard.push(new Row(7, shard.nowSeconds + 20, 70.0));
+    shard.addView(3, SOURCE_ID, createStoredFeatures(3));
+    shard.runStep();
+    shard.runStep();
+    Runnable backfillJob = shard.workerJobs.removeFirst();
+    shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(7, shard.nowSeconds + 10, 1.0));
+    shard.runStep();
+    runWorkers();
+    if (!sharesEntry) {
+      shard.runStep();
+    }
+    backfillJob.run();
+    shard.runUntilIdle();
+
     assertThat(shard.readFeature(shard.cache, 3, 7)).isEqualTo(210.0);
   }
 

@@ -18,7 +18,6 @@ import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
-import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.KeyCodec;
@@ -421,9 +420,7 @@ final class ShardFixture implements AutoCloseable {
   /** Retires a view, and lets its fence time pass. */
   void retireView(int id) {
     changeImage(editor -> editor.views.remove(id));
-    for (int i = 0; i < 2; i++) {
-      loop.advanceTime(Duration.ofNanos(LeaseTimes.FENCE_NANOS));
-    }
+    loop.runUntil(() -> node.generations.isFenced(id));
     producer.handleImageChange();
   }
 

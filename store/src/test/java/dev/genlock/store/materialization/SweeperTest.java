@@ -1,7 +1,6 @@
 package dev.genlock.store.materialization;
 
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
-import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.DataVersion;
@@ -27,12 +26,12 @@ class SweeperTest {
     shard.nowSeconds = 1100;
     shard.sweepExpiredRows();
     assertThat(ShardFixture.listRows(shard.state))
-        .hasSize(2)
+        .hasSize(1)
         .allMatch(row -> row.startsWith("key 3 "));
     assertThat(ShardFixture.listRows(shard.cache)).hasSize(1);
     assertThat(
             PendingKeys.collect(List.of(shard.log.getLast()))
-                .contains(VIEW_ID, KeyHash.computeInt64(1)))
+                .contains(SOURCE_ID, KeyHash.computeInt64(1)))
         .isTrue();
 
     // The next primary's clock is behind.
@@ -181,7 +180,7 @@ class SweeperTest {
 
     assertThat(shard.producer.hasExecutedImage()).isTrue();
     assertThat(ShardFixture.listRows(shard.state))
-        .hasSize(5)
+        .hasSize(3)
         .allMatch(row -> row.startsWith("key 2 "));
     assertThat(ShardFixture.listRows(shard.cache))
         .hasSize(2)
