@@ -31,6 +31,8 @@ class CapacityEndToEndTest {
            max_lag: never, columns: [{name: text, type: string}]}
       """;
 
+  private static final String STORED_COPY = "text + \"\"";
+
   @AutoClose
   private final TestCluster cluster =
       new TestCluster(
@@ -44,7 +46,7 @@ class CapacityEndToEndTest {
   @Test
   void workThatDoesNotFitFailsWhileStreamsContinue() throws IOException {
     cluster.applyView("bystander", "s");
-    cluster.applyFile("text", writeView("text", "text"));
+    cluster.applyFile("text", writeView("text", STORED_COPY));
     cluster.runForJson(
         "push",
         "documents@1",
@@ -63,9 +65,12 @@ class CapacityEndToEndTest {
     cluster
         .runCommand("load", "documents@1", writeRows(1_000_000))
         .assertFailure(1, "INSUFFICIENT_MEMORY");
-    cluster.runCommand("apply", writeView("copy", "text")).assertFailure(1, "INSUFFICIENT_MEMORY");
+    cluster
+        .runCommand("apply", writeView("copy", STORED_COPY))
+        .assertFailure(1, "INSUFFICIENT_MEMORY");
     cluster.runCommand("generation", "backfill", "text@1").assertFailure(1, "INSUFFICIENT_MEMORY");
     cluster.runForJson("apply", writeView("length", "string(size(text))"), "--wait");
+    cluster.runForJson("apply", writeView("plain", "text"), "--wait");
 
     cluster
         .runCommand("generation", "backfill", "text@1", "--force", "--wait")
@@ -88,7 +93,7 @@ class CapacityEndToEndTest {
                       List.of(Map.of("document_id", 1, "event_time", Instant.now(), "text", ""))))
           .hasMessageContaining("retired");
     }
-    cluster.runForJson("apply", writeView("text", "text"), "--wait");
+    cluster.runForJson("apply", writeView("text", STORED_COPY), "--wait");
     cluster.runForJson("push", "bystander_stats@1", formatRow(7, Instant.now(), 90));
   }
 

@@ -447,7 +447,7 @@ class SecureClusterTest {
         for (long term = 0; term < 4; term++) {
           ClientRequest.Scan scan =
               new ClientRequest.Scan(
-                  shardId, view.id(), new ClientRequest.ScanCursor(term, Long.MAX_VALUE));
+                  shardId, view.sourceId(), new ClientRequest.ScanCursor(term, Long.MAX_VALUE));
           byte[] reply = raw.call(MessageCodec.encodeFrame(new ClientRequest(1, scan)));
           codes.add(
               ((ClientReply.Failure)

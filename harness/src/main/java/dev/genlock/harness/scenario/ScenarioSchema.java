@@ -93,7 +93,8 @@ public final class ScenarioSchema implements ValueOracle {
      * Two such generations in a row share two of their three columns; the next is computed on read.
      */
     boolean storesFeatures(int generation) {
-      return (generation + name.length()) % 3 != 0;
+      int offset = maxStalenessSeconds > 0 || kind == SourceKind.LOADED ? 1 : 0;
+      return (generation + offset) % 3 != 1;
     }
 
     String getKeyField() {

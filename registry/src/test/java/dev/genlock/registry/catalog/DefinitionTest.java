@@ -45,6 +45,11 @@ class DefinitionTest extends CatalogFixture {
     return SOURCE + formatView("prep", divisor, "2h");
   }
 
+  /** Like {@link #formatPrep}, with an expression whose values are stored. */
+  private static String formatStoredPrep(int divisor) {
+    return formatPrep(divisor).replace("seconds / ", "double(string(seconds)) / ");
+  }
+
   @Test
   void changedExpressionGetsTheNextNumberAndARevertReturnsTheOldOne() {
     assertThat(applyAndBackfill(formatPrep(1)).views().getFirst().generation()).isEqualTo(1);
@@ -118,7 +123,7 @@ class DefinitionTest extends CatalogFixture {
     push(1);
     long epoch = host.getImage().epoch();
 
-    DefinitionsReply plan = call(new Plan(createApply(formatPrep(60)).files()));
+    DefinitionsReply plan = call(new Plan(createApply(formatStoredPrep(60)).files()));
 
     assertThat(plan.epoch()).isEqualTo(epoch);
     assertThat(plan.views().getFirst().generation()).isEqualTo(2);
@@ -129,13 +134,13 @@ class DefinitionTest extends CatalogFixture {
 
   @Test
   void backfillAndLoadThatWouldNotFitAreRefusedBeforeTheyBegin() {
-    applyAndBackfill(formatPrep(1));
+    applyAndBackfill(formatStoredPrep(1));
     assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("stats", 1, 100_000_000, 0))
         .contains("store-0");
     saveRow(1, getNow()).getFirst().rowCount = 100_000_000;
     advanceTime(MINUTE);
 
-    assertRefused(INSUFFICIENT_MEMORY, createApply(formatPrep(60)));
+    assertRefused(INSUFFICIENT_MEMORY, createApply(formatStoredPrep(60)));
     assertThat(call(new BeginLoad("stats", 1, 100_000_000, 0)).requiredBytes())
         .as("reloading known keys")
         .isZero();
@@ -153,7 +158,7 @@ class DefinitionTest extends CatalogFixture {
     BeginLoad load = new BeginLoad("stats", 1, 1, 0);
     long availableBytes = call(load).availableBytes();
 
-    apply(formatPrep(60));
+    apply(formatStoredPrep(60));
     assertThat(call(load).availableBytes()).isLessThan(availableBytes);
 
     // The fake nodes now report every row of the view, and unchanged memory use.
