@@ -187,7 +187,9 @@ final class MemoryAdmission {
               // A projection's rows are no larger.
               for (int fedId :
                   editor.progress.keySet().stream().filter(fedIds::contains).toList()) {
-                rowBytes.put(editor.getSource(fedId).fingerprint(), sourceRowBytes);
+                if (sourceRowBytes > 0) {
+                  rowBytes.put(editor.getSource(fedId).fingerprint(), sourceRowBytes);
+                }
               }
               return ledger.createReport(rowBytes, source.definition().name());
             });
