@@ -4,21 +4,16 @@ import dev.genlock.store.state.BatchLimits;
 
 /**
  * The size of the log entries of this node's primaries. A shard has one uncommitted entry, so this
- * is the congestion window of replication. It starts small, and grows beyond that only while
- * entries fill it, so that the start of a load does not flood a slow link.
+ * is the congestion window of replication.
  */
 public final class EntryBudget {
-  private static final double MIN_FRACTION = 1 / 128.0;
-  private static final double INITIAL_FRACTION = 1 / 16.0;
-
   private final BatchLimits maxLimits;
   private BatchLimits limits;
-  private double fraction;
   private boolean wasFilled;
 
-  EntryBudget(BatchLimits maxLimits) {
+  EntryBudget(BatchLimits maxLimits, double fraction) {
     this.maxLimits = maxLimits;
-    setFraction(INITIAL_FRACTION);
+    setFraction(fraction);
   }
 
   public BatchLimits getLimits() {
@@ -30,18 +25,11 @@ public final class EntryBudget {
     wasFilled |= inputBytes >= limits.writeBytes() / 2;
   }
 
-  void reduceLimit(double factor) {
-    setFraction(Math.max(MIN_FRACTION, factor * fraction));
+  boolean wasFilled() {
+    return wasFilled;
   }
 
-  void raiseLimit(double factor) {
-    if (wasFilled || fraction < INITIAL_FRACTION) {
-      setFraction(Math.min(1, factor * fraction));
-    }
-  }
-
-  private void setFraction(double newFraction) {
-    fraction = newFraction;
+  void setFraction(double fraction) {
     wasFilled = false;
     limits = maxLimits.scaleEntries(fraction);
   }

@@ -40,9 +40,9 @@ final class SuspectFilter {
   }
 
   private long getGraceNanos(String nodeId) {
-    if (probe.wasPeerDelayed(nodeId)) {
+    if (probe.getRecentDelayNanos(nodeId) > 0) {
       return DELAYED_PEER_GRACE_NANOS;
     }
-    return probe.wasAnyPeerDelayed() ? CONGESTION_GRACE_NANOS : 0;
+    return probe.getMaxRecentDelayNanos() > 0 ? CONGESTION_GRACE_NANOS : 0;
   }
 }

@@ -13,7 +13,7 @@ import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.archive.ArchiveFiles;
 import dev.genlock.store.archive.ArchiveStore;
-import dev.genlock.store.congestion.LinkThrottle;
+import dev.genlock.store.congestion.CongestionController;
 import dev.genlock.store.congestion.SlownessReporter;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.BackfillReportQueue;
@@ -29,6 +29,7 @@ import dev.genlock.store.replication.PeerMessage;
 import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ReplicationMetrics;
+import dev.genlock.store.replication.RoundTrip;
 import dev.genlock.store.serving.ClientService;
 import dev.genlock.store.table.TableFactory;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -51,7 +52,7 @@ public final class StoreNode {
   private final StoreNodeSettings settings;
   private final Host host;
   private final RegistrySession session;
-  private final LinkThrottle throttle;
+  private final CongestionController congestion;
   private final SlownessReporter slowness;
   private final PeerLinks links;
   private final ArchiveStore archives;
@@ -112,7 +113,9 @@ public final class StoreNode {
             settings.frameBudget(),
             host.meterRegistry,
             new PeerListener());
-    throttle = new LinkThrottle(host.loop, settings.batchLimits(), session::getLease, links);
+    congestion =
+        new CongestionController(
+            host.loop, settings.batchLimits(), session::getLease, links, host.meterRegistry);
     archives =
         new ArchiveStore(
             host.loop, host.tables, host.archiveFiles, settings.batchLimits().chunkBytes());
@@ -136,7 +139,7 @@ public final class StoreNode {
             host.compiler,
             host.workers,
             settings.batchLimits(),
-            throttle.entryBudget,
+            congestion.entryBudget,
             new MemoryGuard(
                 settings.nodeId(), host.tables::getUsedBytes, settings.memoryLimitBytes()));
     resharding =
@@ -144,7 +147,10 @@ public final class StoreNode {
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
     slowness =
         new SlownessReporter(
-            host.loop, session, replicas::takeMinSyncNanos, throttle.probe::sendProbe);
+            host.loop,
+            session,
+            replicas::takeMinSyncNanos,
+            nodeId -> links.send(nodeId, new PeerMessage.Ping()));
     sourceComparator = new SourceComparator(session, replicas);
     clients =
         new ClientService(
@@ -154,7 +160,7 @@ public final class StoreNode {
             materializer,
             host.tables,
             settings.batchLimits(),
-            throttle.replyBudget,
+            congestion.replyBudget,
             host.meterRegistry);
   }
 
@@ -171,7 +177,7 @@ public final class StoreNode {
     archives.endRecovery();
     beforeRegistration.run();
     session.start();
-    throttle.start();
+    congestion.start();
     slowness.start();
     tick();
   }
@@ -194,8 +200,6 @@ public final class StoreNode {
     switch (message) {
       case PeerMessage.Import rows -> resharding.handleImport(sender, rows);
       case PeerMessage.ImportAck ack -> resharding.handleImportAck(ack);
-      case PeerMessage.Ping ping -> throttle.probe.handlePing(sender.nodeId(), ping);
-      case PeerMessage.Pong pong -> throttle.probe.handlePong(sender.nodeId(), pong);
       default -> {
         if (hasCompiledFirstImage || isReader(message.shardId())) {
           replicas.receive(sender, message);
@@ -256,12 +260,13 @@ public final class StoreNode {
 
     @Override
     public void onFrameSent(String nodeId, int byteCount) {
-      throttle.recordPeerFrame(nodeId, byteCount);
+      congestion.recordPeerFrame(nodeId, byteCount);
     }
 
     @Override
-    public void onRoundTrip(String nodeId, long roundTripNanos) {
-      slowness.recordRoundTrip(nodeId, roundTripNanos);
+    public void onRoundTrip(String nodeId, RoundTrip roundTrip) {
+      congestion.probe.recordRoundTrip(nodeId, roundTrip);
+      slowness.recordRoundTrip(nodeId, roundTrip.durationNanos());
     }
   }
 
@@ -297,9 +302,7 @@ public final class StoreNode {
           session.getSelf().incarnation(),
           session.getReceivedEpoch(),
           host.tables.getUsedBytes(),
-          throttle.selectDueSuspects(replicas.getSuspects()).stream()
-              .map(nodeId -> new NodeMessage.Stall(nodeId, 0, 0))
-              .toList(),
+          congestion.describeStalls(replicas.getSuspects()),
           backfillReports.takeBatch(materializer::collectCompletedBackfills),
           urgent);
     }

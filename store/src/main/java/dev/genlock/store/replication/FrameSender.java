@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * their frames grow.
  */
 final class FrameSender {
-  /** The share of one second's frames that may leave at once. The rest is the sustained rate. */
+  /** The share of one second's frames that may leave at once. */
   private static final double BURST_SHARE = 0.1;
+
+  /** Leaves room for a burst, and for a clock that runs 1% fast. */
+  private static final double SUSTAINED_SHARE = 0.89;
 
   private final EventLoop loop;
   private final Output output;
@@ -47,7 +50,7 @@ final class FrameSender {
     this.loop = loop;
     this.output = output;
     this.frameGapNanos = frameGapNanos;
-    nanosPerFrame = (long) (1e9 / ((1 - BURST_SHARE) * budget.framesPerSecond()));
+    nanosPerFrame = (long) (1e9 / (SUSTAINED_SHARE * budget.framesPerSecond()));
     burstNanos = (long) (BURST_SHARE * budget.framesPerSecond() - 1) * nanosPerFrame;
     refilledNanos = loop.getNanoTime();
     gapEndNanos = refilledNanos;

@@ -35,8 +35,9 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Encodes replication frames: the frame type, the sender's cluster id, node id and incarnation, two
- * timestamps, and then any number of messages, each as a kind, shard id, term and its other fields.
+ * Encodes replication frames: the frame type, the sender's cluster id, node id and incarnation,
+ * three timestamps, and then any number of messages, each as a kind, shard id, term and its other
+ * fields.
  */
 public final class PeerFrames {
   private static final byte APPEND = 1;
@@ -83,7 +84,8 @@ public final class PeerFrames {
     output
         .putLong(sender.incarnation())
         .putLong(timestamps.sentNanos())
-        .putLong(timestamps.echoNanos());
+        .putLong(timestamps.echoSentNanos())
+        .putLong(timestamps.echoReceivedNanos());
   }
 
   int getFrameLength() {
@@ -153,13 +155,8 @@ public final class PeerFrames {
         putBytes(rows.rows());
       }
       case ImportAck ack -> putHeader(IMPORT_ACK, message).putLong(ack.importId());
-      case Ping ping ->
-          putHeader(PING, message).putLong(ping.processId()).putLong(ping.sentNanos());
-      case Pong pong ->
-          putHeader(PONG, message)
-              .putLong(pong.processId())
-              .putLong(pong.sentNanos())
-              .putLong(pong.receivedNanos());
+      case Ping _ -> putHeader(PING, message);
+      case Pong _ -> putHeader(PONG, message);
       case Forward forward -> {
         putHeader(FORWARD, message).putInt(forward.destinationIds().size());
         forward.destinationIds().forEach(nodeId -> putBytes(nodeId.getBytes(UTF_8)));
@@ -192,7 +189,7 @@ public final class PeerFrames {
     String clusterId = getText(input);
     Roster.Reader sender = new Roster.Reader(getText(input), input.getLong());
     RoundTripMeter.Timestamps timestamps =
-        new RoundTripMeter.Timestamps(input.getLong(), input.getLong());
+        new RoundTripMeter.Timestamps(input.getLong(), input.getLong(), input.getLong());
     List<PeerMessage> messages = new ArrayList<>();
     while (input.hasRemaining()) {
       messages.add(getMessage(input));
@@ -245,8 +242,8 @@ public final class PeerFrames {
       case IMPORT ->
           new Import(shardId, input.getInt(), input.getLong(), input.getLong(), getBytes(input));
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
-      case PING -> new Ping(input.getLong(), input.getLong());
-      case PONG -> new Pong(input.getLong(), input.getLong(), input.getLong());
+      case PING -> new Ping();
+      case PONG -> new Pong();
       case FORWARD -> new Forward(getTexts(input), input.get() != 0, getBytes(input));
       case FORWARDED -> new Forwarded(getBytes(input));
       case LOG_QUERY -> new LogQuery(shardId, term);

@@ -49,8 +49,7 @@ public final class PeerLinks {
 
     default void onFrameSent(String nodeId, int byteCount) {}
 
-    /** Receives a measurement of the direct link to a node, including both nodes' loops. */
-    default void onRoundTrip(String nodeId, long roundTripNanos) {}
+    default void onRoundTrip(String nodeId, RoundTrip roundTrip) {}
   }
 
   public PeerLinks(
@@ -68,7 +67,7 @@ public final class PeerLinks {
     connections = new PeerConnections(loop, network, session, this::receiveFrame);
     sender = new FrameSender(loop, budget, () -> plan.getFrameGapNanos(), this::writeFrames);
     router = new RelayRouter(loop, sender, this::getRoundPlan, this::encodeFrame, meters);
-    roundTrips = new RoundTripMeter(listener::onRoundTrip);
+    roundTrips = new RoundTripMeter(loop.getNanoTime(), listener::onRoundTrip);
     sentFrames = meters.counter("genlock.store.peer.frames");
     sentBytes = meters.counter("genlock.store.peer.bytes");
   }
@@ -176,6 +175,8 @@ public final class PeerLinks {
         PeerFrames.Frame frame = PeerFrames.decode(forwarded.frame(), 0, forwarded.frame().length);
         frame.messages().forEach(inner -> deliverMessage(frame.sender(), peer.nodeId(), inner));
       }
+      case PeerMessage.Ping _ -> sender.send(peer.nodeId(), new PeerMessage.Pong());
+      case PeerMessage.Pong _ -> {}
       default -> deliverMessage(peer, null, message);
     }
   }

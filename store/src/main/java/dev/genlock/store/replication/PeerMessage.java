@@ -52,11 +52,11 @@ public sealed interface PeerMessage {
       long index)
       implements PeerMessage {}
 
-  /** Measures the delay to a peer, which echoes both components in a {@link Pong}. */
-  record Ping(long processId, long sentNanos) implements PeerMessage {}
+  /** Asks for a frame, whose timestamps measure the round trip. */
+  record Ping() implements PeerMessage {}
 
-  /** The answer to a {@link Ping}, which arrived at {@code receivedNanos} on the peer's clock. */
-  record Pong(long processId, long sentNanos, long receivedNanos) implements PeerMessage {}
+  /** The answer to a {@link Ping}. */
+  record Pong() implements PeerMessage {}
 
   /**
    * Asks a relay to pass {@code frame} on.
