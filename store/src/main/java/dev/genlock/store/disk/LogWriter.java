@@ -25,7 +25,6 @@ final class LogWriter implements AutoCloseable {
   /** The log counts as busy for this long after a group of {@link #MIN_BUSY_CALLBACK_COUNT}. */
   private static final long BUSY_NANOS = 20_000_000;
 
-  private static final long TIME_SLICE_NANOS = 100_000;
   private static final int MIN_BUSY_CALLBACK_COUNT = 6;
 
   private sealed interface Command {}
@@ -98,7 +97,7 @@ final class LogWriter implements AutoCloseable {
 
   private void run() {
     try {
-      ThreadPriority.raisePriority(TIME_SLICE_NANOS);
+      ThreadPriority.setPriority(ThreadPriority.Role.LOG_WRITER);
       try {
         List<Command> group = new ArrayList<>();
         do {

@@ -17,12 +17,32 @@ import org.slf4j.LoggerFactory;
  * garbage collector. Those of the commit path also get short time slices, with which they preempt a
  * read loop when they wake. See journal/cpu-sharing.md.
  *
+ * <p>With one processor the order is reversed. Replication then runs in short slices at the default
+ * priority, so that reads, and any process that carries their packets, run between the slices. See
+ * journal/relay-groups.md.
+ *
  * <p>The nice value needs {@code CAP_SYS_NICE} or {@code RLIMIT_NICE}. The short time slice needs
  * no privilege, and takes effect from Linux 6.12. Other systems keep their defaults.
  */
 public final class ThreadPriority {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
-  private static final int NICE = -10;
+
+  /** The nice value and time slice of a thread, and both with one processor. 0 is the default. */
+  public enum Role {
+    /** Saturating reads leave the protocol loop a third of a single processor. */
+    READ_LOOP(-10, 0, -3, 100_000),
+    PROTOCOL_LOOP(-10, 1_000_000, 0, 300_000),
+    LOG_WRITER(-10, 100_000, 0, 100_000);
+
+    private final int nice;
+    private final long timeSliceNanos;
+
+    Role(int nice, long timeSliceNanos, int oneProcessorNice, long oneProcessorSliceNanos) {
+      boolean hasOneProcessor = Runtime.getRuntime().availableProcessors() == 1;
+      this.nice = hasOneProcessor ? oneProcessorNice : nice;
+      this.timeSliceNanos = hasOneProcessor ? oneProcessorSliceNanos : timeSliceNanos;
+    }
+  }
 
   // The layout of struct sched_attr.
   private static final int ATTRIBUTES_SIZE = 48;
@@ -48,16 +68,16 @@ public final class ThreadPriority {
 
   private ThreadPriority() {}
 
-  /** Raises the calling thread's priority as far as allowed. A slice of 0 is the system's. */
-  public static void raisePriority(long timeSliceNanos) {
-    if (CALL_NUMBER == 0 || trySetAttributes(NICE, timeSliceNanos)) {
+  /** Gives the calling thread the priority of {@code role}, as far as allowed. */
+  public static void setPriority(Role role) {
+    if (CALL_NUMBER == 0 || trySetAttributes(role.nice, role.timeSliceNanos)) {
       return;
     }
     LOG.info(
         "thread {} may not use nice value {}, so requests are slower while all CPUs are busy",
         Thread.currentThread().getName(),
-        NICE);
-    trySetAttributes(0, timeSliceNanos);
+        role.nice);
+    trySetAttributes(0, role.timeSliceNanos);
   }
 
   /** Calls {@code sched_setattr}, for which older C libraries have no function. */

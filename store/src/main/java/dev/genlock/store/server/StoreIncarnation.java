@@ -27,8 +27,6 @@ final class StoreIncarnation implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreIncarnation.class);
   private static final long STOP_MESSAGE_DELAY_NANOS = 20_000_000;
 
-  private static final long PROTOCOL_TIME_SLICE_NANOS = 1_000_000;
-
   private final NettyNetwork network;
   private final EventLoop loop;
   private final TableMemory memory = new TableMemory();
@@ -48,7 +46,7 @@ final class StoreIncarnation implements AutoCloseable {
   /** Opens the disk, binds the ports, and starts the recovery on the protocol loop. */
   void start(StoreSettings settings, MeterRegistry meterRegistry, @Nullable WarmupSettings warmup) {
     network.setUncaughtExceptionHandler((_, error) -> failure.complete(error));
-    loop.execute(() -> ThreadPriority.raisePriority(PROTOCOL_TIME_SLICE_NANOS));
+    loop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.PROTOCOL_LOOP));
     DiskStorage storage = DiskStorage.open(settings.dataDirectory(), loop, failure::complete);
     disk = storage;
     ArchiveDirectory archiveDirectory =
@@ -72,7 +70,7 @@ final class StoreIncarnation implements AutoCloseable {
     List<EventLoop> readLoops = new ArrayList<>();
     for (int i = 0; i < settings.readThreadCount(); i++) {
       readLoops.add(network.createLoop("genlock-read-" + i));
-      readLoops.getLast().execute(() -> ThreadPriority.raisePriority(0));
+      readLoops.getLast().execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.READ_LOOP));
     }
     network.listen(
         new Address(settings.bindHost(), settings.node().peerAddress().port()),
