@@ -47,4 +47,11 @@ The second probably includes the log entries that Ratis caches.
 ## Time on the registry's loop
 
 Applying 9,999 unchanged views of a source with 1,900 columns took 5.6 s of CPU on the loop, longer than a lease, because each view compared its source again. Comparing each pair of sources once takes 0.2 s.
-A source with 7.7 MB of text still takes 0.4 s, and a restore decodes its whole catalog there.
+A source with 7.7 MB of text still takes 0.4 s. The leader decodes a restored catalog in the background, to measure it, and the state machine reuses that result.
+The other registry nodes still decode it on their loops, which grant no lease.
+
+## Manifests
+
+A registry of 1 GiB admitted only 2,640 manifests of 500 features from 60 views. The guess was that they embed their sources, as their files do. They do not: 20 of each one's 24 KB
+were its 60 bindings, at about 330 bytes each, which are equal in most manifests. Bindings are now interned, and counted once. Packing them would have made every
+rollout and `gc` decompress the manifests of all routes.

@@ -7,7 +7,7 @@ import time
 from data_scenarios import create_filled_source
 from definitions import draw_size
 from episode import Episode
-from gateway import ViolationError, format_now
+from gateway import RefusedError, ViolationError, format_now
 
 BACKUP_TIMEOUT_SECONDS = 600
 MAX_ERASED_KEYS = 100_000
@@ -31,13 +31,23 @@ def erase_many_keys(episode: Episode) -> None:
     episode.check_read(source, view, row_count, is_complete=False)
 
 
+def request_reshard(episode: Episode, path: str, shard_count: int) -> None:
+    """Lowers a `shard_count` that exceeds a limit, in small steps."""
+    try:
+        episode.gateway.post(path, {"shard_count": shard_count})
+    except RefusedError as error:
+        if error.code != "LIMIT_EXCEEDED" or shard_count == 1:
+            raise
+        request_reshard(episode, path, shard_count * 9 // 10)
+
+
 def reshard_keyspace(episode: Episode) -> None:
     source, view, row_count = create_filled_source(episode)
     names = {entity["name"] for entity in source.entities}
     keyspaces = episode.gateway.get("/v1/keyspaces")["keyspaces"]
     [keyspace_id] = [k["id"] for k in keyspaces if set(k["entities"]) == names]
     path = f"/v1/keyspaces/{keyspace_id}/reshard"
-    episode.gateway.post(path, {"shard_count": draw_size(episode.random, 2048)})
+    request_reshard(episode, path, draw_size(episode.random, 2048))
     is_cancelled = episode.random.random() < 0.5
     for _ in episode.repeat(episode.random.randint(1, 5) if is_cancelled else 15):
         episode.check_read(source, view, row_count, is_complete=True)

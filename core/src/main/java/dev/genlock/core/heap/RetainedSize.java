@@ -3,14 +3,18 @@ package dev.genlock.core.heap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up the objects of a tree of records and collections, as a JVM with 8-byte references lays
- * them out. An object counts once for each reference to it, as it does after decoding.
+ * them out. An object counts once for each reference to it, as it does after decoding, unless it is
+ * {@link Interned}.
  */
 public final class RetainedSize {
   private static final int HEADER_BYTES = 16;
@@ -33,10 +37,21 @@ public final class RetainedSize {
         }
       };
 
+  /** A record of which the process holds one instance for each value, also after decoding. */
+  public interface Interned {}
+
+  private final Set<Object> internedValues = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private RetainedSize() {}
 
   public static long measureBytes(@Nullable Object value) {
+    return new RetainedSize().measureValue(value);
+  }
+
+  private long measureValue(@Nullable Object value) {
     if (value == null || value instanceof Enum<?> || value instanceof Boolean) {
+      return 0;
+    } else if (value instanceof Interned && !internedValues.add(value)) {
       return 0;
     } else if (value instanceof String text) {
       return STRING_BYTES + (isLatin1(text) ? 1L : 2L) * text.length();
@@ -52,20 +67,20 @@ public final class RetainedSize {
     return value instanceof Record ? measureRecord(value) : BOXED_BYTES;
   }
 
-  private static long measureElements(Collection<?> elements, int overheadBytes) {
+  private long measureElements(Collection<?> elements, int overheadBytes) {
     long byteCount = 0;
     for (Object element : elements) {
-      byteCount += overheadBytes + measureBytes(element);
+      byteCount += overheadBytes + measureValue(element);
     }
     return byteCount;
   }
 
-  private static long measureRecord(Object value) {
+  private long measureRecord(Object value) {
     long byteCount = HEADER_BYTES;
     for (Field field : FIELDS.get(value.getClass())) {
       try {
         byteCount +=
-            REFERENCE_BYTES + (field.getType().isPrimitive() ? 0 : measureBytes(field.get(value)));
+            REFERENCE_BYTES + (field.getType().isPrimitive() ? 0 : measureValue(field.get(value)));
       } catch (IllegalAccessException e) {
         throw new IllegalStateException("cannot read " + field, e);
       }

@@ -13,8 +13,11 @@ public final class CapacityModel {
   /** A record's header and padding, and its share of the index at the lowest load factor. */
   private static final int OVERHEAD_BYTES_PER_ROW = 32;
 
-  /** The heap that a store node needs for each replica, apart from its tables. */
-  private static final long HEAP_BYTES_PER_REPLICA = 256 << 10;
+  /**
+   * The heap that a store node needs for each replica. Replicas then take at most a quarter of the
+   * catalog's share, and leave the rest to definitions.
+   */
+  private static final long HEAP_BYTES_PER_REPLICA = 1 << 20;
 
   /** The uses of memory, in the order in which they yield to each other. */
   public enum Limit {

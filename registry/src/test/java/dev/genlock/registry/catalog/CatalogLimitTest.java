@@ -11,8 +11,13 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.codec.MessageCodec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +45,22 @@ class CatalogLimitTest extends CatalogFixture {
     assertRefused(LIMIT_EXCEEDED, createApply(formatViews("b", 100, "seconds * 2.0")))
         .contains("heap of registry node r;");
     assertThat(host.log).hasSize(entryCount);
+  }
+
+  @Test
+  void manifestsShareTheirBindings() {
+    apply(formatViews("v", 60, "seconds"));
+    List<String> features =
+        new ArrayList<>(IntStream.range(0, 60).mapToObj(index -> "v" + index + "@1:time").toList());
+    host.registryHeapBytes = 8 << 20;
+
+    Set<String> manifestIds = new HashSet<>();
+    for (int seed = 0; seed < 200; seed++) {
+      Collections.shuffle(features, new Random(seed));
+      manifestIds.add(call(new AdminRequest.CreateManifest(List.copyOf(features), false)).id());
+    }
+
+    assertThat(manifestIds).hasSize(200);
   }
 
   @Test

@@ -15,7 +15,7 @@ import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.generation.RestoreManager;
-import dev.genlock.registry.catalog.machine.CatalogExport;
+import dev.genlock.registry.catalog.machine.BackupDecoder;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.StoredManifest;
@@ -70,14 +70,17 @@ final class CatalogGrowth {
 
   /** As {@link #measureApply}, for the catalog of a backup. */
   static CatalogSize measureRestore(
-      CatalogEditor editor, AdminRequest.BeginRestore request, CatalogHost host) {
+      CatalogEditor editor,
+      AdminRequest.BeginRestore request,
+      BackupDecoder decoder,
+      CatalogHost host) {
     return measureChange(
         editor,
         () ->
             RestoreManager.beginRestore(
                 editor,
                 request,
-                CatalogExport::decodeCatalog,
+                decoder::prepareCatalog,
                 id -> host.createShards(editor.image, id)));
   }
 

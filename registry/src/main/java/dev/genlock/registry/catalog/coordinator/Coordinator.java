@@ -20,6 +20,7 @@ import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.ErasedKeys;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.machine.BackupDecoder;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
@@ -411,13 +412,15 @@ public final class Coordinator {
 
   private CompletableFuture<byte[]> beginRestore(
       AdminEnvelope call, AdminRequest.BeginRestore request) {
-    return prepare(editor -> CatalogGrowth.measureRestore(editor, request, leader.host))
+    BackupDecoder decoder = leader.stateMachine.getBackupDecoder();
+    return prepare(editor -> CatalogGrowth.measureRestore(editor, request, decoder, leader.host))
         .thenCompose(
             growth ->
                 quota.admitGrowth(
                     growth,
                     CatalogQuota.Share.OPERATIONS,
-                    () -> execute(call, leader.createEmptyEvidence())));
+                    () -> execute(call, leader.createEmptyEvidence())))
+        .whenComplete((_, _) -> decoder.clear());
   }
 
   private CompletableFuture<byte[]> upgradeCluster(AdminEnvelope call) {
@@ -508,6 +511,7 @@ public final class Coordinator {
 
   private CompletableFuture<byte[]> admitGrowth(
       AdminRequest<?> request, Supplier<CompletableFuture<byte[]>> command) {
+
     CatalogSize growth =
         CatalogGrowth.estimateGrowth(
             request, leader.stateMachine.getState(), leader.host.getImage());

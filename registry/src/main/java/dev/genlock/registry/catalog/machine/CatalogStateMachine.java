@@ -46,6 +46,7 @@ public final class CatalogStateMachine {
 
   private final CatalogHost host;
   private final LinkedHashMap<Long, RecentCommand> recentCommands = new LinkedHashMap<>();
+  private final BackupDecoder backupDecoder = new BackupDecoder();
   private CatalogState state = CatalogState.EMPTY;
   private ReplyCache replies = new ReplyCache();
   private AuditLog auditLog = new AuditLog();
@@ -56,6 +57,10 @@ public final class CatalogStateMachine {
 
   public CatalogState getState() {
     return state;
+  }
+
+  public BackupDecoder getBackupDecoder() {
+    return backupDecoder;
   }
 
   public HistoryReply getHistory(AdminRequest.GetHistory request) {
@@ -280,10 +285,7 @@ public final class CatalogStateMachine {
       case AdminRequest.UploadCatalogPart part -> RestoreManager.uploadCatalogPart(editor, part);
       case AdminRequest.BeginRestore begin ->
           RestoreManager.beginRestore(
-              editor,
-              begin,
-              CatalogExport::decodeCatalog,
-              id -> host.createShards(editor.image, id));
+              editor, begin, backupDecoder::takeCatalog, id -> host.createShards(editor.image, id));
       case AdminRequest.FinishRestore finish -> RestoreManager.finishRestore(editor, finish);
       case AdminRequest.DrainNode drain -> {
         host.setDraining(editor.image, drain.nodeId(), !drain.cancel());

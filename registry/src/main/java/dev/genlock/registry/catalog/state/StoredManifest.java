@@ -1,5 +1,8 @@
 package dev.genlock.registry.catalog.state;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import dev.genlock.core.heap.RetainedSize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +16,17 @@ import org.jspecify.annotations.Nullable;
 public record StoredManifest(
     String id, PackedValue features, List<Binding> views, long createdMicros, boolean admitted) {
 
+  /** Most manifests of a catalog bind the same views in the same way. */
+  private static final Interner<Binding> BINDINGS = Interners.newWeakInterner();
+
+  public StoredManifest {
+    views = views.stream().map(BINDINGS::intern).toList();
+  }
+
   /** One view binding. {@code viewIds} are the accepted generations, the trained one first. */
   public record Binding(
-      @Nullable String alias, String view, List<String> keyFields, List<Integer> viewIds) {}
+      @Nullable String alias, String view, List<String> keyFields, List<Integer> viewIds)
+      implements RetainedSize.Interned {}
 
   public StoredManifest withAdmitted() {
     return new StoredManifest(id, features, views, createdMicros, true);
