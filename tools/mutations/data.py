@@ -351,6 +351,8 @@ MUTATIONS = [
     Mutation(
         "retention-archive-floor",
         [("VersionMerge", "&& orderMicros >= expiredBeforeMicros", "")],
+        "store",
+        "SweeperTest#rollbackAfterALongerRetentionRestoresNoLoadedRowWhoseTombstoneExpired",
     ),
     Mutation(
         "retention-staged-sweep",

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Test;
  */
 class AlertEndToEndTest {
   private static final String CERTIFICATE_ALERT = "GenlockCertificateExpiring";
+  private static final String REJECTION_ALERT = "GenlockRecordsRejected";
+  private static final String RULE_PREFIX = "      - alert: ";
 
   private final Set<String> firingAlerts = new TreeSet<>();
   private final Set<String> testedAlerts = new TreeSet<>();
@@ -68,6 +70,15 @@ class AlertEndToEndTest {
         firingAlerts.removeAll(List.of("GenlockSourceLagging", "GenlockRollbackUnavailable"));
         expectAlerts("GenlockNodeDown", "GenlockNoRegistryLeader", "GenlockLeaseLost");
       }
+
+      // A new server never sees the count rise, as after a rejection before the first scrape.
+      cluster.getProcesses().startMissingNodes();
+      String rule = extractRule(REJECTION_ALERT);
+      try (TestPrometheus server =
+          new TestPrometheus(
+              cluster.getProcesses(), rules.substring(0, rules.indexOf(RULE_PREFIX)) + rule)) {
+        server.waitForAlerts(Set.of(REJECTION_ALERT));
+      }
     }
 
     assertThat(
@@ -81,7 +92,7 @@ class AlertEndToEndTest {
     try (SecureGateway gateway = new SecureGateway()) {
       Instant expiry =
           NodeCredentials.read(gateway.cluster.getAuthority().getNodeDirectory()).getExpiry();
-      String rule = rules.substring(rules.indexOf("      - alert: " + CERTIFICATE_ALERT));
+      String rule = extractRule(CERTIFICATE_ALERT);
       StringBuilder shiftedRules = new StringBuilder(rules);
       for (int dayCount : List.of(29, 31)) {
         long timeSeconds = expiry.minus(Duration.ofDays(dayCount)).getEpochSecond();
@@ -94,6 +105,12 @@ class AlertEndToEndTest {
         server.waitForAlerts(Set.of("DaysLeft29"));
       }
     }
+  }
+
+  private String extractRule(String alertName) {
+    int start = rules.indexOf(RULE_PREFIX + alertName);
+    int end = rules.indexOf(RULE_PREFIX, start + 1);
+    return rules.substring(start, end < 0 ? rules.length() : end);
   }
 
   private void causeNodeFaults() throws IOException {
@@ -142,7 +159,7 @@ class AlertEndToEndTest {
       session.recordRejected("not JSON");
       session.checkpoint(Map.of("0", 2L), null);
     }
-    expectAlerts("GenlockRecordsRejected");
+    expectAlerts(REJECTION_ALERT);
 
     for (int key = 0; key < 420; key++) {
       writer.write(

@@ -87,6 +87,12 @@ class KafkaEndToEndTest extends KafkaFixture {
         .runCommand("promote", topic, manifest)
         .assertFailure(1, "gap", "skipped positions 2 to 3");
     Path snapshot = Files.writeString(directory.resolve("snapshot.jsonl"), formatRow(3, now, 30));
+    // The snapshot omits every stored key, so the default guard refuses it, and the gap stays.
+    cluster
+        .runCommand(
+            "load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of=" + Instant.now())
+        .assertFailure(1, "max-delete-fraction");
+    cluster.runCommand("promote", topic, manifest).assertFailure(1, "gap");
     cluster.runForJson(
         "load",
         topic + "_stats@1",

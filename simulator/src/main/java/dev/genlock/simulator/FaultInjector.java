@@ -47,7 +47,7 @@ final class FaultInjector {
   private final double followUpProbability;
   private final Future<?> setup;
   private long endNanos;
-  private boolean memoryExhausted;
+
   private @Nullable SimulatedHost wrongClockHost;
   private @Nullable Damage damage;
 
@@ -75,11 +75,6 @@ final class FaultInjector {
   void start(long durationNanos) {
     endNanos = scheduler.getNowNanos() + durationNanos;
     injectPeriodically();
-  }
-
-  /** Returns whether a fault has taken the memory that is reserved for streams. */
-  boolean hasExhaustedMemory() {
-    return memoryExhausted;
   }
 
   void handleRosterChange(Roster roster) {
@@ -207,7 +202,7 @@ final class FaultInjector {
   /** The setup's backfills must succeed, so memory is filled only after it. */
   private void fillMemory(SimulatedStoreServer store, double fraction, long durationNanos) {
     if (setup.isDone()) {
-      memoryExhausted |= fraction >= 1;
+
       for (SimulatedStoreServer each :
           random.nextBoolean() ? List.of(store) : cluster.storeServers) {
         each.fillMemory(fraction, durationNanos);

@@ -4,6 +4,7 @@ import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.harness.history.Operation;
 import dev.genlock.harness.scenario.Caller;
 import dev.genlock.registry.node.RegistryNodeSettings;
@@ -83,7 +84,18 @@ final class SimulatedCluster implements AutoCloseable {
             ClientOptions.DEFAULT.withReadTimeout(shape.readTimeout()),
             network.attach(process),
             loop);
-    return new Caller(name, client, loop, scheduler::takeTimestampNanos, recorder);
+    return new Caller(
+        name,
+        client,
+        loop,
+        scheduler::takeTimestampNanos,
+        recorder,
+        sinceNanos -> hasFilledMemory(MemoryLimits.BACKGROUND_FRACTION, sinceNanos));
+  }
+
+  /** Returns whether a fault has filled {@code fraction} of a store node since a history's time. */
+  boolean hasFilledMemory(double fraction, long sinceNanos) {
+    return storeServers.stream().anyMatch(server -> server.hasFilledMemory(fraction, sinceNanos));
   }
 
   List<Server> listServers() {

@@ -29,6 +29,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,6 +41,10 @@ final class SimulatedStoreServer implements Server {
   private static final int CLIENT_PORT = 1;
   private static final int PEER_PORT = 2;
   private static final int ZONE_COUNT = 3;
+
+  /** The time in which a node frees a dropped table and reports that to the registry. */
+  private static final long MEMORY_RELEASE_NANOS = 1_000_000_000;
+
   private static final int BALLAST_ROW_BYTES = 32 << 10;
   private static final long MAX_COMPILE_NANOS = 100_000_000;
   private static final long MAX_WORKER_NANOS = 20_000_000;
@@ -54,6 +60,8 @@ final class SimulatedStoreServer implements Server {
 
   /** A killed process may still be suspended inside a call, so its tables are freed at the end. */
   private final List<TableMemory> memories = new ArrayList<>();
+
+  private final SortedMap<Double, Long> memoryFaultEndNanosByFraction = new TreeMap<>();
 
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
@@ -187,6 +195,13 @@ final class SimulatedStoreServer implements Server {
     }
     cluster.scheduler.trace(host.getName(), () -> "uses " + memory.getUsedBytes() + " bytes");
     cluster.scheduler.schedule(durationNanos, ballast::drop);
+    long endNanos = cluster.scheduler.takeTimestampNanos() + durationNanos + MEMORY_RELEASE_NANOS;
+    memoryFaultEndNanosByFraction.merge(fraction, endNanos, Math::max);
+  }
+
+  boolean hasFilledMemory(double fraction, long sinceNanos) {
+    return memoryFaultEndNanosByFraction.tailMap(fraction).values().stream()
+        .anyMatch(endNanos -> endNanos >= sinceNanos);
   }
 
   /** Returns the contents of the node's log, checkpoints and archive files. */

@@ -1,6 +1,7 @@
 package dev.genlock.simulator;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.MemoryLimits;
 import dev.genlock.harness.history.DataCall;
 import dev.genlock.harness.history.History;
 import dev.genlock.harness.history.HistoryChecker;
@@ -22,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -53,7 +54,7 @@ public final class Simulation {
   private final Scheduler scheduler;
   private final ScenarioSchema schema = new ScenarioSchema("sim");
   private final List<Operation> operations = new ArrayList<>();
-  private BooleanSupplier hasExhaustedMemory = () -> false;
+  private BiPredicate<Double, Long> hasFilledMemory = (_, _) -> false;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
@@ -126,7 +127,7 @@ public final class Simulation {
                 this::recordOperation));
       }
       FaultInjector injector = new FaultInjector(cluster, operator, setup);
-      hasExhaustedMemory = injector::hasExhaustedMemory;
+      hasFilledMemory = cluster::hasFilledMemory;
       new RosterObserver(cluster, injector::handleRosterChange).poll();
       if (random.nextInt(10) > 0) {
         runUntilDone(scenario, setup, "the setup");
@@ -243,22 +244,26 @@ public final class Simulation {
     if (operation.error() == ErrorCode.INTERNAL) {
       reportFailure(new IllegalStateException("a call failed with INTERNAL: " + operation));
     }
-    if (operation.error() == ErrorCode.INSUFFICIENT_MEMORY && !mayLackMemory(operation.call())) {
-      reportFailure(new IllegalStateException("MEMORY: a write was refused: " + operation));
+    if (operation.error() == ErrorCode.INSUFFICIENT_MEMORY && !mayLackMemory(operation)) {
+      reportFailure(new IllegalStateException("MEMORY: a call was refused: " + operation));
     }
   }
 
-  /** Streams have memory of their own, and deletes need none. */
-  private boolean mayLackMemory(Call call) {
-    return switch (call) {
-      case Operation.Write write -> mayLackMemory(write.rows());
-      case DataCall.Push push -> mayLackMemory(push.rows());
-      default -> true;
+  /** Only a fault may exhaust memory. Streams have memory of their own, and deletes need none. */
+  private boolean mayLackMemory(Operation operation) {
+    return switch (operation.call()) {
+      case Operation.Write write -> mayLackMemory(write.rows(), operation.invokeNanos());
+      case DataCall.Push push -> mayLackMemory(push.rows(), operation.invokeNanos());
+      // A checkpoint repeats the error of an earlier write, which was checked.
+      case Operation.SessionCall _ -> true;
+      case DataCall.Replace load ->
+          hasFilledMemory.test(MemoryLimits.BACKGROUND_FRACTION, load.beginNanos());
+      default -> hasFilledMemory.test(MemoryLimits.BACKGROUND_FRACTION, operation.invokeNanos());
     };
   }
 
-  private boolean mayLackMemory(List<Operation.RowWrite> rows) {
-    return hasExhaustedMemory.getAsBoolean()
+  private boolean mayLackMemory(List<Operation.RowWrite> rows, long invokeNanos) {
+    return hasFilledMemory.test(1.0, invokeNanos)
         && !rows.stream().allMatch(Operation.RowWrite::deleted);
   }
 

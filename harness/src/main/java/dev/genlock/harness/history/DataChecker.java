@@ -38,7 +38,11 @@ final class DataChecker {
   private final Consumer<Violation> report;
   private final SortedMap<GenerationName, SortedMap<Long, KeyModel>> models = new TreeMap<>();
   private final Map<GenerationName, RetentionTimeline> retentions = new HashMap<>();
+  private final Map<Long, List<Operation>> erasuresByKey = new HashMap<>();
+  private final Map<GenerationName, List<SourceSwitch>> switchesBySource = new HashMap<>();
   private final List<PushResult> pushResults = new ArrayList<>();
+
+  private record SourceSwitch(VersionTimeline.Switch change, Map<Long, RowWrite> fileRows) {}
 
   private record PushResult(Operation operation, Push push, List<WriteOutcomes> outcomes) {}
 
@@ -50,21 +54,18 @@ final class DataChecker {
 
   void check() {
     forEachCall(Lookup.class, this::checkRefusal);
-    // Erasures and switches apply to the generations and keys that already have a model.
+    forEachCall(Erase.class, this::addErasure);
+    new VersionTimeline(history, report).listSwitches().forEach(this::addSwitch);
+    forEachCall(
+        SetRetention.class, (call, change) -> getRetention(change.source()).addChange(call));
     forEachCall(
         Lookup.class,
         (operation, lookup) -> lookup.rows().forEach(r -> getModel(r).addLookup(operation, r)));
     forEachCall(
         Scan.class,
         (operation, scan) -> scan.rows().forEach(row -> getModel(row).addScan(operation, row)));
-    forEachCall(
-        SetRetention.class, (call, change) -> getRetention(change.source()).addChange(call));
-    forEachCall(Push.class, (_, push) -> addGeneration(push.source()));
-    forEachCall(Erase.class, this::addErasure);
     forEachCall(Correction.class, this::addCorrection);
     forEachCall(Push.class, this::addPush);
-    new VersionTimeline(history, report).listSwitches().forEach(this::addSwitch);
-
     boolean linearizable = true;
     for (var source : models.entrySet()) {
       for (var key : source.getValue().entrySet()) {
@@ -96,15 +97,20 @@ final class DataChecker {
     }
   }
 
-  /** An erasure also changes the superseded counts of a generation that no call reads. */
-  private void addGeneration(GenerationName source) {
-    models.computeIfAbsent(source, _ -> new TreeMap<>());
+  private void addErasure(Operation operation, Erase erase) {
+    erase
+        .keys()
+        .forEach(key -> erasuresByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(operation));
   }
 
-  private void addErasure(Operation operation, Erase erase) {
-    for (GenerationName source : models.keySet()) {
-      erase.keys().forEach(key -> getModel(source, key).addErasure(operation));
+  private void addSwitch(VersionTimeline.Switch change) {
+    Map<Long, RowWrite> fileRows = new HashMap<>();
+    if (change.load() != null && change.load().call() instanceof Replace load) {
+      load.rows().forEach(row -> fileRows.put(row.key(), row));
     }
+    switchesBySource
+        .computeIfAbsent(change.source(), _ -> new ArrayList<>())
+        .add(new SourceSwitch(change, fileRows));
   }
 
   private void addCorrection(Operation operation, Correction correction) {
@@ -121,16 +127,6 @@ final class DataChecker {
         pushResults.add(new PushResult(operation, push, outcomes));
       }
     }
-  }
-
-  private void addSwitch(VersionTimeline.Switch change) {
-    Map<Long, RowWrite> fileRows = new HashMap<>();
-    if (change.load() != null && change.load().call() instanceof Replace load) {
-      load.rows().forEach(row -> fileRows.put(row.key(), row));
-    }
-    models
-        .getOrDefault(change.source(), new TreeMap<>())
-        .forEach((key, model) -> model.addSwitch(change, fileRows.get(key)));
   }
 
   private void checkSupersededCount(PushResult result) {
@@ -182,7 +178,16 @@ final class DataChecker {
   private KeyModel getModel(GenerationName source, long key) {
     return models
         .computeIfAbsent(source, _ -> new TreeMap<>())
-        .computeIfAbsent(key, _ -> new KeyModel(history, oracle, getRetention(source)));
+        .computeIfAbsent(key, _ -> createModel(source, key));
+  }
+
+  private KeyModel createModel(GenerationName source, long key) {
+    KeyModel model = new KeyModel(history, oracle, getRetention(source));
+    erasuresByKey.getOrDefault(key, List.of()).forEach(model::addErasure);
+    for (SourceSwitch each : switchesBySource.getOrDefault(source, List.of())) {
+      model.addSwitch(each.change, each.fileRows.get(key));
+    }
+    return model;
   }
 
   private RetentionTimeline getRetention(GenerationName source) {

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -43,16 +44,29 @@ import org.jspecify.annotations.Nullable;
  * @param name unique among all callers of a history
  * @param clock the history's time in nanoseconds since the Unix epoch, which also dates rows
  * @param recorder receives each completed operation, on the loop
+ * @param hasLackedMemorySince whether a fault has filled a store node at any time since the given
+ *     one
  */
 public record Caller(
     String name,
     GenlockClient client,
     EventLoop loop,
     LongSupplier clock,
-    Consumer<Operation> recorder) {
+    Consumer<Operation> recorder,
+    LongPredicate hasLackedMemorySince) {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Creates a caller of a cluster whose memory no fault fills. */
+  public Caller(
+      String name,
+      GenlockClient client,
+      EventLoop loop,
+      LongSupplier clock,
+      Consumer<Operation> recorder) {
+    this(name, client, loop, clock, recorder, _ -> false);
+  }
 
   /** Returns a clock that starts at the wall time and ignores later steps of it. */
   public static LongSupplier createRealClock() {
@@ -186,7 +200,16 @@ public record Caller(
         AdminOptions.DEFAULT
             .withCaller(name)
             .withIdempotencyKey(name + "-" + Long.toHexString(getRandom().nextLong()));
-    return retryCall(() -> client.callAdminAsync(request, options), ErrorCode::isRetryable);
+    long invokeNanos = clock.getAsLong();
+    return retryCall(() -> client.callAdminAsync(request, options), ErrorCode::isRetryable)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    getCode(failure) == ErrorCode.INSUFFICIENT_MEMORY
+                            && !hasLackedMemorySince.test(invokeNanos)
+                        ? new IllegalStateException(
+                            "MEMORY: refused without a memory fault: " + request, failure)
+                        : failure));
   }
 
   /** Repeats {@code query} at short intervals until its reply is one that {@code isFinal} takes. */

@@ -119,13 +119,20 @@ final class Operator implements Actor {
   private CompletableFuture<?> rollOutAndBack(
       List<String> deployments, Manifest manifest, View view) {
     Rollback rollback = new Rollback(deployments, null, null, false);
+    // Each must succeed by itself: the liveness check accepts any one promotion and rollback.
     return promoteManifest(deployments, manifest, ANY_COVERAGE)
-        .thenCompose(_ -> caller.callAdmin(rollback))
+        .thenApply(Optional::orElseThrow)
+        .thenCompose(_ -> caller.callAdmin(rollback, _ -> false))
         .thenCompose(_ -> promoteManifest(deployments, manifest, ANY_COVERAGE))
+        .thenApply(Optional::orElseThrow)
         .thenCompose(_ -> promoteManifest(deployments, manifests.getFirst(), ANY_COVERAGE))
+        .thenApply(Optional::orElseThrow)
         .thenCompose(
-            _ -> caller.callAdmin(new StopView(view.name(), getGenerationCount(view), true)))
-        .thenCompose(_ -> caller.callAdmin(rollback))
+            _ ->
+                caller.callAdmin(
+                    new StopView(view.name(), getGenerationCount(view), true), _ -> false))
+        .thenCompose(
+            _ -> caller.callAdmin(rollback, code -> code == ErrorCode.GENERATION_NOT_MAINTAINED))
         // The readers' final calls must be able to read this generation.
         .thenCompose(
             _ -> caller.callAdmin(new BackfillView(view.name(), getGenerationCount(view), false)))
