@@ -25,7 +25,7 @@ final class CostMeter implements CelEvaluationListener {
   private static final long MAX_GROUP_STEPS = 1 << 28;
   static final long MAX_LIVE_BYTES = 16 << 20;
 
-  private static final int NODE_STEPS = 64;
+  static final int NODE_STEPS = 64;
   private static final int ERROR_STEPS = 8192;
   private static final int TIME_ZONE_STEPS = 4096;
   private static final int MATCH_STEPS_PER_INSTRUCTION = 4;

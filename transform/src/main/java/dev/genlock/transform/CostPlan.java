@@ -4,9 +4,11 @@ import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind;
 import dev.cel.common.navigation.CelNavigableExpr;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link CostMeter} must know about each node of one expression. Immutable. */
@@ -54,6 +56,14 @@ final class CostPlan {
     Node[] nodes = new Node[nodesById.keySet().stream().reduce(0, Math::max) + 1];
     nodesById.forEach((id, node) -> nodes[id] = node);
     return new CostPlan(nodes);
+  }
+
+  /** Returns the number of nodes, or -1 if one is a loop or a costly function. */
+  int countLinearNodes() {
+    List<Node> all = Arrays.stream(nodes).filter(Objects::nonNull).toList();
+    return all.stream().anyMatch(node -> node.consumer != null || node.kind.isAccumulator())
+        ? -1
+        : all.size();
   }
 
   int getIdLimit() {

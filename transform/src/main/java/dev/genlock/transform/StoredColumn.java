@@ -16,6 +16,7 @@ public final class StoredColumn {
   private final RowLayout layout;
   private final FeatureProgram program;
   private final long stepLimit;
+  private final int expressionLength;
 
   /** {@code stepLimit} is the feature's share of the view's limit, and part of the id. */
   StoredColumn(
@@ -29,6 +30,7 @@ public final class StoredColumn {
     this.layout = layout;
     this.program = program;
     this.stepLimit = stepLimit;
+    expressionLength = feature.toCanonicalExpression().length();
     String fingerprint =
         new CanonicalForm("genlock.column.v1")
             .add(sourceFingerprint)
@@ -48,6 +50,21 @@ public final class StoredColumn {
   /** Returns the layout of the evaluator's rows, which have one feature. */
   public RowLayout getLayout() {
     return layout;
+  }
+
+  /**
+   * Returns about the most nanoseconds that a source row of {@code rowLength} bytes can take, which
+   * is linear in that length, or infinity for an expression with a loop or a costly function.
+   */
+  public double estimateMaxNanos(int rowLength) {
+    if (!(program instanceof FeatureProgram.Interpreted interpreted)) {
+      return 2.0 * program.getPrimitiveNodeCount();
+    }
+    double nodeCount = interpreted.costPlan().countLinearNodes();
+    // No node's value is much larger than all columns and literals below it.
+    return nodeCount < 0
+        ? Double.POSITIVE_INFINITY
+        : nodeCount * (CostMeter.NODE_STEPS + expressionLength + nodeCount / 2 * rowLength);
   }
 
   /** Creates an evaluator for one thread. */

@@ -90,7 +90,7 @@ public final class ScenarioSchema implements ValueOracle {
 
     /**
      * Returns whether the generation's expressions read a string, which makes them derived columns.
-     * Two such generations in a row share two of their three columns; the next is computed on read.
+     * Two such generations in a row share one of their three columns; the next is computed on read.
      */
     boolean storesFeatures(int generation) {
       int offset = maxStalenessSeconds > 0 || kind == SourceKind.LOADED ? 1 : 0;
@@ -302,6 +302,8 @@ public final class ScenarioSchema implements ValueOracle {
   static String formatDefinition(View view, int generation, @Nullable Duration retention) {
     int sourceGeneration = view.getSourceGeneration(generation).number();
     List<String> amountColumns = view.listAmountColumns(sourceGeneration);
+    // A search needs a worker thread, and a concatenation does not.
+    String storedLabel = generation % 2 == 0 ? "label + ''" : "label.contains('?') ? '' : label";
     return DEFINITION.formatted(
         view.entity,
         view.source,
@@ -317,7 +319,7 @@ public final class ScenarioSchema implements ValueOracle {
             .collect(Collectors.joining()),
         amountColumns.getLast(),
         view.storesFeatures(generation) ? " + 0 * size(label)" : "",
-        view.storesFeatures(generation) ? ", expression: \"label + ''\"" : "");
+        view.storesFeatures(generation) ? ", expression: \"" + storedLabel + "\"" : "");
   }
 
   /** Returns the digest of values, in which a status stands for a missing one. */

@@ -1,6 +1,7 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.row.RowLayout;
 import dev.genlock.transform.StoredColumn;
 import java.util.List;
 import java.util.Set;
@@ -10,9 +11,11 @@ import java.util.stream.Collectors;
  * The records that follow from one source row. Immutable, so a worker thread may use it.
  *
  * @param targets the row's own source generation, then the older ones that it feeds
- * @param isCostly true if one row may take longer than the protocol loop can spare
+ * @param maxInlineRowLength a longer source row may take more time than the protocol loop can spare
  */
-record TransformPlan(List<Target> targets, boolean isCostly) {
+record TransformPlan(List<Target> targets, int maxInlineRowLength) {
+  private static final int MAX_INLINE_NANOS = 20_000;
+
   /** A source generation and its derived columns, in ascending order of id. */
   record Target(int sourceId, SourceDefinition definition, List<StoredColumn> columns) {
     Target withColumns(List<StoredColumn> newColumns) {
@@ -21,7 +24,12 @@ record TransformPlan(List<Target> targets, boolean isCostly) {
   }
 
   TransformPlan(List<Target> targets) {
-    this(targets, targets.stream().anyMatch(target -> !target.columns.isEmpty()));
+    this(targets, computeMaxInlineRowLength(targets));
+  }
+
+  /** Returns whether any row may need a worker. */
+  boolean isCostly() {
+    return maxInlineRowLength < RowLayout.MAX_ROW_SIZE;
   }
 
   int getSourceId() {
@@ -38,6 +46,21 @@ record TransformPlan(List<Target> targets, boolean isCostly) {
   @SuppressWarnings("ReferenceEquality")
   boolean covers(TransformPlan other) {
     return this == other || collectColumnIds().containsAll(other.collectColumnIds());
+  }
+
+  private static int computeMaxInlineRowLength(List<Target> targets) {
+    double fixedNanos = estimateMaxNanos(targets, 0);
+    // Without a cost per byte the quotient is infinite, which the cast limits.
+    return fixedNanos >= MAX_INLINE_NANOS
+        ? -1
+        : (int) ((MAX_INLINE_NANOS - fixedNanos) / (estimateMaxNanos(targets, 1) - fixedNanos));
+  }
+
+  private static double estimateMaxNanos(List<Target> targets, int rowLength) {
+    return targets.stream()
+        .flatMap(target -> target.columns.stream())
+        .mapToDouble(column -> column.estimateMaxNanos(rowLength))
+        .sum();
   }
 
   private Set<Long> collectColumnIds() {

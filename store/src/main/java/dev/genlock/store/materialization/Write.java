@@ -104,14 +104,16 @@ final class Write {
     return new RowBlockReader(rows, offset, rows.length - offset);
   }
 
-  /** Returns the sources with a costly plan among the remaining rows. */
+  /** Returns the sources of the remaining rows that need a worker. */
   List<Integer> listCostlySourceIds() {
     Set<Integer> sourceIds = new TreeSet<>();
     int previousTableId = -1;
+    TransformPlan plan = null;
     for (RowBlockReader row = readRemainingRows(); row.next(); previousTableId = row.getTableId()) {
-      TransformPlan plan =
-          row.getTableId() == previousTableId ? null : plans.apply(row.getTableId());
-      if (plan != null && plan.isCostly()) {
+      if (row.getTableId() != previousTableId) {
+        plan = plans.apply(row.getTableId());
+      }
+      if (plan != null && row.getRowLength() > plan.maxInlineRowLength()) {
         sourceIds.add(plan.getSourceId());
       }
     }

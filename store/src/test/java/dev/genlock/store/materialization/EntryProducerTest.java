@@ -33,6 +33,17 @@ class EntryProducerTest {
 
   private static final int OTHER_SOURCE_ID = 3;
   private static final int OTHER_VIEW_ID = 4;
+  private static final SourceDefinition TEXT_SOURCE =
+      new SourceDefinition(
+          "texts",
+          ShardFixture.SOURCE.entities(),
+          "event_time",
+          null,
+          List.of(ColumnDefinition.of("text", ValueType.STRING)),
+          InitialLoad.NONE,
+          null,
+          null,
+          null);
   private static final List<FeatureDefinition> COSTLY_FEATURES =
       List.of(
           FeatureDefinition.of("y", ValueType.FLOAT64, "string(x).matches('^[0-9]') ? x : 0.0"));
@@ -100,32 +111,14 @@ class EntryProducerTest {
 
   @Test
   void rowThatExpandsBeyondTheLimitFailsOnlyItsWrite() {
-    SourceDefinition source =
-        new SourceDefinition(
-            "texts",
-            ShardFixture.SOURCE.entities(),
-            "event_time",
-            null,
-            List.of(ColumnDefinition.of("text", ValueType.STRING)),
-            InitialLoad.NONE,
-            null,
-            null,
-            null);
-    shard.addSource(OTHER_SOURCE_ID, source);
+    shard.addSource(OTHER_SOURCE_ID, TEXT_SOURCE);
     for (int viewId = 10; viewId < 20; viewId++) {
       shard.addView(
           viewId,
           OTHER_SOURCE_ID,
           List.of(FeatureDefinition.of("text", ValueType.STRING, "text + '" + viewId + "'")));
     }
-    RowBlockWriter block = new RowBlockWriter();
-    new SourceRowEncoder(source)
-        .appendTo(
-            block,
-            OTHER_SOURCE_ID,
-            Map.of("id", 1, "event_time", Instant.EPOCH, "text", "a".repeat(1_000_000)),
-            0);
-    Result oversized = shard.submit(Write.Kind.PUSH, 0, block.toByteArray());
+    Result oversized = submitText(1_000_000);
 
     assertThat(shard.write(Write.Kind.PUSH, 0, new Row(1, 1, 1.0)).failure).isNull();
     assertThat(oversized.failure.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
@@ -146,6 +139,23 @@ class EntryProducerTest {
     assertThat(shard.producer.hasWork()).isFalse();
     shard.runUntilIdle();
     assertThat(shard.readFeature(shard.state, OTHER_VIEW_ID, 1)).isEqualTo(5.0);
+  }
+
+  @Test
+  void concatenationNeedsAWorkerOnlyForALongRow() {
+    shard.addSource(OTHER_SOURCE_ID, TEXT_SOURCE);
+    shard.addView(
+        OTHER_VIEW_ID,
+        OTHER_SOURCE_ID,
+        List.of(FeatureDefinition.of("text", ValueType.STRING, "text + '!'")));
+    shard.runUntilIdle();
+
+    Result shortWrite = submitText(100);
+    Result longWrite = submitText(100_000);
+    shard.runStep();
+
+    assertThat(List.of(shortWrite.isDone, longWrite.isDone)).containsExactly(true, false);
+    assertThat(shard.workerJobs).hasSize(1);
   }
 
   @Test
@@ -268,6 +278,17 @@ class EntryProducerTest {
       assertThat(ShardFixture.listRows(copies.get(i)))
           .isEqualTo(ShardFixture.listRows(shard.state));
     }
+  }
+
+  private Result submitText(int length) {
+    RowBlockWriter block = new RowBlockWriter();
+    new SourceRowEncoder(TEXT_SOURCE)
+        .appendTo(
+            block,
+            OTHER_SOURCE_ID,
+            Map.of("id", 1, "event_time", Instant.EPOCH, "text", "a".repeat(length)),
+            0);
+    return shard.submit(Write.Kind.PUSH, 0, block.toByteArray());
   }
 
   private static LogEntry createDropEntry(int tableId) {

@@ -405,7 +405,7 @@ final class ShardFixture implements AutoCloseable {
     runUntilIdle();
   }
 
-  /** Returns one feature for each factor, which multiplies {@code x} in the interpreter. */
+  /** Returns one feature for each factor, which multiplies {@code x} on a worker. */
   static List<FeatureDefinition> createStoredFeatures(int... factors) {
     return Arrays.stream(factors)
         .mapToObj(
@@ -413,7 +413,7 @@ final class ShardFixture implements AutoCloseable {
                 FeatureDefinition.of(
                     "y" + factor,
                     ValueType.FLOAT64,
-                    "string(x).size() > 0 ? x * " + factor + ".0 : 0.0"))
+                    "string(x).matches('^.') ? x * " + factor + ".0 : 0.0"))
         .toList();
   }
 
