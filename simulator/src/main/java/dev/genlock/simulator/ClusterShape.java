@@ -1,6 +1,7 @@
 package dev.genlock.simulator;
 
 import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.replication.VisibilitySettings;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -24,7 +25,8 @@ record ClusterShape(
     int batchBytes,
     Duration replacementDelay,
     Duration readTimeout,
-    FrameBudget frameBudget) {
+    FrameBudget frameBudget,
+    VisibilitySettings visibility) {
 
   /** A cluster that sends its entries directly. */
   ClusterShape(
@@ -51,7 +53,7 @@ record ClusterShape(
         batchBytes,
         replacementDelay,
         readTimeout,
-        FrameBudget.SEVERAL_PROCESSORS);
+        FrameBudget.SEVERAL_PROCESSORS, VisibilitySettings.DEFAULT);
   }
 
   boolean relaysAllCaches() {
@@ -77,6 +79,14 @@ record ClusterShape(
         Duration.ofSeconds(random.nextBoolean() ? 1 : 12),
         hasRelays
             ? new FrameBudget(budget.framesPerSecond(), 0, 25_000_000L << random.nextInt(4))
-            : budget);
+            : budget,
+        drawVisibility(random));
+  }
+
+  /** Two seeds in three schedule every entry, some with a lead that outlasts a change of term. */
+  private static VisibilitySettings drawVisibility(RandomGenerator random) {
+    return random.nextInt(3) == 0
+        ? VisibilitySettings.DEFAULT
+        : new VisibilitySettings(0, 0, (1_000_000L << 2 * random.nextInt(5)) - 1_000_000);
   }
 }

@@ -84,6 +84,7 @@ final class SimulatedStoreServer implements Server {
             cluster.memoryLimitBytes,
             new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
             cluster.shape.frameBudget(),
+            cluster.shape.visibility(),
             CAPABILITIES);
     disk = createDisk();
     oldDisk = disk.copy();
@@ -106,6 +107,7 @@ final class SimulatedStoreServer implements Server {
             settings.memoryLimitBytes(),
             settings.batchLimits(),
             settings.frameBudget(),
+            settings.visibility(),
             capabilities);
   }
 

@@ -2,6 +2,9 @@ package dev.genlock.core.image;
 
 /** The durations that fencing rests on. Monotonic clocks may run up to 1% fast or slow. */
 public final class LeaseTimes {
+  /** The most that one monotonic clock advances for each unit of another. */
+  public static final double MAX_RATE_RATIO = 1.01 / 0.99;
+
   /** A lease ends this long after the node noted the time of its request. */
   public static final long LEASE_NANOS = 3_000_000_000L;
 

@@ -88,6 +88,9 @@ public sealed interface NodeMessage {
    */
   record WitnessQuery(long epoch, List<Roster.Reader> processes) implements NodeMessage {}
 
+  /** Asks any registry node for its {@link RegistryMessage.ClockReply}. */
+  record ClockQuery(long sentNanos) implements NodeMessage {}
+
   /** Sent between registry nodes. Answered by {@link RegistryMessage.CapabilitiesReport}. */
   record CapabilitiesQuery() implements NodeMessage {}
 

@@ -55,6 +55,14 @@ public sealed interface RegistryMessage {
   record WitnessReport(Address witness, long epoch, List<Roster.Reader> fenced)
       implements RegistryMessage {}
 
+  /**
+   * The monotonic time of a registry process, read after the query of {@code sentNanos} arrived.
+   *
+   * @param referenceId random for each start of the process
+   */
+  record ClockReply(long sentNanos, long referenceId, long timeNanos, boolean isLeader)
+      implements RegistryMessage {}
+
   /** The answer to {@link NodeMessage.CapabilitiesQuery}. */
   record CapabilitiesReport(NodeCapabilities capabilities) implements RegistryMessage {}
 

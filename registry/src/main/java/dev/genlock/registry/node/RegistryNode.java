@@ -57,6 +57,7 @@ public final class RegistryNode implements LogListener {
   private final RegistryNodeSettings settings;
   private final EventLoop loop;
   private final long startMicros;
+  private final long referenceId;
   private final RegistryState state = new RegistryState();
   private final ClusterClock clock;
   private final ClockExchange clockExchange;
@@ -101,6 +102,7 @@ public final class RegistryNode implements LogListener {
     this.settings = settings;
     this.loop = loop;
     startMicros = loop.getWallTimeMicros();
+    referenceId = loop.getRandom().nextLong();
     List<Address> peers = new ArrayList<>(settings.registryAddresses());
     peers.remove(settings.address());
     clock = new ClusterClock(loop, settings.registryAddresses().size());
@@ -355,6 +357,10 @@ public final class RegistryNode implements LogListener {
         }
       }
       case NodeMessage.WitnessQuery query -> connection.send(witness.report(query, getImage()));
+      case NodeMessage.ClockQuery query ->
+          connection.send(
+              new RegistryMessage.ClockReply(
+                  query.sentNanos(), referenceId, loop.getNanoTime(), isNamedLeader()));
       case NodeMessage.CapabilitiesQuery _ ->
           connection.send(new RegistryMessage.CapabilitiesReport(settings.capabilities()));
       default -> handleLeaderMessage(connection, message);
@@ -384,6 +390,7 @@ public final class RegistryNode implements LogListener {
       case NodeMessage.ReshardReady ready -> leader.onReshardReady(ready);
       case NodeMessage.WitnessRequest _,
           NodeMessage.WitnessQuery _,
+          NodeMessage.ClockQuery _,
           NodeMessage.CapabilitiesQuery _ -> {}
       case NodeMessage.DataVersionReady ready -> catalog.onDataVersionReady(ready);
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);

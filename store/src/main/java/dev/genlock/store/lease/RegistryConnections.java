@@ -126,8 +126,10 @@ final class RegistryConnections {
     }
 
     private void handleMessage(RegistryMessage message) {
-      // A witness answers even if it cannot lead.
-      waiting &= message instanceof RegistryMessage.WitnessGrant;
+      // A node gives these answers even if it cannot lead.
+      waiting &=
+          message instanceof RegistryMessage.WitnessGrant
+              || message instanceof RegistryMessage.ClockReply;
       if (!(message instanceof RegistryMessage.NotLeader redirection)) {
         if (message instanceof RegistryMessage.LeaseGrant
             || message instanceof RegistryMessage.Registered) {

@@ -39,6 +39,7 @@ public final class RegistrySession {
   private final Listener listener;
   private final RegistryConnections connections;
   private final ImageReceiver receiver;
+  private final ReferenceClocks referenceClocks;
   private final TreeMap<Long, Long> sentNanosByRequestId = new TreeMap<>();
   private final ArrayDeque<RenewalWaiter> renewalWaiters = new ArrayDeque<>();
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
@@ -105,6 +106,9 @@ public final class RegistrySession {
                 scheduleRequest(RETRY_NANOS);
               }
             });
+    referenceClocks =
+        new ReferenceClocks(
+            loop, registryAddresses, connections::sendTo, () -> image.nodes().size());
   }
 
   /** Registers. Before this call no client request can make the node register or load an image. */
@@ -124,6 +128,10 @@ public final class RegistrySession {
 
   public Lease getLease() {
     return lease;
+  }
+
+  public ReferenceClocks getReferenceClocks() {
+    return referenceClocks;
   }
 
   public boolean hasLease() {
@@ -265,6 +273,7 @@ public final class RegistrySession {
           call.callback.accept(result.reply());
         }
       }
+      case RegistryMessage.ClockReply reply -> referenceClocks.handleReply(sender, reply);
       case RegistryMessage.WitnessGrant grant -> handleWitnessGrant(grant);
       case RegistryMessage.NotLeader _,
           RegistryMessage.WitnessReport _,

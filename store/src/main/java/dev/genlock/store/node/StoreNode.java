@@ -129,6 +129,7 @@ public final class StoreNode {
                 links,
                 session,
                 settings.batchLimits(),
+                settings.visibility(),
                 new ReplicationMetrics(host.meterRegistry)));
     materializer =
         new Materializer(

@@ -3,6 +3,7 @@ package dev.genlock.store.node;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.replication.VisibilitySettings;
 import dev.genlock.store.state.BatchLimits;
 import java.util.List;
 
@@ -22,6 +23,7 @@ public record StoreNodeSettings(
     long memoryLimitBytes,
     BatchLimits batchLimits,
     FrameBudget frameBudget,
+    VisibilitySettings visibility,
     NodeCapabilities capabilities) {
 
   /** Uses the frame budget and the capabilities of this process. */
@@ -42,6 +44,7 @@ public record StoreNodeSettings(
         memoryLimitBytes,
         batchLimits,
         FrameBudget.selectForThisProcess(),
+        VisibilitySettings.DEFAULT,
         NodeCapabilities.OF_THIS_PROCESS);
   }
 }

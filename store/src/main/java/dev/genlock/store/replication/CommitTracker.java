@@ -5,6 +5,8 @@ import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
 import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
+import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.state.LogEntry;
 import java.util.ArrayList;
@@ -21,12 +23,15 @@ import org.jspecify.annotations.Nullable;
  * empty, and older entries commit only with it. Later entries are appended one at a time, each
  * after the last has committed.
  *
- * <p>Each later entry has witnesses, which are other durable members. They apply it first, and the
- * primary commits it when one has confirmed that. From the decision until then, the primary serves
- * neither the old nor the new rows. Readers can thus learn from the witnesses whether the entry is
- * visible anywhere; see {@link CommitWitnessPoll}. An entry without witnesses commits with its
- * decision. If no witness confirms, an empty entry without witnesses follows and commits both: a
- * reader that holds it no longer relies on the witnesses.
+ * <p>Each later entry has witnesses, which are other durable members. They record the decision
+ * first, and the primary goes on when one has confirmed that. Readers can thus learn from the
+ * witnesses whether the entry is visible anywhere; see {@link CommitWitnessPoll}. If no witness
+ * confirms, an empty entry without witnesses follows and commits both: a reader that holds it no
+ * longer relies on the witnesses, their promises or the entry's time.
+ *
+ * <p>A confirmed entry commits, which means that it is applied, at once or at the time that the
+ * {@link VisibilityPlanner} gave it. The readers learn of that decision in advance, and apply it at
+ * the same time; see {@link EntryVisibility}.
  */
 final class CommitTracker {
   private static final int SUSPECT_TICKS = 20;
@@ -39,7 +44,8 @@ final class CommitTracker {
   enum Phase {
     IDLE,
     REPLICATING,
-    AWAITING_CONFIRMATION
+    AWAITING_CONFIRMATION,
+    AWAITING_VISIBILITY
   }
 
   private final ShardReplica replica;
@@ -48,12 +54,13 @@ final class CommitTracker {
   private final PeerStreamSet streams;
   private final JoinTracker joinTracker;
   private final RosterProposer proposer;
+  private final VisibilityPlanner planner;
   private final Runnable onIdle;
   private final int shardId;
   private final long term;
   private final Roster.Reader self;
 
-  /** The id of each node's last commit query that arrived while {@link #isCurrent} was false. */
+  /** The id of each node's last commit query that arrived while the primary was not current. */
   private final TreeMap<String, Long> deferredQueryIds = new TreeMap<>();
 
   /** The witnesses of the last entry. */
@@ -84,6 +91,7 @@ final class CommitTracker {
     shardId = replica.getState().getShardId();
     term = replica.getTerm();
     self = context.session.getSelf();
+    planner = new VisibilityPlanner(context, log, streams, time -> announceSchedule(time, false));
   }
 
   Phase getPhase() {
@@ -106,7 +114,23 @@ final class CommitTracker {
 
   /** Returns whether a decision has been unconfirmed for a whole tick. */
   boolean isConfirmationLate() {
-    return decidedIndex > log.getCommitIndex() && decisionAgeTicks > 1;
+    return phase != Phase.AWAITING_VISIBILITY
+        && decidedIndex > log.getCommitIndex()
+        && decisionAgeTicks > 1;
+  }
+
+  /** Returns what a peer must know besides the last entry. */
+  List<PeerMessage> listEntryNotices() {
+    List<PeerMessage> notices = new ArrayList<>(2);
+    WitnessList witnessList = replica.getWitnessPoll().getWitnesses();
+    if (witnessList != null) {
+      notices.add(witnessList);
+    }
+    Schedule schedule = replica.getVisibility().findSchedule();
+    if (schedule != null && schedule.term() == term) {
+      notices.add(schedule);
+    }
+    return notices;
   }
 
   LogEntry appendWitnessedEntry(LogEntry.Content content) {
@@ -128,6 +152,12 @@ final class CommitTracker {
         || hasBlockingMember()) {
       return;
     }
+    if (!isEstablished() && replica.getPromises().deferCommit(log.getLastIndex())) {
+      // A promise ends for a reader when its log grows, which is sooner than the promised time.
+      appendEmptyEntry();
+      return;
+    }
+    planner.handleDecision();
     phase = Phase.AWAITING_CONFIRMATION;
     stalledTicks = 0;
     decidedIndex = log.getLastIndex();
@@ -135,7 +165,7 @@ final class CommitTracker {
     // Read loops must not miss a write that a witness, or another generation here, has shown.
     replica.handleLogChange();
     if (witnesses.isEmpty()) {
-      commitLog();
+      commitAtVisibilityTime();
     } else {
       sendDecision();
     }
@@ -144,12 +174,21 @@ final class CommitTracker {
   void handleConfirmation(Confirmation confirmation) {
     // After a timeout the entry is no longer the last, and commits together with its successor.
     if (phase == Phase.AWAITING_CONFIRMATION && confirmation.index() == decidedIndex) {
+      planner.handleConfirmation();
+      commitAtVisibilityTime();
+    }
+  }
+
+  /** The time of a decided entry has come. */
+  void handleVisibilityTime() {
+    if (phase == Phase.AWAITING_VISIBILITY) {
+      context.metrics.scheduledCommits.increment();
       commitLog();
     }
   }
 
   void handleCommitQuery(String nodeId, long queryId) {
-    if (isCurrent()) {
+    if (replica.isCurrentPrimary()) {
       context.links.send(nodeId, new CommitReply(shardId, term, queryId, log.getCommitIndex()));
     } else {
       deferredQueryIds.put(nodeId, queryId);
@@ -158,11 +197,12 @@ final class CommitTracker {
 
   void tick(Set<String> suspects) {
     decisionAgeTicks++;
+    planner.tick();
     if (phase == Phase.AWAITING_CONFIRMATION && isConfirmationLate()) {
       retryDecision();
     }
     // Members are blamed only while this node's own disk is not the cause.
-    if (phase != Phase.IDLE && log.getStoredIndex() >= log.getLastIndex()) {
+    if (phase == Phase.REPLICATING && log.getStoredIndex() >= log.getLastIndex()) {
       stalledTicks++;
     }
     if (stalledTicks >= SUSPECT_TICKS) {
@@ -179,14 +219,24 @@ final class CommitTracker {
     }
   }
 
+  void close() {
+    planner.stopPostponing();
+  }
+
   private LogEntry appendEntry(LogEntry.Content content, List<CommitWitness> newWitnesses) {
     long index = log.getLastIndex() + 1;
     LogEntry entry = LogEntry.create(term, index, log.getLastTerm(), log.getCommitIndex(), content);
     phase = Phase.REPLICATING;
     log.append(entry);
+    replica.handleLogChange();
     witnesses = newWitnesses;
     if (!witnesses.isEmpty()) {
       replica.getWitnessPoll().updateWitnesses(new WitnessList(shardId, term, index, witnesses));
+    }
+    planner.handleAppend(isEstablished() && index == log.getCommitIndex() + 1);
+    ReferenceTime visibleAt = planner.getVisibleAt();
+    if (visibleAt != null) {
+      replica.updateSchedule(new Schedule(shardId, term, index, visibleAt, false));
     }
     streams.sendNewEntries();
     return entry;
@@ -214,7 +264,7 @@ final class CommitTracker {
     for (CommitWitness witness : witnesses) {
       PeerStream stream = streams.find(witness.nodeId());
       if (stream != null && stream.getReplicaId() == witness.replicaId()) {
-        stream.sendDecision(decidedIndex);
+        stream.sendDecision(decidedIndex, planner.getVisibleAt());
       }
     }
   }
@@ -226,6 +276,22 @@ final class CommitTracker {
     } else {
       sendDecision();
     }
+  }
+
+  private void commitAtVisibilityTime() {
+    ReferenceTime visibleAt = planner.getVisibleAt();
+    if (visibleAt == null) {
+      commitLog();
+    } else {
+      phase = Phase.AWAITING_VISIBILITY;
+      announceSchedule(visibleAt, true);
+    }
+  }
+
+  private void announceSchedule(ReferenceTime visibleAt, boolean isDecided) {
+    Schedule schedule = new Schedule(shardId, term, log.getLastIndex(), visibleAt, isDecided);
+    replica.updateSchedule(schedule);
+    streams.sendSchedule(schedule);
   }
 
   private void commitLog() {

@@ -1,8 +1,10 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
+import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,23 +17,66 @@ import org.jspecify.annotations.Nullable;
  * <p>For the newest witnessed entry, of term T:
  *
  * <ul>
- *   <li>In term T, one of the entry's witnesses applies it first, so all of them must answer. The
+ *   <li>In term T, one of the entry's witnesses records its decision first, so all must answer. The
  *       next entry of T cannot commit before this replica holds it, which ends the proof.
  *   <li>In term T + 1, the primary commits first. Once this replica has entered that term, its
  *       primary must be one of the witnesses. Its own witnessed entries follow its first commit,
  *       which ends the proof.
  *   <li>A term that this replica has not entered cannot commit.
  * </ul>
+ *
+ * <p>If all witnesses add a {@link CommitPromises promise}, the proof extends to its end, or until
+ * this replica's log changes. The reads of a failed primary's rows then need no further queries.
  */
 final class CommitWitnessPoll {
+  /** A promise can delay the commit, so it is asked only for a share of an existing delay. */
+  private static final long MIN_LOG_AGE_FOR_PROMISE_NANOS = 20_000_000;
+
   private final ShardLog log;
+  private final ReplicaContext context;
   private final Map<Long, Answer> answersByReplicaId = new HashMap<>();
   private @Nullable WitnessList witnesses;
 
-  private record Answer(Roster.Reader sender, long queryId) {}
+  // The end of the log, and an id that is greater than those of all queries about earlier ends.
+  private long lastIndex;
+  private long lastTerm;
+  private long logChangeId;
 
-  CommitWitnessPoll(ShardLog log) {
+  /** Since when the first unapplied entry has been in the log. */
+  private long waitStartNanos;
+
+  private long waitingIndex;
+
+  private record Answer(Roster.Reader sender, WitnessReply reply) {}
+
+  /**
+   * @param queryId the newest query for which the proof holds
+   * @param promiseEndNanos the local time to which promises extend it, or null
+   */
+  record Proof(long queryId, @Nullable Long promiseEndNanos) {}
+
+  CommitWitnessPoll(ShardLog log, ReplicaContext context) {
     this.log = log;
+    this.context = context;
+  }
+
+  void handleLogChange() {
+    if (lastIndex != log.getLastIndex() || lastTerm != log.getLastTerm()) {
+      lastIndex = log.getLastIndex();
+      lastTerm = log.getLastTerm();
+      logChangeId = context.createId();
+    }
+    if (lastIndex > log.getCommitIndex() && waitingIndex != log.getCommitIndex() + 1) {
+      waitingIndex = log.getCommitIndex() + 1;
+      waitStartNanos = context.loop.getNanoTime();
+    }
+  }
+
+  WitnessQuery createQuery(int shardId, long queryId) {
+    long nowNanos = context.loop.getNanoTime();
+    long ageNanos = nowNanos - waitStartNanos;
+    long promiseNanos = ageNanos < MIN_LOG_AGE_FOR_PROMISE_NANOS ? 0 : ageNanos / 2;
+    return new WitnessQuery(shardId, queryId, log.getLastIndex(), promiseNanos, nowNanos);
   }
 
   /** Returns the newest list that this replica knows. */
@@ -56,31 +101,36 @@ final class CommitWitnessPoll {
   void addReply(Roster.Reader sender, WitnessReply reply) {
     if (witnesses != null
         && witnesses.members().contains(new CommitWitness(sender.nodeId(), reply.replicaId()))) {
-      answersByReplicaId.put(reply.replicaId(), new Answer(sender, reply.queryId()));
+      answersByReplicaId.put(reply.replicaId(), new Answer(sender, reply));
     }
   }
 
   /**
-   * Returns the newest query for which the proof holds, or {@link ReadBarrier#NO_QUERY}.
+   * Returns what the replies prove, or null.
    *
    * @param term this replica's highest term
    * @param primaryProcess the primary of {@code term}, if it is known
    */
-  long findProvenQueryId(long term, Roster.@Nullable Reader primaryProcess) {
+  @Nullable Proof findProof(long term, Roster.@Nullable Reader primaryProcess) {
     if (witnesses == null || !coversLog(witnesses) || term > witnesses.term() + 1) {
-      return ReadBarrier.NO_QUERY;
+      return null;
     }
     boolean coversTerm = term == witnesses.term();
     long queryId = Long.MAX_VALUE;
+    long nowNanos = context.loop.getNanoTime();
+    long remainingNanos = Long.MAX_VALUE;
     for (CommitWitness witness : witnesses.members()) {
       Answer answer = answersByReplicaId.get(witness.replicaId());
       if (answer == null) {
-        return ReadBarrier.NO_QUERY;
+        return null;
       }
-      queryId = Math.min(queryId, answer.queryId);
+      queryId = Math.min(queryId, answer.reply.queryId());
+      long promiseNanos = (long) (answer.reply.promiseNanos() / LeaseTimes.MAX_RATE_RATIO);
+      remainingNanos = Math.min(remainingNanos, answer.reply.sentNanos() + promiseNanos - nowNanos);
       coversTerm |= answer.sender.equals(primaryProcess);
     }
-    return coversTerm ? queryId : ReadBarrier.NO_QUERY;
+    boolean isPromised = remainingNanos > 0 && queryId > logChangeId;
+    return coversTerm ? new Proof(queryId, isPromised ? nowNanos + remainingNanos : null) : null;
   }
 
   /** Returns whether the listed entry is the only one of its term that may await a commit here. */

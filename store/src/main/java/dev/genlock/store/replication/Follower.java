@@ -7,6 +7,8 @@ import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.CommitReply;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
+import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.state.CheckpointHeader;
@@ -50,6 +52,7 @@ final class Follower implements ReplicaRole {
     switch (message) {
       case Append append -> handleAppend(append);
       case SnapshotChunk chunk -> handleSnapshotChunk(chunk);
+      case Schedule schedule -> replica.updateSchedule(schedule);
       case Decision decision -> handleDecision(decision);
       case CommitReply reply -> handleCommitReply(reply);
       default -> {}
@@ -116,10 +119,19 @@ final class Follower implements ReplicaRole {
   }
 
   private void handleDecision(Decision decision) {
-    if (decision.replicaId() == replica.getReplicaId() && decision.index() <= getMatchIndex()) {
-      replica.commit(decision.index());
-      context.links.send(primaryId, new Confirmation(shardId, term, decision.index()));
+    long index = decision.index();
+    if (decision.replicaId() != replica.getReplicaId()
+        || index > getMatchIndex()
+        || replica.getPromises().deferCommit(index)) {
+      return;
     }
+    ReferenceTime visibleAt = decision.visibleAt();
+    if (visibleAt == null || index <= log.getCommitIndex()) {
+      replica.commit(index);
+    } else if (!replica.updateSchedule(new Schedule(shardId, term, index, visibleAt, true))) {
+      return;
+    }
+    context.links.send(primaryId, new Confirmation(shardId, term, index));
   }
 
   private void handleCommitReply(CommitReply reply) {

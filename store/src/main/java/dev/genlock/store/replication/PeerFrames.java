@@ -21,6 +21,8 @@ import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
 import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.PeerMessage.Pong;
+import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
@@ -59,8 +61,9 @@ public final class PeerFrames {
   private static final byte PONG = 17;
   private static final byte FORWARD = 32;
   private static final byte FORWARDED = 33;
+  private static final byte SCHEDULE = 24;
 
-  private static final int MAX_FIXED_BYTES = 64;
+  private static final int MAX_FIXED_BYTES = 128;
   private static final long MAX_RETAINED_BYTES =
       Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 128);
 
@@ -128,14 +131,33 @@ public final class PeerFrames {
           output.putLong(witness.replicaId());
         }
       }
-      case Decision decision ->
-          putHeader(DECISION, message).putLong(decision.index()).putLong(decision.replicaId());
+      case Schedule schedule -> {
+        putHeader(SCHEDULE, message).putLong(schedule.index());
+        putTime(schedule.visibleAt()).put(toByte(schedule.isDecided()));
+      }
+      case Decision decision -> {
+        putHeader(DECISION, message).putLong(decision.index()).putLong(decision.replicaId());
+        output.put(toByte(decision.visibleAt() != null));
+        if (decision.visibleAt() != null) {
+          putTime(decision.visibleAt());
+        }
+      }
       case Confirmation confirmation ->
           putHeader(CONFIRMATION, message).putLong(confirmation.index());
-      case WitnessQuery query -> putHeader(WITNESS_QUERY, message).putLong(query.queryId());
+      case WitnessQuery query -> {
+        putHeader(WITNESS_QUERY, message).putLong(query.queryId()).putLong(query.lastIndex());
+        output.putLong(query.promiseNanos()).putLong(query.sentNanos());
+      }
       case WitnessReply reply -> {
         putHeader(WITNESS_REPLY, message).putLong(reply.queryId()).putLong(reply.replicaId());
         output.putLong(reply.commitIndex()).putLong(reply.commitTerm());
+        Schedule decision = reply.decision();
+        output.put(toByte(decision != null));
+        if (decision != null) {
+          output.putLong(decision.term()).putLong(decision.index());
+          putTime(decision.visibleAt());
+        }
+        output.putLong(reply.promiseNanos()).putLong(reply.sentNanos());
       }
       case CommitQuery query -> putHeader(COMMIT_QUERY, message).putLong(query.queryId());
       case CommitReply reply ->
@@ -221,12 +243,31 @@ public final class PeerFrames {
               input.get() != 0,
               input.getLong());
       case WITNESS_LIST -> new WitnessList(shardId, term, input.getLong(), getWitnesses(input));
-      case DECISION -> new Decision(shardId, term, input.getLong(), input.getLong());
+      case SCHEDULE ->
+          new Schedule(shardId, term, input.getLong(), getTime(input), input.get() != 0);
+      case DECISION ->
+          new Decision(
+              shardId,
+              term,
+              input.getLong(),
+              input.getLong(),
+              input.get() != 0 ? getTime(input) : null);
       case CONFIRMATION -> new Confirmation(shardId, term, input.getLong());
-      case WITNESS_QUERY -> new WitnessQuery(shardId, input.getLong());
+      case WITNESS_QUERY ->
+          new WitnessQuery(
+              shardId, input.getLong(), input.getLong(), input.getLong(), input.getLong());
       case WITNESS_REPLY ->
           new WitnessReply(
-              shardId, input.getLong(), input.getLong(), input.getLong(), input.getLong());
+              shardId,
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.get() != 0
+                  ? new Schedule(shardId, input.getLong(), input.getLong(), getTime(input), true)
+                  : null,
+              input.getLong(),
+              input.getLong());
       case COMMIT_QUERY -> new CommitQuery(shardId, term, input.getLong());
       case COMMIT_REPLY -> new CommitReply(shardId, term, input.getLong(), input.getLong());
       case SNAPSHOT_CHUNK ->
@@ -251,6 +292,10 @@ public final class PeerFrames {
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
       default -> throw GenlockException.invalidArgument("unknown peer message kind " + kind);
     };
+  }
+
+  private static ReferenceTime getTime(ByteBuffer input) {
+    return new ReferenceTime(input.getLong(), input.getLong());
   }
 
   private static List<CommitWitness> getWitnesses(ByteBuffer input) {
@@ -291,6 +336,10 @@ public final class PeerFrames {
 
   private ByteBuffer putHeader(byte kind, PeerMessage message) {
     return output.put(kind).putInt(message.shardId()).putLong(message.term());
+  }
+
+  private ByteBuffer putTime(ReferenceTime time) {
+    return output.putLong(time.referenceId()).putLong(time.nanos());
   }
 
   private void putBytes(byte[] bytes) {

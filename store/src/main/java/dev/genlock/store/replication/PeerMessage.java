@@ -2,6 +2,7 @@ package dev.genlock.store.replication;
 
 import dev.genlock.store.state.LogEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message between store nodes, as a rule about one shard. Any may be lost, delayed or duplicated.
@@ -97,17 +98,61 @@ public sealed interface PeerMessage {
   /** One replica object, whose memory of a decision ends with its {@code replicaId}. */
   record CommitWitness(String nodeId, long replicaId) {}
 
-  /** Tells the witness {@code replicaId} that every member holds the entry at {@code index}. */
-  record Decision(int shardId, long term, long index, long replicaId) implements PeerMessage {}
+  /** A time on the monotonic clock of the registry process {@code referenceId}. */
+  record ReferenceTime(long referenceId, long nanos) {
+    /** Both times must have the same reference. */
+    boolean isAfter(ReferenceTime other) {
+      return nanos - other.nanos > 0;
+    }
+  }
 
-  /** Tells the primary that a witness has applied the entry at {@code index}. */
+  /**
+   * The entry {@code (term, index)} is not visible before {@code visibleAt}. All schedules of an
+   * entry have the same reference.
+   *
+   * @param isDecided true if the time is final, and a witness has recorded the decision
+   */
+  record Schedule(int shardId, long term, long index, ReferenceTime visibleAt, boolean isDecided)
+      implements PeerMessage {}
+
+  /**
+   * Tells the witness {@code replicaId} that every member holds the entry at {@code index}.
+   *
+   * @param visibleAt the final time, or null if the witness applies the entry at once
+   */
+  record Decision(
+      int shardId, long term, long index, long replicaId, @Nullable ReferenceTime visibleAt)
+      implements PeerMessage {}
+
+  /** Tells the primary that a witness has recorded the decision of the entry at {@code index}. */
   record Confirmation(int shardId, long term, long index) implements PeerMessage {}
 
-  /** A reader whose primary is late asks a witness for its commit index. */
-  record WitnessQuery(int shardId, long queryId) implements PeerMessage {}
+  /**
+   * A reader whose primary is late asks a witness for its commit index.
+   *
+   * @param promiseNanos for how long the reader asks for a promise about its log, which ends at
+   *     {@code lastIndex}; 0 for none
+   * @param sentNanos on the reader's clock
+   */
+  record WitnessQuery(int shardId, long queryId, long lastIndex, long promiseNanos, long sentNanos)
+      implements PeerMessage {}
 
-  /** The last entry that the replica {@code replicaId} has applied. */
-  record WitnessReply(int shardId, long queryId, long replicaId, long commitIndex, long commitTerm)
+  /**
+   * The last entry that the replica {@code replicaId} has applied.
+   *
+   * @param decision of a later entry, if the replica has recorded one
+   * @param promiseNanos the duration of its promise from the arrival of the query, or 0
+   * @param sentNanos that of the query
+   */
+  record WitnessReply(
+      int shardId,
+      long queryId,
+      long replicaId,
+      long commitIndex,
+      long commitTerm,
+      @Nullable Schedule decision,
+      long promiseNanos,
+      long sentNanos)
       implements PeerMessage {}
 
   /** Part of a snapshot. Chunk 0 is the header, and the others are row blocks. */

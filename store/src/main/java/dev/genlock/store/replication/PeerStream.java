@@ -4,9 +4,10 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.Decision;
+import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
-import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
@@ -31,7 +32,7 @@ final class PeerStream {
   private final long term;
   private final ShardState state;
   private final ShardLog log;
-  private final Supplier<@Nullable WitnessList> newestWitnesses;
+  private final Supplier<List<PeerMessage>> entryNotices;
   private final ReplicaContext context;
   private final Runnable onReachedTail;
 
@@ -64,20 +65,23 @@ final class PeerStream {
     }
   }
 
-  /** {@code onReachedTail} runs when a message carries everything that has been committed. */
+  /**
+   * @param entryNotices gives the messages that follow each message with entries
+   * @param onReachedTail runs when a message carries everything that has been committed
+   */
   PeerStream(
       Roster.Reader peer,
       long term,
       ShardState state,
       ShardLog log,
-      Supplier<@Nullable WitnessList> newestWitnesses,
+      Supplier<List<PeerMessage>> entryNotices,
       ReplicaContext context,
       Runnable onReachedTail) {
     this.peer = peer;
     this.term = term;
     this.state = state;
     this.log = log;
-    this.newestWitnesses = newestWitnesses;
+    this.entryNotices = entryNotices;
     this.context = context;
     this.onReachedTail = onReachedTail;
     sentIndex = log.getCommitIndex();
@@ -122,9 +126,20 @@ final class PeerStream {
     }
   }
 
-  void sendDecision(long index) {
+  void sendDecision(long index, @Nullable ReferenceTime visibleAt) {
     sentDecisionIndex = index;
-    context.links.send(peer.nodeId(), new Decision(state.getShardId(), term, index, replicaId));
+    context.links.send(
+        peer.nodeId(), new Decision(state.getShardId(), term, index, replicaId, visibleAt));
+  }
+
+  /** A decided schedule replaces the announcement of the commit. */
+  void sendSchedule(Schedule schedule) {
+    if (sentIndex >= schedule.index() && sentDecisionIndex < schedule.index()) {
+      if (schedule.isDecided() && matchIndex >= schedule.index()) {
+        sentDecisionIndex = schedule.index();
+      }
+      context.links.multicast(peer.nodeId(), schedule);
+    }
   }
 
   void announceCommit() {
@@ -284,14 +299,7 @@ final class PeerStream {
     sentIndex = previousIndex + entries.size();
     sentTerm = entries.isEmpty() ? previousTerm : entries.getLast().getTerm();
     sendAppend(previousIndex, previousTerm, true, entries);
-    sendWitnessList();
-  }
-
-  private void sendWitnessList() {
-    WitnessList list = newestWitnesses.get();
-    if (list != null) {
-      context.links.multicast(peer.nodeId(), list);
-    }
+    entryNotices.get().forEach(notice -> context.links.multicast(peer.nodeId(), notice));
   }
 
   private void sendAppend(

@@ -68,6 +68,10 @@ final class PeerStreamSet {
     streams.values().forEach(PeerStream::sendNewEntries);
   }
 
+  void sendSchedule(PeerMessage.Schedule schedule) {
+    streams.values().forEach(stream -> stream.sendSchedule(schedule));
+  }
+
   void announceCommit() {
     streams.values().forEach(PeerStream::announceCommit);
   }

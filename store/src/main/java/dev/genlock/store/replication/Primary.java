@@ -123,6 +123,7 @@ public final class Primary implements ReplicaRole {
   @Override
   public void close() {
     closed = true;
+    commitTracker.close();
     streams.close();
     listener.onClosed();
   }
@@ -141,7 +142,7 @@ public final class Primary implements ReplicaRole {
         replica.getTerm(),
         replica.getState(),
         replica.getLog(),
-        replica.getWitnessPoll()::getWitnesses,
+        commitTracker::listEntryNotices,
         context,
         () -> joinTracker.awaitJoiner(peer.nodeId()));
   }

@@ -10,16 +10,17 @@ import java.util.function.Predicate;
  * arrived. A read is released when the entries that the log held then are applied, or when the
  * primary or the witnesses answer a query that was sent after the read arrived. All waiting reads
  * share one query. The witnesses are asked from the time that the primary is late until it answers.
+ * Nobody is asked about an entry that the replica is about to apply at its scheduled time.
  */
 final class ReadBarrier {
-  static final long NO_QUERY = 0;
-
+  private static final long NO_QUERY = 0;
   private static final int TIMEOUT_TICKS = 20;
 
   /** The primary is late if the same query is outstanding at two consecutive checks. */
   private static final long CHECK_INTERVAL_NANOS = 2_000_000;
 
   private final ShardLog log;
+  private final EntryVisibility visibility;
   private final ReplicaContext context;
   private final LongConsumer queryPrimary;
   private final LongConsumer queryWitnesses;
@@ -35,10 +36,12 @@ final class ReadBarrier {
 
   ReadBarrier(
       ShardLog log,
+      EntryVisibility visibility,
       ReplicaContext context,
       LongConsumer queryPrimary,
       LongConsumer queryWitnesses) {
     this.log = log;
+    this.visibility = visibility;
     this.context = context;
     this.queryPrimary = queryPrimary;
     this.queryWitnesses = queryWitnesses;
@@ -62,9 +65,14 @@ final class ReadBarrier {
     completeQuery(queryId);
   }
 
-  /** The commit indexes in the replies of all witnesses to {@code queryId} have been applied. */
-  void handleWitnessReplies(long queryId) {
-    context.metrics.witnessedReads.increment(completeQuery(queryId));
+  /**
+   * The commit indexes in the replies of all witnesses to {@code queryId} have been applied.
+   *
+   * @param isPromised whether their promises cover later reads too
+   */
+  void handleWitnessReplies(long queryId, boolean isPromised) {
+    context.metrics.witnessedReads.increment(
+        release(_ -> isPromised, true) + completeQuery(queryId));
   }
 
   void handleNewWitnesses() {
@@ -74,7 +82,7 @@ final class ReadBarrier {
   }
 
   void restartQuery() {
-    if (waiters.isEmpty()) {
+    if (waiters.isEmpty() || visibility.isApplyImminent()) {
       outstandingQueryId = NO_QUERY;
       return;
     }

@@ -28,6 +28,7 @@ public final class ReplicaContext {
   final PeerLinks links;
   final RegistrySession session;
   final BatchLimits limits;
+  final VisibilitySettings visibilitySettings;
   final ReplicationMetrics metrics;
 
   /** The size of all entries that were appended to the disk. */
@@ -48,6 +49,7 @@ public final class ReplicaContext {
       PeerLinks links,
       RegistrySession session,
       BatchLimits limits,
+      VisibilitySettings visibilitySettings,
       ReplicationMetrics metrics) {
     this.loop = loop;
     this.disk = disk;
@@ -56,6 +58,7 @@ public final class ReplicaContext {
     this.links = links;
     this.session = session;
     this.limits = limits;
+    this.visibilitySettings = visibilitySettings;
     this.metrics = metrics;
     purger = new Purger(disk, archives);
     firstId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);

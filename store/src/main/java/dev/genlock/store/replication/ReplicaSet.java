@@ -26,6 +26,11 @@ public final class ReplicaSet {
   public ReplicaSet(ReplicaContext context) {
     this.context = context;
     checkpointer = new Checkpointer(context, replicas);
+    context
+        .session
+        .getReferenceClocks()
+        .setListener(
+            interval -> replicas.values().forEach(replica -> replica.handleClockSample(interval)));
   }
 
   /**

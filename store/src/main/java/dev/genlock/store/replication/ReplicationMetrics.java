@@ -13,6 +13,9 @@ public final class ReplicationMetrics {
   final Counter commitQueries;
   final Counter witnessedReads;
   final Counter unconfirmedDecisions;
+  final Counter scheduledCommits;
+  final Counter postponements;
+  final Counter promises;
   final Counter rosterProposals;
   final Counter checkpoints;
 
@@ -25,6 +28,9 @@ public final class ReplicationMetrics {
     commitQueries = registry.counter("genlock.store.commit.queries");
     witnessedReads = registry.counter("genlock.store.witnessed.reads");
     unconfirmedDecisions = registry.counter("genlock.store.unconfirmed.decisions");
+    scheduledCommits = registry.counter("genlock.store.scheduled.commits");
+    postponements = registry.counter("genlock.store.postponements");
+    promises = registry.counter("genlock.store.witness.promises");
     rosterProposals = registry.counter("genlock.store.roster.proposals");
     checkpoints = registry.counter("genlock.store.checkpoints");
   }

@@ -18,6 +18,7 @@ final class ShardLog {
   private final ReplicaContext context;
   private final Runnable onStored;
   private final List<LogEntry> uncommitted = new ArrayList<>();
+  private PendingKeys pendingKeys = PendingKeys.NONE;
   private ReplicaKind kind;
   private long commitIndex;
   private long commitTerm;
@@ -129,6 +130,11 @@ final class ShardLog {
 
   /** Applies the entries up to {@code index}, which must match the primary's log. */
   void commit(long index) {
+    if (commitIndex < index) {
+      // The rows of hidden keys have been read until now, so overwriting needs a new grace period.
+      state.setPendingKeys(state.getPendingKeys().withoutHiding());
+      pendingKeys = PendingKeys.NONE;
+    }
     while (commitIndex < index) {
       if (commitIndex == checkpointIndex) {
         peakByteCount = state.getTotalByteCount();
@@ -156,8 +162,10 @@ final class ShardLog {
   }
 
   PendingKeys collectPendingKeys() {
-    PendingKeys current = state.getPendingKeys();
-    return current.getEntries().equals(uncommitted) ? current : PendingKeys.collect(uncommitted);
+    if (!pendingKeys.getEntries().equals(uncommitted)) {
+      pendingKeys = PendingKeys.collect(uncommitted);
+    }
+    return pendingKeys;
   }
 
   /** Adds an entry read from this node's disk at start. */

@@ -1,10 +1,12 @@
 package dev.genlock.store.replication;
 
 import dev.genlock.core.image.Roster;
+import dev.genlock.store.lease.ReferenceInterval;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitWitness;
 import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
+import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
@@ -29,6 +31,8 @@ public final class ShardReplica {
   private final ShardLog log;
   private final ReadBarrier readBarrier;
   private final CommitWitnessPoll witnessPoll;
+  private final CommitPromises promises;
+  private final EntryVisibility visibility;
   private @Nullable Roster roster;
   private ReplicaRole role;
   private long replicaId;
@@ -48,8 +52,11 @@ public final class ShardReplica {
             context.loop.getRandom(),
             kind == ReplicaKind.VOTER);
     log = new ShardLog(state, context, kind, this::handleStored);
-    readBarrier = new ReadBarrier(log, context, this::sendCommitQuery, this::sendWitnessQueries);
-    witnessPoll = new CommitWitnessPoll(log);
+    visibility = new EntryVisibility(context, log, this::handleVisibilityTime);
+    promises = new CommitPromises(context.loop);
+    readBarrier =
+        new ReadBarrier(log, visibility, context, this::sendCommitQuery, this::sendWitnessQueries);
+    witnessPoll = new CommitWitnessPoll(log, context);
     role = new Follower(this, context, 0, "");
   }
 
@@ -73,7 +80,7 @@ public final class ShardReplica {
 
   /** Returns whether this is a primary that has applied every entry that a read has returned. */
   public boolean isCurrentPrimary() {
-    return role instanceof Primary primary && primary.commitTracker.isCurrent();
+    return isUndecidedPrimary() || (isLeading() && visibility.isHidden());
   }
 
   /**
@@ -82,7 +89,7 @@ public final class ShardReplica {
    * reader.
    */
   public void awaitCommitted(Consumer<Boolean> callback) {
-    if (log.getLastIndex() == log.getCommitIndex() || isCurrentPrimary()) {
+    if (log.getLastIndex() == log.getCommitIndex() || isCurrent()) {
       callback.accept(true);
     } else if (isConfirmationLate()) {
       // Clients send pending keys to the primary. A refusal moves them to the other readers.
@@ -102,6 +109,14 @@ public final class ShardReplica {
 
   CommitWitnessPoll getWitnessPoll() {
     return witnessPoll;
+  }
+
+  CommitPromises getPromises() {
+    return promises;
+  }
+
+  EntryVisibility getVisibility() {
+    return visibility;
   }
 
   long getReplicaId() {
@@ -145,6 +160,7 @@ public final class ShardReplica {
 
   void close() {
     endRole(term, "");
+    visibility.close();
     readBarrier.failAll();
     log.clear();
   }
@@ -194,10 +210,24 @@ public final class ShardReplica {
     handleLogChange();
   }
 
-  /** Must follow every change of the log or of the commit phase. It releases waiting reads. */
+  /** Keeps {@code schedule} if it concerns the next entry to apply, and returns whether it does. */
+  boolean updateSchedule(Schedule schedule) {
+    boolean isKept = visibility.updateSchedule(schedule);
+    handleLogChange();
+    return isKept;
+  }
+
+  void handleClockSample(ReferenceInterval interval) {
+    if (visibility.handleSample(interval)) {
+      handleLogChange();
+    }
+  }
+
+  /** Must follow every change of the log, its visibility or the commit phase. */
   void handleLogChange() {
     publishPendingKeys();
-    readBarrier.handleCommit(isCurrentPrimary());
+    witnessPoll.handleLogChange();
+    readBarrier.handleCommit(isCurrent());
   }
 
   /**
@@ -205,7 +235,27 @@ public final class ShardReplica {
    * acknowledges or decides its entry, and until the entry is applied.
    */
   private void publishPendingKeys() {
-    state.setPendingKeys(isCurrentPrimary() ? PendingKeys.NONE : log.collectPendingKeys());
+    state.setPendingKeys(
+        isUndecidedPrimary()
+            ? PendingKeys.NONE
+            : visibility.describeKeys(log.collectPendingKeys()));
+  }
+
+  /** Returns whether no replica has applied more than this one, as long as it is a reader. */
+  private boolean isCurrent() {
+    return isUndecidedPrimary() || visibility.isHidden();
+  }
+
+  private boolean isUndecidedPrimary() {
+    return role instanceof Primary primary && primary.commitTracker.isCurrent();
+  }
+
+  private void handleVisibilityTime(long index) {
+    if (role instanceof Primary primary && primary.isEstablished()) {
+      primary.commitTracker.handleVisibilityTime();
+    } else {
+      commit(index);
+    }
   }
 
   private boolean isConfirmationLate() {
@@ -253,7 +303,7 @@ public final class ShardReplica {
       return;
     }
     Roster.Reader self = context.session.getSelf();
-    WitnessQuery query = new WitnessQuery(state.getShardId(), queryId);
+    WitnessQuery query = witnessPoll.createQuery(state.getShardId(), queryId);
     for (CommitWitness witness : witnesses.members()) {
       if (!witness.nodeId().equals(self.nodeId())) {
         context.links.send(witness.nodeId(), query);
@@ -263,15 +313,22 @@ public final class ShardReplica {
   }
 
   private void answerWitnessQuery(WitnessQuery query, Consumer<WitnessReply> receiver) {
-    if (!log.hasLostCommits()) {
-      receiver.accept(
-          new WitnessReply(
-              query.shardId(),
-              query.queryId(),
-              replicaId,
-              log.getCommitIndex(),
-              log.getCommitTerm()));
+    if (log.hasLostCommits()) {
+      return;
     }
+    Schedule decision = visibility.findDecision();
+    long promiseNanos =
+        decision == null ? promises.grantPromise(query.lastIndex(), query.promiseNanos()) : 0;
+    receiver.accept(
+        new WitnessReply(
+            query.shardId(),
+            query.queryId(),
+            replicaId,
+            log.getCommitIndex(),
+            log.getCommitTerm(),
+            decision,
+            promiseNanos,
+            query.sentNanos()));
   }
 
   private void handleWitnessReply(Roster.Reader sender, WitnessReply reply) {
@@ -283,8 +340,22 @@ public final class ShardReplica {
     if (reply.commitIndex() > log.getCommitIndex()) {
       commit(reply.commitIndex());
     }
+    Schedule decision = reply.decision();
+    if (decision != null && decision.index() > log.getCommitIndex()) {
+      updateSchedule(decision);
+      return;
+    }
     witnessPoll.addReply(sender, reply);
-    readBarrier.handleWitnessReplies(witnessPoll.findProvenQueryId(term, primaryProcess));
+    CommitWitnessPoll.Proof proof = witnessPoll.findProof(term, primaryProcess);
+    if (proof == null) {
+      return;
+    }
+    if (proof.promiseEndNanos() != null) {
+      context.metrics.promises.increment();
+      visibility.recordPromise(proof.promiseEndNanos());
+      publishPendingKeys();
+    }
+    readBarrier.handleWitnessReplies(proof.queryId(), visibility.isHidden());
   }
 
   private LogReply createLogReply() {

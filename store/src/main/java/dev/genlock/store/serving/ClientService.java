@@ -75,6 +75,7 @@ public final class ClientService {
     subscriptions = new Subscriptions(loop, session);
     deferredReads =
         new DeferredReads(
+            loop,
             session,
             replicas,
             this::getView,

@@ -3,6 +3,7 @@ package dev.genlock.store.serving;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.state.ShardState;
@@ -21,6 +22,7 @@ final class DeferredReads {
   private static final long MAX_WAITING_BYTES = 16 << 20;
   private static final int OVERHEAD_BYTES = 512;
 
+  private final EventLoop loop;
   private final RegistrySession session;
   private final ReplicaSet replicas;
   private final Supplier<ServingView> currentView;
@@ -29,11 +31,13 @@ final class DeferredReads {
   private final AtomicLong waitingBytes = new AtomicLong();
 
   DeferredReads(
+      EventLoop loop,
       RegistrySession session,
       ReplicaSet replicas,
       Supplier<ServingView> currentView,
       ReadExecutor executor,
       ServingMetrics metrics) {
+    this.loop = loop;
     this.session = session;
     this.replicas = replicas;
     this.currentView = currentView;
@@ -106,6 +110,7 @@ final class DeferredReads {
       byte[] request,
       Set<ShardState> shards,
       ReadExecutor.ReplySink sink) {
+    long startNanos = loop.getNanoTime();
     Consumer<Boolean> onShardDone =
         new Consumer<>() {
           private int remainingCount = shards.size();
@@ -115,6 +120,8 @@ final class DeferredReads {
           public void accept(Boolean caughtUp) {
             allCaughtUp &= caughtUp;
             if (--remainingCount == 0) {
+              metrics.heldReads.increment();
+              metrics.holdSeconds.increment((loop.getNanoTime() - startNanos) / 1e9);
               answer(
                   view,
                   request,

@@ -45,6 +45,7 @@ final class ReadExecutor {
   private final long[] scratch = ViewProjector.createScratch();
   private byte[] sourceRow = new byte[INITIAL_OUTPUT_BYTES];
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
+  private boolean hasSkippedRow;
 
   /** Receives reply frames, whose buffer is reused afterwards. */
   interface ReplySink {
@@ -144,6 +145,7 @@ final class ReadExecutor {
       }
       position += REPLY_HEADER_BYTES;
       reserveOutput(position);
+      hasSkippedRow = false;
       for (; lookup < planner.lookupEnds[i] && position <= MAX_OUTPUT_BYTES; lookup++) {
         if (lookup >= touchedEnd) {
           touchedEnd = Math.min(lookup + LookupBatch.WINDOW_SIZE, planner.lookupCount);
@@ -164,6 +166,8 @@ final class ReadExecutor {
   private int projectRow(byte[] buffer, int lookup, int outputOffset) {
     if (planner.skipped[lookup]) {
       metrics.skippedRows.increment();
+      metrics.pendingReads.increment(hasSkippedRow ? 0 : 1);
+      hasSkippedRow = true;
       return ReadFrames.PENDING_ROW_LENGTH;
     }
     int keyOffset = planner.keyOffsets[lookup];

@@ -97,6 +97,8 @@ final class ReadPlanner {
       boolean checkPending) {
     Plan plan = addRequest(view, principal, sink, request, 0, request.length);
     if (plan == Plan.PLANNED) {
+      // The request is waiting here anyway, so it waits for all of its rows.
+      skipsPending[0] = false;
       plan = checkRequest(0, checkPending);
     }
     if (plan != Plan.PLANNED) {
@@ -159,12 +161,11 @@ final class ReadPlanner {
         i < lookupEnds[requestIndex];
         i++) {
       ShardState shard = shardStates[i];
-      // A request that skips pending rows has not waited for their shards, so it always checks.
-      PendingKeys pending = checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE;
+      PendingKeys pending = checkPending ? shard.getPendingKeys() : PendingKeys.NONE;
       boolean isPending = pending.contains(sourceIds[i], hashes[i]);
       skipped[i] = isPending;
       if (!lookups.setLookup(i, shard.getCompleteViews(), viewIds[i], backfillEpochs[i], hashes[i])
-          || (isPending && !skips)) {
+          || (isPending && (!skips || pending.holdsReads()))) {
         blockedShards.add(shard);
       }
       if (isPending) {

@@ -14,6 +14,9 @@ final class ServingMetrics {
   private final Map<ErrorCode, Counter> refusals = new ConcurrentHashMap<>();
   final Counter deferredReads;
   final Counter skippedRows;
+  final Counter pendingReads;
+  final Counter heldReads;
+  final Counter holdSeconds;
   final Counter writeRequests;
 
   static {
@@ -31,6 +34,9 @@ final class ServingMetrics {
     readRequests = registry.counter("genlock.store.read.requests");
     readRows = registry.counter("genlock.store.read.rows");
     deferredReads = registry.counter("genlock.store.reads.deferred");
+    pendingReads = registry.counter("genlock.store.reads.pending");
+    heldReads = registry.counter("genlock.store.reads.held");
+    holdSeconds = registry.counter("genlock.store.reads.hold.seconds");
     skippedRows = registry.counter("genlock.store.read.rows.skipped");
     writeRequests = registry.counter("genlock.store.write.requests");
   }

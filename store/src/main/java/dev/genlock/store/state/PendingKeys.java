@@ -1,6 +1,7 @@
 package dev.genlock.store.state;
 
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.protocol.transport.EventLoop;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,15 +10,27 @@ import org.jspecify.annotations.Nullable;
  * An immutable set of the (source, key) pairs of served rows that uncommitted entries write. It
  * holds 64-bit hashes in an open-addressing array: a collision only sends a read to the primary
  * needlessly. A switch of the data version writes every key of its source.
+ *
+ * <p>Until a deadline the set may be hidden: no replica applies its entries before then, so their
+ * keys do not count as pending yet, and their stored rows are read.
  */
 public final class PendingKeys {
-  public static final PendingKeys NONE = new PendingKeys(new long[1], null, List.of());
+  public static final PendingKeys NONE = new PendingKeys(new long[1], null, List.of(), null);
 
   private final long[] slots;
   private final @Nullable BitSet switchedTableIds;
   private final List<LogEntry> entries;
 
-  private PendingKeys(long[] slots, @Nullable BitSet switchedTableIds, List<LogEntry> entries) {
+  private final @Nullable Hiding hiding;
+
+  private record Hiding(PendingKeys keys, EventLoop clock, long endNanos, boolean holdsReads) {}
+
+  private PendingKeys(
+      long[] slots,
+      @Nullable BitSet switchedTableIds,
+      List<LogEntry> entries,
+      @Nullable Hiding hiding) {
+    this.hiding = hiding;
     this.switchedTableIds = switchedTableIds;
     this.entries = entries;
     this.slots = slots;
@@ -50,18 +63,41 @@ public final class PendingKeys {
         }
       }
     }
-    return new PendingKeys(slots, switchedTableIds, List.copyOf(entries));
+    return new PendingKeys(slots, switchedTableIds, List.copyOf(entries), null);
   }
 
-  /** Returns the entries whose keys this set holds. */
+  /**
+   * Returns these keys, hidden before {@code endNanos} on {@code clock}.
+   *
+   * @param holdsReads see {@link #holdsReads}
+   */
+  public PendingKeys hideUntil(EventLoop clock, long endNanos, boolean holdsReads) {
+    return this == NONE
+        ? NONE
+        : new PendingKeys(
+            slots, switchedTableIds, List.of(), new Hiding(this, clock, endNanos, holdsReads));
+  }
+
+  public PendingKeys withoutHiding() {
+    return hiding == null ? this : hiding.keys;
+  }
+
+  /** Returns whether a read of a pending row ends sooner here than it would at the primary. */
+  public boolean holdsReads() {
+    return hiding != null && hiding.holdsReads;
+  }
+
+  /** Returns the entries whose rows no reader of this set reads; none if it is hidden. */
   public List<LogEntry> getEntries() {
     return entries;
   }
 
+  /** Must be called after the read has arrived, because it may read the clock. */
   public boolean contains(int sourceId, long keyHash) {
     return this != NONE
         && (slots[findSlot(slots, combine(sourceId, keyHash))] != 0
-            || (switchedTableIds != null && switchedTableIds.get(sourceId)));
+            || (switchedTableIds != null && switchedTableIds.get(sourceId)))
+        && (hiding == null || hiding.clock.getNanoTime() - hiding.endNanos >= 0);
   }
 
   private static long combine(int sourceId, long keyHash) {

@@ -33,7 +33,7 @@ class CommitDecisionTest {
     fixture.deliverMessage("b", new CommitQuery(SHARD_ID, 1, 7));
 
     assertThat(fixture.listSent("c", Decision.class))
-        .containsExactly(new Decision(SHARD_ID, 1, 2, 30));
+        .containsExactly(new Decision(SHARD_ID, 1, 2, 30, null));
     assertThat(read).isEmpty();
     assertThat(fixture.listSent("b", CommitReply.class)).isEmpty();
 

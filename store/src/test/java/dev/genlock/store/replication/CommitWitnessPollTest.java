@@ -137,7 +137,7 @@ class CommitWitnessPollTest {
     List<Boolean> read = startLateRead();
 
     deliverReply("b", 20, 1, 1);
-    fixture.deliverMessage("c", new WitnessReply(SHARD_ID, Long.MAX_VALUE, 30, 1, 1));
+    fixture.deliverMessage("c", new WitnessReply(SHARD_ID, Long.MAX_VALUE, 30, 1, 1, null, 0, 0));
 
     assertThat(read).isEmpty();
   }
@@ -199,10 +199,10 @@ class CommitWitnessPollTest {
 
   @Test
   void decisionIsAppliedOnlyByTheReplicaThatItNames() {
-    fixture.deliverMessage("a", new Decision(SHARD_ID, 1, 2, getOwnReplicaId() - 1));
+    fixture.deliverMessage("a", new Decision(SHARD_ID, 1, 2, getOwnReplicaId() - 1, null));
     assertThat(getCommitIndex()).isEqualTo(1);
 
-    fixture.deliverMessage("a", new Decision(SHARD_ID, 1, 2, getOwnReplicaId()));
+    fixture.deliverMessage("a", new Decision(SHARD_ID, 1, 2, getOwnReplicaId(), null));
 
     assertThat(getCommitIndex()).isEqualTo(2);
     assertThat(fixture.listSent("a", Confirmation.class))
@@ -211,10 +211,10 @@ class CommitWitnessPollTest {
 
   @Test
   void witnessWhoseLogWasClearedDoesNotDenyItsConfirmation() {
-    fixture.deliverMessage("a", new Decision(SHARD_ID, 1, 2, getOwnReplicaId()));
+    fixture.deliverMessage("a", new Decision(SHARD_ID, 1, 2, getOwnReplicaId(), null));
     fixture.replica.getLog().clear();
 
-    fixture.deliverMessage("b", new WitnessQuery(SHARD_ID, 7));
+    fixture.deliverMessage("b", new WitnessQuery(SHARD_ID, 7, 2, 0, 0));
 
     assertThat(fixture.listSent("b", WitnessReply.class)).isEmpty();
   }
@@ -246,7 +246,8 @@ class CommitWitnessPollTest {
   private void deliverReply(String senderId, long replicaId, long commitIndex, long commitTerm) {
     long queryId = listQueries().getLast().queryId();
     fixture.deliverMessage(
-        senderId, new WitnessReply(SHARD_ID, queryId, replicaId, commitIndex, commitTerm));
+        senderId,
+        new WitnessReply(SHARD_ID, queryId, replicaId, commitIndex, commitTerm, null, 0, 0));
   }
 
   private List<WitnessQuery> listQueries() {

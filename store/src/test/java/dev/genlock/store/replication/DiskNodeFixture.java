@@ -55,7 +55,16 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
             (_, _) -> {});
     replicas =
         new ReplicaSet(
-            new ReplicaContext(this, disk, memory, archives, links, session, LIMITS, metrics));
+            new ReplicaContext(
+                this,
+                disk,
+                memory,
+                archives,
+                links,
+                session,
+                LIMITS,
+                VisibilitySettings.DEFAULT,
+                metrics));
     replicas.recover();
     archives.endRecovery();
     tick();

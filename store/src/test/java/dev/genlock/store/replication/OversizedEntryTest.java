@@ -41,6 +41,7 @@ class OversizedEntryTest {
             null,
             null,
             BatchLimits.DEFAULT,
+            VisibilitySettings.DEFAULT,
             new ReplicationMetrics(new SimpleMeterRegistry()));
     ShardLog log = new ShardLog(state, context, ReplicaKind.CACHE, () -> {});
     RowBlockWriter noRows = new RowBlockWriter();

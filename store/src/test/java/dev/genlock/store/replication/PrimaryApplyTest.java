@@ -83,6 +83,7 @@ class PrimaryApplyTest {
             null,
             session,
             BatchLimits.DEFAULT,
+            VisibilitySettings.DEFAULT,
             new ReplicationMetrics(new SimpleMeterRegistry()));
     ShardReplica replica = new ShardReplica(SHARD_ID, context, ReplicaKind.CACHE);
     List<String> nodeIds = List.of(NODE_ID);

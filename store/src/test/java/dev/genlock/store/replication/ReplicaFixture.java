@@ -94,6 +94,7 @@ final class ReplicaFixture implements AutoCloseable {
             links,
             session,
             BatchLimits.DEFAULT,
+            VisibilitySettings.DEFAULT,
             new ReplicationMetrics(meters));
     replica = new ShardReplica(SHARD_ID, context, ReplicaKind.CACHE);
   }

@@ -1,0 +1,145 @@
+package dev.genlock.store.replication;
+
+import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.lease.ReferenceInterval;
+import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.state.PendingKeys;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the time at which a primary's last entry becomes visible, and postpones it until the
+ * decision. A time that is too early slows reads, and one that is too late slows writes; neither
+ * affects what they return.
+ *
+ * <p>The time covers the usual duration of the replication, the confirmation and the notice to the
+ * readers. An entry that was appended without a time gets one if it stalls.
+ */
+final class VisibilityPlanner {
+  /** An entry without a time has stalled after this, and after twice the usual duration. */
+  private static final long MIN_STALL_NANOS = 25_000_000;
+
+  /** Longer postponements would delay the end of a stall, and shorter ones cost more frames. */
+  private static final long POSTPONEMENT_NANOS = 50_000_000;
+
+  private static final long MAX_LEAD_NANOS = 1_000_000_000L;
+
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final PeerStreamSet streams;
+  private final Consumer<ReferenceTime> onPostponed;
+  private final RecentDurations replicationDurations = new RecentDurations();
+  private final RecentDurations confirmationDurations = new RecentDurations();
+  private @Nullable ReferenceTime visibleAt;
+  private EventLoop.@Nullable Timer postponementTimer;
+  private boolean mayPostpone;
+  private long phaseStartNanos;
+
+  VisibilityPlanner(
+      ReplicaContext context,
+      ShardLog log,
+      PeerStreamSet streams,
+      Consumer<ReferenceTime> onPostponed) {
+    this.context = context;
+    this.log = log;
+    this.streams = streams;
+    this.onPostponed = onPostponed;
+  }
+
+  /** Returns the time of the last entry, or null if it is visible from its confirmation. */
+  @Nullable ReferenceTime getVisibleAt() {
+    return visibleAt;
+  }
+
+  /** {@code mayHaveTime} is false for an entry that commits earlier ones with it. */
+  void handleAppend(boolean mayHaveTime) {
+    stopPostponing();
+    visibleAt = null;
+    mayPostpone = mayHaveTime;
+    phaseStartNanos = context.loop.getNanoTime();
+    VisibilitySettings settings = context.visibilitySettings;
+    long replicationNanos = replicationDurations.estimateNanos();
+    if (mayHaveTime
+        && streams.getAll().size() >= settings.minPeerCount()
+        && replicationNanos >= settings.minReplicationNanos()) {
+      tryPostpone(replicationNanos, estimateNoticeNanos());
+    }
+  }
+
+  /** Fixes the time. */
+  void handleDecision() {
+    long nowNanos = context.loop.getNanoTime();
+    if (mayPostpone) {
+      replicationDurations.add(nowNanos - phaseStartNanos);
+    }
+    phaseStartNanos = nowNanos;
+    stopPostponing();
+  }
+
+  void handleConfirmation() {
+    confirmationDurations.add(context.loop.getNanoTime() - phaseStartNanos);
+  }
+
+  void tick() {
+    if (mayPostpone
+        && visibleAt == null
+        && context.loop.getNanoTime() - phaseStartNanos
+            > Math.max(MIN_STALL_NANOS, 2 * replicationDurations.estimateNanos())) {
+      postponeEntry();
+    }
+  }
+
+  void stopPostponing() {
+    mayPostpone = false;
+    if (postponementTimer != null) {
+      postponementTimer.cancel();
+      postponementTimer = null;
+    }
+  }
+
+  private void postponeEntry() {
+    long noticeNanos = estimateNoticeNanos();
+    long delayNanos =
+        Math.min(
+            (context.loop.getNanoTime() - phaseStartNanos) / 2,
+            Math.max(POSTPONEMENT_NANOS, 2 * noticeNanos));
+    ReferenceTime time = tryPostpone(delayNanos, Math.max(noticeNanos, delayNanos / 2));
+    if (time != null) {
+      context.metrics.postponements.increment();
+      onPostponed.accept(time);
+    }
+  }
+
+  /** Allows {@code decisionNanos} for the decision, and returns the new time if there is one. */
+  private @Nullable ReferenceTime tryPostpone(long decisionNanos, long noticeNanos) {
+    if (log.collectPendingKeys() == PendingKeys.NONE) {
+      return null;
+    }
+    ReferenceTime previous = visibleAt;
+    ReferenceInterval reference =
+        previous == null
+            ? context.session.getReferenceClocks().chooseReference()
+            : context.session.getReferenceClocks().trackReference(previous.referenceId());
+    if (reference == null || !reference.isBounded()) {
+      return null;
+    }
+    long leadNanos = Math.min(decisionNanos + noticeNanos, MAX_LEAD_NANOS);
+    long nowNanos = context.loop.getNanoTime();
+    ReferenceTime time =
+        new ReferenceTime(
+            reference.getReferenceId(),
+            reference.getLatestNanos(nowNanos)
+                + leadNanos
+                + context.visibilitySettings.extraLeadNanos());
+    visibleAt = previous != null && previous.isAfter(time) ? previous : time;
+    postponementTimer =
+        context.loop.schedule(
+            Math.max(1_000_000, Math.min(decisionNanos, leadNanos * 3 / 4)), this::postponeEntry);
+    return visibleAt;
+  }
+
+  /** Returns the time from a decision until every reader knows it. */
+  private long estimateNoticeNanos() {
+    return confirmationDurations.estimateNanos() + replicationDurations.estimateNanos() / 2;
+  }
+}
