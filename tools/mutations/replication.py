@@ -131,26 +131,26 @@ MUTATIONS = [
         [
             (
                 "ReadPlanner",
-                "checkPending || skips ? shard.getPendingKeys() : PendingKeys.NONE",
+                "checkPending ? shard.getPendingKeys() : PendingKeys.NONE",
                 "PendingKeys.NONE",
             )
         ],
     ),
     Mutation(
         "confirmation-wait",
-        [("CommitTracker", "if (witnesses.isEmpty()) { commitLog();", "if (true) { commitLog();")],
+        [("CommitTracker", "if (witnesses.isEmpty()) { commitAtVisibilityTime();", "if (true) { commitAtVisibilityTime();")],
     ),
     Mutation(
         "decided-rows-pending",
-        [("CommitTracker", "replica.handleLogChange();", "")],
+        [("CommitTracker", "replica.handleLogChange(); if (witnesses.isEmpty())", "if (witnesses.isEmpty())")],
     ),
     Mutation(
         "decided-read-wait",
-        [("ShardReplica", "|| isCurrentPrimary()", "|| isLeading()")],
+        [("ShardReplica", "|| isCurrent()", "|| isCurrent() || isLeading()")],
     ),
     Mutation(
         "decided-query-wait",
-        [("CommitTracker", "if (isCurrent()) {", "if (isEstablished()) {")],
+        [("CommitTracker", "if (replica.isCurrentPrimary()) {", "if (isEstablished()) {")],
     ),
     Mutation(
         "decided-join-wait",
@@ -169,14 +169,14 @@ MUTATIONS = [
         [
             (
                 "CommitWitnessPoll",
-                "if (answer == null) { return ReadBarrier.NO_QUERY;",
+                "if (answer == null) { return null;",
                 "if (answer == null) { continue;",
             )
         ],
     ),
     Mutation(
         "poll-after-arrival",
-        [("CommitWitnessPoll", "Math.min(queryId, answer.queryId)", "answer.queryId")],
+        [("CommitWitnessPoll", "Math.min(queryId, answer.reply.queryId())", "answer.reply.queryId()")],
     ),
     Mutation(
         "poll-next-entry",
@@ -222,7 +222,7 @@ MUTATIONS = [
     ),
     Mutation(
         "poll-lost-commits",
-        [("ShardReplica", "!log.hasLostCommits()", "true")],
+        [("ShardReplica", "log.hasLostCommits()", "false")],
         "store",
         "CommitWitnessPollTest#witnessWhoseLogWasClearedDoesNotDenyItsConfirmation",
     ),
@@ -234,7 +234,7 @@ MUTATIONS = [
     ),
     Mutation(
         "decision-replica",
-        [("Follower", "decision.replicaId() == replica.getReplicaId() &&", "")],
+        [("Follower", "decision.replicaId() != replica.getReplicaId()", "false")],
         "store",
         "CommitWitnessPollTest#decisionIsAppliedOnlyByTheReplicaThatItNames",
     ),
