@@ -138,11 +138,23 @@ MUTATIONS = [
     ),
     Mutation(
         "confirmation-wait",
-        [("CommitTracker", "if (witnesses.isEmpty()) { commitAtVisibilityTime();", "if (true) { commitAtVisibilityTime();")],
+        [
+            (
+                "CommitTracker",
+                "if (witnesses.isEmpty()) { commitAtVisibilityTime();",
+                "if (true) { commitAtVisibilityTime();",
+            )
+        ],
     ),
     Mutation(
         "decided-rows-pending",
-        [("CommitTracker", "replica.handleLogChange(); if (witnesses.isEmpty())", "if (witnesses.isEmpty())")],
+        [
+            (
+                "CommitTracker",
+                "replica.handleLogChange(); if (witnesses.isEmpty())",
+                "if (witnesses.isEmpty())",
+            )
+        ],
     ),
     Mutation(
         "decided-read-wait",
@@ -176,7 +188,13 @@ MUTATIONS = [
     ),
     Mutation(
         "poll-after-arrival",
-        [("CommitWitnessPoll", "Math.min(queryId, answer.reply.queryId())", "answer.reply.queryId()")],
+        [
+            (
+                "CommitWitnessPoll",
+                "Math.min(queryId, answer.reply.queryId())",
+                "answer.reply.queryId()",
+            )
+        ],
     ),
     Mutation(
         "poll-next-entry",

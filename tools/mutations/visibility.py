@@ -5,16 +5,43 @@ from mutations import Mutation
 MUTATIONS = [
     Mutation(
         "hide-uses-earliest",
-        [("EntryVisibility", "reference.getEarliestArrivalNanos(", "reference.getLatestArrivalNanos(")],
+        [
+            (
+                "EntryVisibility",
+                "reference.getEarliestArrivalNanos(",
+                "reference.getLatestArrivalNanos(",
+            )
+        ],
     ),
     Mutation(
         "apply-uses-latest",
-        [("EntryVisibility", "reference.getLatestArrivalNanos(", "reference.getEarliestArrivalNanos(")],
+        [
+            (
+                "EntryVisibility",
+                "reference.getLatestArrivalNanos(",
+                "reference.getEarliestArrivalNanos(",
+            )
+        ],
     ),
-    Mutation("clock-rate", [("ReferenceInterval", "Math.max(nanos * MAX_RATE_RATIO, nanos / MAX_RATE_RATIO)", "nanos")]),
+    Mutation(
+        "clock-rate",
+        [
+            (
+                "ReferenceInterval",
+                "Math.max(nanos * MAX_RATE_RATIO, nanos / MAX_RATE_RATIO)",
+                "nanos",
+            )
+        ],
+    ),
     Mutation(
         "reference-identity",
-        [("EntryVisibility", "|| current.visibleAt().referenceId() != updated.getReferenceId()", "")],
+        [
+            (
+                "EntryVisibility",
+                "|| current.visibleAt().referenceId() != updated.getReferenceId()",
+                "",
+            )
+        ],
     ),
     Mutation(
         "postponement-reference",
@@ -22,11 +49,23 @@ MUTATIONS = [
     ),
     Mutation(
         "postponement-order",
-        [("VisibilityPlanner", "previous != null && previous.isAfter(time) ? previous : time", "time")],
+        [
+            (
+                "VisibilityPlanner",
+                "previous != null && previous.isAfter(time) ? previous : time",
+                "time",
+            )
+        ],
     ),
     Mutation(
         "postponement-after-decision",
-        [("VisibilityPlanner", "phaseStartNanos = nowNanos; stopPostponing();", "phaseStartNanos = nowNanos;")],
+        [
+            (
+                "VisibilityPlanner",
+                "phaseStartNanos = nowNanos; stopPostponing();",
+                "phaseStartNanos = nowNanos;",
+            )
+        ],
     ),
     Mutation(
         "hide-last-entry-only",
@@ -34,7 +73,13 @@ MUTATIONS = [
     ),
     Mutation(
         "apply-needs-decision",
-        [("EntryVisibility", "Schedule decision = findDecision(); if (decision != null && reference", "Schedule decision = findSchedule(); if (decision != null && reference")],
+        [
+            (
+                "EntryVisibility",
+                "Schedule decision = findDecision(); if (decision != null && reference",
+                "Schedule decision = findSchedule(); if (decision != null && reference",
+            )
+        ],
     ),
     Mutation(
         "primary-visibility-wait",
@@ -43,11 +88,23 @@ MUTATIONS = [
     Mutation("witness-visibility-wait", [("Follower", "visibleAt == null ||", "true ||")]),
     Mutation(
         "witness-reports-decision",
-        [("ShardReplica", "Schedule decision = visibility.findDecision();", "Schedule decision = null;")],
+        [
+            (
+                "ShardReplica",
+                "Schedule decision = visibility.findDecision();",
+                "Schedule decision = null;",
+            )
+        ],
     ),
     Mutation(
         "decision-outlives-term",
-        [("ShardReplica", "primaryProcess = process;", "primaryProcess = process; visibility.close();")],
+        [
+            (
+                "ShardReplica",
+                "primaryProcess = process;",
+                "primaryProcess = process; visibility.close();",
+            )
+        ],
     ),
     Mutation("promise-decision", [("Follower", "|| replica.getPromises().deferCommit(index)", "")]),
     Mutation(
@@ -56,7 +113,13 @@ MUTATIONS = [
     ),
     Mutation(
         "promise-from-query",
-        [("CommitWitnessPoll", "answer.reply.sentNanos() + promiseNanos - nowNanos", "promiseNanos")],
+        [
+            (
+                "CommitWitnessPoll",
+                "answer.reply.sentNanos() + promiseNanos - nowNanos",
+                "promiseNanos",
+            )
+        ],
     ),
     Mutation("promise-query-log", [("CommitWitnessPoll", "&& queryId > logChangeId", "")]),
     Mutation(

@@ -25,6 +25,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -45,20 +46,32 @@ final class ReplicaFixture implements AutoCloseable {
 
   final ShardReplica replica;
   final PeerLinks links;
+  final RegistrySession session;
   final List<NodeMessage.ProposeRoster> proposals = new ArrayList<>();
+
+  /** The registry process that answers clock queries with the local time, or 0 for none. */
+  long referenceId;
 
   private final TableMemory memory = new TableMemory();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final List<Runnable> timers = new ArrayList<>();
+  private final List<ScheduledTask> timers = new ArrayList<>();
   private final List<SentMessage> sentMessages = new ArrayList<>();
+
+  private long nowNanos;
+
+  private record ScheduledTask(long dueNanos, Runnable task) {}
 
   private record SentMessage(String nodeId, PeerMessage message) {}
 
   ReplicaFixture(String nodeId) {
+    this(nodeId, VisibilitySettings.DEFAULT);
+  }
+
+  ReplicaFixture(String nodeId, VisibilitySettings visibility) {
     EventLoop loop = createLoop();
     Network network =
         createProxy(Network.class, (_, args) -> connect((Address) args[0], (FrameHandler) args[2]));
-    RegistrySession session =
+    session =
         new RegistrySession(
             loop,
             loop::execute,
@@ -94,9 +107,10 @@ final class ReplicaFixture implements AutoCloseable {
             links,
             session,
             BatchLimits.DEFAULT,
-            VisibilitySettings.DEFAULT,
+            visibility,
             new ReplicationMetrics(meters));
     replica = new ShardReplica(SHARD_ID, context, ReplicaKind.CACHE);
+    session.getReferenceClocks().setListener(replica::handleClockSample);
   }
 
   /** Returns a session that only names the process. */
@@ -160,9 +174,27 @@ final class ReplicaFixture implements AutoCloseable {
   }
 
   void runTimers() {
-    tasks.addAll(timers);
+    timers.forEach(timer -> tasks.add(timer.task));
     timers.clear();
     runTasks();
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Moves the clock to {@code timeNanos}, and runs each timer at its time. */
+  void advanceTo(long timeNanos) {
+    runTasks();
+    timers.sort(Comparator.comparingLong(ScheduledTask::dueNanos));
+    while (!timers.isEmpty() && timers.getFirst().dueNanos <= timeNanos) {
+      ScheduledTask timer = timers.removeFirst();
+      nowNanos = timer.dueNanos;
+      timer.task.run();
+      runTasks();
+      timers.sort(Comparator.comparingLong(ScheduledTask::dueNanos));
+    }
+    nowNanos = timeNanos;
   }
 
   @Override
@@ -185,10 +217,12 @@ final class ReplicaFixture implements AutoCloseable {
               case "getRandom" -> random;
               case "execute" -> tasks.add((Runnable) args[0]);
               case "schedule" -> {
-                timers.add((Runnable) args[1]);
-                yield (EventLoop.Timer) () -> timers.remove((Runnable) args[1]);
+                ScheduledTask timer =
+                    new ScheduledTask(nowNanos + (long) args[0], (Runnable) args[1]);
+                timers.add(timer);
+                yield (EventLoop.Timer) () -> timers.remove(timer);
               }
-              default -> 0L;
+              default -> nowNanos;
             });
   }
 
@@ -214,10 +248,22 @@ final class ReplicaFixture implements AutoCloseable {
       proposals.add(proposal);
       return;
     }
+    if (message instanceof NodeMessage.ClockQuery query) {
+      if (referenceId != 0) {
+        sendAsRegistry(
+            new RegistryMessage.ClockReply(query.sentNanos(), referenceId, nowNanos, false),
+            handler);
+      }
+      return;
+    }
     RegistryMessage reply =
         message instanceof NodeMessage.LeaseRequest request
             ? new RegistryMessage.LeaseGrant(request.requestId(), 1, 0, List.of(createImage()))
             : new RegistryMessage.Registered("cluster", INCARNATION);
+    sendAsRegistry(reply, handler);
+  }
+
+  private static void sendAsRegistry(RegistryMessage reply, FrameHandler handler) {
     byte[] frame = MessageCodec.encodeFrame(reply);
     handler.onFrame(frame, 0, frame.length);
   }

@@ -8,6 +8,7 @@ import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableFactory;
 import dev.genlock.store.table.TableMemory;
 import dev.genlock.store.testing.TestArchives;
+import dev.genlock.store.testing.TestLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,6 +67,18 @@ class InPlaceApplyTest {
   void rowIsCopiedIfAnotherEntryWasPublished() {
     publishWrite(1);
     state.apply(createWrite(2));
+
+    assertThat(memory.getUsedBytes()).isGreaterThan(initialBytes);
+  }
+
+  @Test
+  void rowIsCopiedWhileItsKeyIsHidden() {
+    LogEntry entry = publishWrite(1);
+    state.setPendingKeys(state.getPendingKeys().hideUntil(new TestLoop(), 1, false));
+    reader.enter();
+    assertThat(state.getPendingKeys().contains(VIEW_ID, KEY_HASH)).isFalse();
+    state.apply(entry);
+    reader.exit();
 
     assertThat(memory.getUsedBytes()).isGreaterThan(initialBytes);
   }

@@ -1,0 +1,125 @@
+package dev.genlock.store.replication;
+
+import static dev.genlock.store.replication.EntryVisibilityTest.MILLI_NANOS;
+import static dev.genlock.store.replication.EntryVisibilityTest.REFERENCE_ID;
+import static dev.genlock.store.replication.ReplicaFixture.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.Confirmation;
+import dev.genlock.store.replication.PeerMessage.Decision;
+import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.replication.PeerMessage.Schedule;
+import dev.genlock.store.replication.PeerMessage.WitnessQuery;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The primary "a" of term 1, whose followers "b" and "c" have the replica ids 20 and 30. */
+class VisibilityPlannerTest {
+  private static final VisibilitySettings ALWAYS = new VisibilitySettings(0, 0, 100 * MILLI_NANOS);
+
+  @Test
+  void entryCommitsAtTheTimeThatItsDecisionFixed() {
+    try (ReplicaFixture fixture = startWithEntry(ALWAYS)) {
+      acknowledgeByVoters(fixture, 3);
+      ReferenceTime visibleAt = fixture.listSent("b", Decision.class).getLast().visibleAt();
+      fixture.advanceTo(50 * MILLI_NANOS);
+      fixture.deliverMessage("b", new Confirmation(SHARD_ID, 1, 3));
+
+      fixture.advanceTo(visibleAt.nanos());
+      assertThat(fixture.replica.getPrimary().isIdle()).isFalse();
+      fixture.advanceTo(visibleAt.nanos() + 2 * MILLI_NANOS);
+      assertThat(fixture.replica.getPrimary().isIdle()).isTrue();
+    }
+  }
+
+  @Test
+  void postponementsKeepTheReference() {
+    try (ReplicaFixture fixture = startWithEntry(ALWAYS)) {
+      fixture.referenceId = REFERENCE_ID + 1;
+
+      fixture.advanceTo(500 * MILLI_NANOS);
+
+      assertThat(listTimes(fixture))
+          .extracting(ReferenceTime::referenceId)
+          .containsOnly(REFERENCE_ID);
+      assertThat(listTimes(fixture).getLast().nanos()).isGreaterThan(600 * MILLI_NANOS);
+    }
+  }
+
+  /** The primary's upper bound falls when its reference answers again. */
+  @Test
+  void postponementNeverAdvancesTheTime() {
+    try (ReplicaFixture fixture = startWithoutEntry(ALWAYS)) {
+      fixture.advanceTo(40 * MILLI_NANOS);
+      fixture.referenceId = 0;
+      fixture.advanceTo(230 * MILLI_NANOS);
+      fixture.replica.getPrimary().append(EntryVisibilityTest.createWrite());
+      fixture.referenceId = REFERENCE_ID;
+      fixture.session.getReferenceClocks().trackReference(REFERENCE_ID + 1);
+
+      fixture.advanceTo(250 * MILLI_NANOS);
+
+      assertThat(listTimes(fixture))
+          .hasSizeGreaterThan(2)
+          .extracting(ReferenceTime::nanos)
+          .isSorted();
+    }
+  }
+
+  @Test
+  void entryOfASmallShardGetsATimeOnlyIfItStalls() {
+    try (ReplicaFixture fixture = startWithEntry(VisibilitySettings.DEFAULT)) {
+      assertThat(listTimes(fixture)).isEmpty();
+
+      for (int tick = 1; tick <= 2; tick++) {
+        fixture.advanceTo(tick * ReplicaContext.TICK_NANOS);
+        fixture.replica.tick(new HashSet<>());
+      }
+
+      assertThat(listTimes(fixture)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void newPrimaryEndsItsPromisesWithASecondEntry() {
+    try (ReplicaFixture fixture = new ReplicaFixture("a")) {
+      fixture.startTerm(1, "a", List.of());
+      fixture.deliverMessage("b", new WitnessQuery(SHARD_ID, 9, 1, 100 * MILLI_NANOS, 0));
+
+      acknowledgeByVoters(fixture, 1);
+      assertThat(fixture.replica.isLeading()).isFalse();
+
+      acknowledgeByVoters(fixture, 2);
+      assertThat(fixture.replica.isLeading()).isTrue();
+    }
+  }
+
+  /** Commits two entries. The second makes a scheduling primary query the clocks. */
+  private static ReplicaFixture startWithoutEntry(VisibilitySettings settings) {
+    ReplicaFixture fixture = new ReplicaFixture("a", settings);
+    fixture.referenceId = REFERENCE_ID;
+    fixture.startTerm(1, "a", List.of());
+    acknowledgeByVoters(fixture, 1);
+    fixture.replica.getPrimary().append(EntryVisibilityTest.createWrite());
+    acknowledgeByVoters(fixture, 2);
+    fixture.deliverMessage("b", new Confirmation(SHARD_ID, 1, 2));
+    return fixture;
+  }
+
+  private static ReplicaFixture startWithEntry(VisibilitySettings settings) {
+    ReplicaFixture fixture = startWithoutEntry(settings);
+    fixture.replica.getPrimary().append(EntryVisibilityTest.createWrite());
+    return fixture;
+  }
+
+  private static List<ReferenceTime> listTimes(ReplicaFixture fixture) {
+    return fixture.listSent("b", Schedule.class).stream().map(Schedule::visibleAt).toList();
+  }
+
+  private static void acknowledgeByVoters(ReplicaFixture fixture, long index) {
+    fixture.deliverMessage("b", new Ack(SHARD_ID, 1, 20, 1, ReplicaKind.VOTER, true, index));
+    fixture.deliverMessage("c", new Ack(SHARD_ID, 1, 30, 1, ReplicaKind.VOTER, true, index));
+  }
+}
