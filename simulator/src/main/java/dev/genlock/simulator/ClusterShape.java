@@ -1,7 +1,7 @@
 package dev.genlock.simulator;
 
-import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.replication.VisibilitySettings;
+import dev.genlock.store.round.FrameBudget;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -53,7 +53,8 @@ record ClusterShape(
         batchBytes,
         replacementDelay,
         readTimeout,
-        FrameBudget.SEVERAL_PROCESSORS, VisibilitySettings.DEFAULT);
+        FrameBudget.SEVERAL_PROCESSORS,
+        VisibilitySettings.DEFAULT);
   }
 
   boolean relaysAllCaches() {

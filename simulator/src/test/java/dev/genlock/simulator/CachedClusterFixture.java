@@ -7,6 +7,7 @@ import dev.genlock.client.SourceWriter;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.simulator.machine.Scheduler;
+import dev.genlock.store.replication.VisibilitySettings;
 import dev.genlock.store.round.FrameBudget;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +66,8 @@ final class CachedClusterFixture implements AutoCloseable {
                 32 << 10,
                 Duration.ofSeconds(30),
                 Duration.ofSeconds(1),
-                FrameBudget.ONE_PROCESSOR));
+                FrameBudget.ONE_PROCESSOR,
+                VisibilitySettings.DEFAULT));
     operator = cluster.startCaller("operator", _ -> {}).client();
     runForMillis(5000);
     awaitResult(

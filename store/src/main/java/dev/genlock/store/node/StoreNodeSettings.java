@@ -2,8 +2,8 @@ package dev.genlock.store.node;
 
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.control.NodeCapabilities;
-import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.replication.VisibilitySettings;
+import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.state.BatchLimits;
 import java.util.List;
 

@@ -91,7 +91,9 @@ final class CommitTracker {
     shardId = replica.getState().getShardId();
     term = replica.getTerm();
     self = context.session.getSelf();
-    planner = new VisibilityPlanner(context, log, streams, time -> announceSchedule(time, false));
+    planner =
+        new VisibilityPlanner(
+            shardId, context, log, streams, time -> announceSchedule(time, false));
   }
 
   Phase getPhase() {
@@ -188,6 +190,7 @@ final class CommitTracker {
   }
 
   void handleCommitQuery(String nodeId, long queryId) {
+    planner.handleCommitQuery();
     if (replica.isCurrentPrimary()) {
       context.links.send(nodeId, new CommitReply(shardId, term, queryId, log.getCommitIndex()));
     } else {
@@ -197,7 +200,6 @@ final class CommitTracker {
 
   void tick(Set<String> suspects) {
     decisionAgeTicks++;
-    planner.tick();
     if (phase == Phase.AWAITING_CONFIRMATION && isConfirmationLate()) {
       retryDecision();
     }

@@ -13,17 +13,19 @@ import org.jspecify.annotations.Nullable;
  * affects what they return.
  *
  * <p>The time covers the usual duration of the replication, the confirmation and the notice to the
- * readers. An entry that was appended without a time gets one if it stalls.
+ * readers. An entry that was appended without a time gets one if it stalls while its rows are being
+ * read.
  */
 final class VisibilityPlanner {
   /** An entry without a time has stalled after this, and after twice the usual duration. */
-  private static final long MIN_STALL_NANOS = 25_000_000;
+  private static final long MIN_STALL_NANOS = 20_000_000;
 
   /** Longer postponements would delay the end of a stall, and shorter ones cost more frames. */
   private static final long POSTPONEMENT_NANOS = 50_000_000;
 
   private static final long MAX_LEAD_NANOS = 1_000_000_000L;
 
+  private final int shardId;
   private final ReplicaContext context;
   private final ShardLog log;
   private final PeerStreamSet streams;
@@ -36,10 +38,12 @@ final class VisibilityPlanner {
   private long phaseStartNanos;
 
   VisibilityPlanner(
+      int shardId,
       ReplicaContext context,
       ShardLog log,
       PeerStreamSet streams,
       Consumer<ReferenceTime> onPostponed) {
+    this.shardId = shardId;
     this.context = context;
     this.log = log;
     this.streams = streams;
@@ -80,7 +84,8 @@ final class VisibilityPlanner {
     confirmationDurations.add(context.loop.getNanoTime() - phaseStartNanos);
   }
 
-  void tick() {
+  /** A reader holds a read of the last entry's rows. */
+  void handleCommitQuery() {
     if (mayPostpone
         && visibleAt == null
         && context.loop.getNanoTime() - phaseStartNanos
@@ -140,6 +145,8 @@ final class VisibilityPlanner {
 
   /** Returns the time from a decision until every reader knows it. */
   private long estimateNoticeNanos() {
-    return confirmationDurations.estimateNanos() + replicationDurations.estimateNanos() / 2;
+    long multicastNanos = context.links.estimateMulticastNanos(shardId);
+    return confirmationDurations.estimateNanos()
+        + (multicastNanos > 0 ? multicastNanos : replicationDurations.estimateNanos() / 2);
   }
 }

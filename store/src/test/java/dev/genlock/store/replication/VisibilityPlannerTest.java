@@ -6,12 +6,12 @@ import static dev.genlock.store.replication.ReplicaFixture.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.store.replication.PeerMessage.Ack;
+import dev.genlock.store.replication.PeerMessage.CommitQuery;
 import dev.genlock.store.replication.PeerMessage.Confirmation;
 import dev.genlock.store.replication.PeerMessage.Decision;
 import dev.genlock.store.replication.PeerMessage.ReferenceTime;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
-import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -69,14 +69,16 @@ class VisibilityPlannerTest {
   }
 
   @Test
-  void entryOfASmallShardGetsATimeOnlyIfItStalls() {
+  void entryOfASmallShardGetsATimeOnlyIfItStallsAndIsRead() {
     try (ReplicaFixture fixture = startWithEntry(VisibilitySettings.DEFAULT)) {
+      fixture.deliverMessage("b", new CommitQuery(SHARD_ID, 1, 1));
+      fixture.deliverMessage("b", new CommitQuery(SHARD_ID, 1, 2));
+      fixture.advanceTo(100 * MILLI_NANOS);
       assertThat(listTimes(fixture)).isEmpty();
 
-      for (int tick = 1; tick <= 2; tick++) {
-        fixture.advanceTo(tick * ReplicaContext.TICK_NANOS);
-        fixture.replica.tick(new HashSet<>());
-      }
+      // The first of these makes the primary query the clocks.
+      fixture.deliverMessage("b", new CommitQuery(SHARD_ID, 1, 3));
+      fixture.deliverMessage("b", new CommitQuery(SHARD_ID, 1, 4));
 
       assertThat(listTimes(fixture)).isNotEmpty();
     }
