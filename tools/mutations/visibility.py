@@ -46,6 +46,8 @@ MUTATIONS = [
     Mutation(
         "postponement-reference",
         [("VisibilityPlanner", "previous == null ? context", "true ? context")],
+        "store",
+        "VisibilityPlannerTest#postponementsKeepTheReference",
     ),
     Mutation(
         "postponement-order",
@@ -56,6 +58,8 @@ MUTATIONS = [
                 "time",
             )
         ],
+        "store",
+        "VisibilityPlannerTest#postponementNeverAdvancesTheTime",
     ),
     Mutation(
         "postponement-after-decision",
@@ -105,11 +109,20 @@ MUTATIONS = [
                 "primaryProcess = process; visibility.close();",
             )
         ],
+        "store",
+        "EntryVisibilityTest#witnessReportsItsDecisionInLaterTermsAndAppliesItOnTime",
     ),
-    Mutation("promise-decision", [("Follower", "|| replica.getPromises().deferCommit(index)", "")]),
+    Mutation(
+        "promise-decision",
+        [("Follower", "|| replica.getPromises().deferCommit(index)", "")],
+        "store",
+        "EntryVisibilityTest#promiseDefersTheDecisionAndIsThenNotRenewed",
+    ),
     Mutation(
         "promise-new-primary",
         [("CommitTracker", "replica.getPromises().deferCommit(log.getLastIndex())", "false")],
+        "store",
+        "VisibilityPlannerTest#newPrimaryEndsItsPromisesWithASecondEntry",
     ),
     Mutation(
         "promise-from-query",
@@ -121,9 +134,26 @@ MUTATIONS = [
             )
         ],
     ),
-    Mutation("promise-query-log", [("CommitWitnessPoll", "&& queryId > logChangeId", "")]),
+    Mutation(
+        "promise-query-log",
+        [("CommitWitnessPoll", "&& queryId > logChangeId", "")],
+        "store",
+        "EntryVisibilityTest#promiseDoesNotCoverALogThatGrewAfterTheQuery",
+    ),
     Mutation(
         "promise-ends-with-log",
         [("EntryVisibility", "&& isLastEntry(promise.term, promise.index)", "")],
+    ),
+    Mutation(
+        "hidden-rows-shared",
+        [
+            (
+                "PendingKeys",
+                "switchedTableIds, List.of(), new Hiding",
+                "switchedTableIds, entries, new Hiding",
+            )
+        ],
+        "store",
+        "InPlaceApplyTest#rowIsCopiedWhileItsKeyIsHidden",
     ),
 ]
