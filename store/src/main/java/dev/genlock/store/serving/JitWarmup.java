@@ -140,7 +140,7 @@ public final class JitWarmup implements FrameHandler {
   private void sendBatch() {
     Connection sender = Objects.requireNonNull(connection);
     if (batchCount % BATCHES_PER_ENTRY == 0) {
-      data.advanceLog();
+      data.advanceLog(loop);
       memory.reclaim();
     }
     unansweredCount = random.nextInt(256) == 0 ? LONG_BATCH_REQUEST_COUNT : 1 + random.nextInt(3);

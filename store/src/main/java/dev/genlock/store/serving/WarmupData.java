@@ -6,6 +6,7 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ReadFrames;
+import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameType;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.state.LogEntry;
@@ -101,7 +102,7 @@ final class WarmupData {
   }
 
   /** Applies one shard's pending entry and makes another pending, as a follower does. */
-  void advanceLog() {
+  void advanceLog(EventLoop loop) {
     int shardIndex = random.nextInt(SHARD_COUNT);
     shards[shardIndex].apply(pendingEntries[shardIndex]);
     LogEntry.Content content = createContent();
@@ -111,7 +112,10 @@ final class WarmupData {
       }
     }
     pendingEntries[shardIndex] = createEntry(content);
-    shards[shardIndex].setPendingKeys(PendingKeys.collect(List.of(pendingEntries[shardIndex])));
+    PendingKeys keys = PendingKeys.collect(List.of(pendingEntries[shardIndex]));
+    long hiddenEndNanos = loop.getNanoTime() + (random.nextBoolean() ? LEASE_NANOS : 0);
+    shards[shardIndex].setPendingKeys(
+        random.nextBoolean() ? keys : keys.hideUntil(loop, hiddenEndNanos, false));
   }
 
   byte[] createRequest() {

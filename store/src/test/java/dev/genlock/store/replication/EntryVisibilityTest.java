@@ -41,7 +41,7 @@ class EntryVisibilityTest {
   static LogEntry.Content createWrite() {
     RowBlockWriter noRows = new RowBlockWriter();
     TableCommand command = new TableCommand(TableCommand.Kind.SWITCH_VERSION, TABLE_ID, 0);
-    return new LogEntry.Content(0, List.of(command), noRows, noRows, noRows);
+    return new LogEntry.Content(0, List.of(command), noRows, noRows);
   }
 
   @BeforeEach

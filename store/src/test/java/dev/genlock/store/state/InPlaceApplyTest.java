@@ -76,7 +76,7 @@ class InPlaceApplyTest {
     LogEntry entry = publishWrite(1);
     state.setPendingKeys(state.getPendingKeys().hideUntil(new TestLoop(), 1, false));
     reader.enter();
-    assertThat(state.getPendingKeys().contains(VIEW_ID, KEY_HASH)).isFalse();
+    assertThat(state.getPendingKeys().contains(SOURCE_ID, KEY_HASH)).isFalse();
     state.apply(entry);
     reader.exit();
 
