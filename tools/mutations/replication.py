@@ -311,6 +311,35 @@ MUTATIONS = [
         [("ReshardPlanner", "elapsedNanos >= LeaseTimes.FENCE_NANOS", "true")],
     ),
     Mutation(
+        "reshard-acknowledged-epoch",
+        [("ReshardPlanner", "test(process, reshard.phaseEpoch())", "test(process, 1L)")],
+    ),
+    Mutation(
+        "reshard-acknowledgement-of-every-reader",
+        [("ReshardPlanner", ".allMatch(process -> hasAck", ".anyMatch(process -> hasAck")],
+    ),
+    Mutation(
+        "reshard-acknowledgement-of-departing-readers",
+        [("ReshardPlanner", "roster.readers().stream(), departing", "roster.readers().stream(), "
+          "departing.limit(0)")],
+    ),
+    Mutation(
+        "departing-acknowledged-epoch",
+        [
+            ("EpochAcknowledgements", "hasAcknowledged(process, member.epoch())",
+             "hasAcknowledged(process, 1)"),
+            ("EpochAcknowledgements", "processes.stream().mapToLong(this::getEpoch).min()",
+             "java.util.OptionalLong.of(image.epoch())"),
+            ("EpochAcknowledgements", "mayClearReaders = !processes.isEmpty();", ""),
+        ],
+    ),
+    Mutation(
+        "view-revocation",
+        [("ReadExecutor", "view.isRevoked()", "false")],
+        "store",
+        "ReadExecutorTest",
+    ),
+    Mutation(
         "cluster-time",
         [("StalenessCheck", "nowNanos / 1000 + call.clusterTimeOffsetMicros", "wallMicros")],
     ),

@@ -4,6 +4,8 @@ package dev.genlock.simulator;
 enum Fault {
   /** Kills a node or cuts its power, and restarts it. */
   CRASH,
+  /** Stops a store node as a signal does, and restarts it. */
+  PLANNED_STOP,
   /** Cuts the power of every store node, and sometimes of the registry nodes too. */
   TOTAL_POWER_LOSS,
   /** Restarts a store node with an older copy of its disk, or with an empty one. */

@@ -114,6 +114,11 @@ final class FaultInjector {
     scheduler.trace("fault", () -> fault + " for " + durationNanos / 1_000_000 + " ms");
     switch (fault) {
       case CRASH -> server.crash(random.nextBoolean(), durationNanos);
+      case PLANNED_STOP -> {
+        if (durationNanos > SimulatedStoreServer.DEPARTURE_TIMEOUT_NANOS) {
+          store.stopGracefully(durationNanos - SimulatedStoreServer.DEPARTURE_TIMEOUT_NANOS);
+        }
+      }
       case TOTAL_POWER_LOSS -> {
         // Stalled syncs widen the interval in which a write is in memory everywhere, but on no
         // disk.

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class SimulatedStoreServer implements Server {
   private static final int BALLAST_ROW_BYTES = 32 << 10;
   private static final long MAX_COMPILE_NANOS = 100_000_000;
   private static final long MAX_WORKER_NANOS = 20_000_000;
+  static final long DEPARTURE_TIMEOUT_NANOS = 500_000_000;
   private static final long RESTART_DELAY_NANOS = 100_000_000;
 
   /** Compiled transforms are immutable, so all simulations share them. */
@@ -67,6 +69,7 @@ final class SimulatedStoreServer implements Server {
   private SimulatedDisk oldDisk;
   private int diskCount;
   private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
+  private Consumer<Runnable> announceStop = Runnable::run;
   private Collection<byte[]> archivedBlocks = List.of();
 
   SimulatedStoreServer(SimulatedCluster cluster, int number) {
@@ -157,6 +160,12 @@ final class SimulatedStoreServer implements Server {
           node.start();
           if (process.isRunning()) {
             newestImage = node::getImage;
+            announceStop =
+                onLeft ->
+                    loop.execute(
+                        () -> {
+                          var _ = node.announceStop("planned").thenRun(onLeft);
+                        });
             sockets.listen(settings.peerAddress(), List.of(loop), node::acceptPeer);
             sockets.listen(settings.clientAddress(), readLoops, node::acceptClient);
           }
@@ -166,6 +175,19 @@ final class SimulatedStoreServer implements Server {
   @Override
   public void setWriteFault(@Nullable WriteFault fault) {
     disk.setWriteFault(fault);
+  }
+
+  /** Stops the process as a signal does: once it has left its shards, or after a timeout. */
+  void stopGracefully(long downNanos) {
+    SimulatedProcess process = host.findProcess();
+    Runnable stop =
+        () -> {
+          if (process != null && process.isRunning()) {
+            crash(false, downNanos);
+          }
+        };
+    announceStop.accept(() -> cluster.scheduler.schedule(0, stop));
+    cluster.scheduler.schedule(DEPARTURE_TIMEOUT_NANOS, stop);
   }
 
   Address getClientAddress() {

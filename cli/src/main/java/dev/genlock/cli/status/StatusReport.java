@@ -131,7 +131,7 @@ final class StatusReport {
     for (NodesReply.StoreNode node : cluster.storeNodes()) {
       stores.addRow(
           node.id(),
-          (node.live() ? "live" : "failed") + (node.draining() ? ", draining" : ""),
+          formatStoreState(node) + (node.draining() ? ", draining" : ""),
           node.zone(),
           node.address(),
           ByteSizes.format(node.memoryUsedBytes())
@@ -147,6 +147,13 @@ final class StatusReport {
         .registryNodes()
         .forEach(node -> registries.addRow(node.address(), formatVoterState(node)));
     appendTable(registries);
+  }
+
+  private static String formatStoreState(NodesReply.StoreNode node) {
+    if (node.problem() == null) {
+      return node.live() ? "live" : "failed";
+    }
+    return node.live() ? "live, slow" : "excluded";
   }
 
   private static String formatVoterState(NodesReply.RegistryNode node) {

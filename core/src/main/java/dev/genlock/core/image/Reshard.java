@@ -17,8 +17,9 @@ public record Reshard(List<Integer> idleShardIds, Phase phase, long phaseEpoch) 
     /** The old primaries refuse writes and deliver what they have not yet forwarded. */
     SEALED,
     /**
-     * The new shards serve. The old ones may answer under older leases, so both must stay equal for
-     * one fence time, after which the old ones are removed.
+     * The new shards serve. The old ones may answer under older leases, so both must stay equal
+     * until their readers have acknowledged the switch, at most for one fence time. The old ones
+     * are then removed.
      */
     SWITCHED
   }

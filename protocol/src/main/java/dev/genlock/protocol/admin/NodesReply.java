@@ -21,7 +21,11 @@ public record NodesReply(
   public record RegistryNode(
       String id, String address, boolean leader, @Nullable Boolean reachable) {}
 
-  /** A store node. The counts are of the shards in which it has each role. */
+  /**
+   * A store node. The counts are of the shards in which it has each role.
+   *
+   * @param problem what makes it slow or stalls commits. If it is not live, that has excluded it.
+   */
   public record StoreNode(
       String id,
       String zone,
@@ -32,7 +36,8 @@ public record NodesReply(
       long memoryLimitBytes,
       int primaryCount,
       int voterCount,
-      int cacheCount) {}
+      int cacheCount,
+      @Nullable String problem) {}
 
   /**
    * Counts of shards.

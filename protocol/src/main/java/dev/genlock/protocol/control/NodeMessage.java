@@ -178,6 +178,13 @@ public sealed interface NodeMessage {
   @SuppressWarnings("ArrayRecordComponent")
   record AdminCall(long requestId, byte[] request) implements NodeMessage {}
 
-  /** The node stopped serving, for example because its disk failed. It has no reply. */
+  /**
+   * The process answers no more reads, not even those in progress, from shards that it does not
+   * read at {@code epoch}. It has no reply and is not repeated, because the fence time proves the
+   * same.
+   */
+  record EpochAcknowledgement(String nodeId, long incarnation, long epoch) implements NodeMessage {}
+
+  /** The node is about to stop, for example because its disk failed. It has no reply. */
   record Stopped(String nodeId, long incarnation, String reason) implements NodeMessage {}
 }

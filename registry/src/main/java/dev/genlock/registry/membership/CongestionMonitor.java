@@ -10,7 +10,7 @@ import java.util.Map;
  * causes them in that zone only.
  */
 final class CongestionMonitor {
-  private static final long HISTORY_NANOS = 10_000_000_000L;
+
   private static final int MIN_DELAYED_NODE_COUNT = 3;
 
   private record Delay(String zone, long endNanos) {}
@@ -24,7 +24,9 @@ final class CongestionMonitor {
   }
 
   boolean isCongested(long nowNanos) {
-    delaysByNodeId.values().removeIf(delay -> nowNanos - delay.endNanos > HISTORY_NANOS);
+    delaysByNodeId
+        .values()
+        .removeIf(delay -> nowNanos - delay.endNanos > FailureTimeouts.DELAY_HISTORY_NANOS);
     return delaysByNodeId.size() >= MIN_DELAYED_NODE_COUNT
         && delaysByNodeId.values().stream().map(Delay::zone).distinct().count() > 1;
   }

@@ -3,13 +3,16 @@ package dev.genlock.registry.membership;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.protocol.control.NodeMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>All durations are measured on the observation clock, which stands still while the leader is
  * paused or cannot commit, so its own trouble is never counted against the nodes. When more than a
- * third of the nodes are quiet at once, the cause is more likely shared, and the timeout rises to
+ * third of the nodes are silent at once, the cause is more likely shared, and the timeout rises to
  * the lease time. Nodes that fail together are reported together, so that {@code durable} does not
  * shrink onto replicas that are already dead.
  *
@@ -30,29 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
-  /** Two missed heartbeats, after which a node is quiet: neither trusted nor failed. */
-  private static final long QUIET_NANOS = 2 * LeaseTimes.RENEWAL_INTERVAL_NANOS;
-
-  /**
-   * One missed heartbeat. It is below every timeout, so nodes that fail together are all overdue.
-   */
-  private static final long OVERDUE_NANOS = LeaseTimes.RENEWAL_INTERVAL_NANOS + 100_000_000L;
-
-  private static final long SILENCE_TIMEOUT_NANOS = 1_000_000_000L;
-  private static final long RECONNECT_TIMEOUT_NANOS = 400_000_000L;
-
-  /** The time in which a node must find a new leader. */
-  private static final long FIRST_CONTACT_TIMEOUT_NANOS = 2_000_000_000L;
-
-  private static final long GROUPING_DELAY_NANOS = 300_000_000L;
-  private static final long RETURN_HISTORY_NANOS = 60_000_000_000L;
-
-  /** This many nodes may have returned recently without raising the timeouts. */
-  private static final int FREE_RETURN_COUNT = 3;
-
-  private static final long EXTRA_TIMEOUT_PER_RETURN_NANOS = 500_000_000L;
-  private static final long MAX_EXTRA_TIMEOUT_NANOS =
-      LeaseTimes.LEASE_NANOS - SILENCE_TIMEOUT_NANOS;
   private static final long NEVER = -1;
 
   /** The processes whose liveness should change. */
@@ -63,13 +43,14 @@ public final class FailureDetector {
   }
 
   private final Map<String, Observation> observations = new HashMap<>();
-  private final Suspicions suspicions = new Suspicions();
+  private final StallReportTracker stalls = new StallReportTracker();
+  private final SlowNodeTracker slowNodes = new SlowNodeTracker();
   private final Map<String, Long> returnNanosByNodeId = new HashMap<>();
   private final CongestionMonitor congestion = new CongestionMonitor();
   private final Set<String> withdrawnSuspectIds = new HashSet<>();
   private boolean congested;
   private long nowNanos;
-  private long widespreadEndNanos;
+  private long correlatedFailureEndNanos;
   private long failureDueNanos = NEVER;
 
   /** Advances the observation clock. */
@@ -77,21 +58,32 @@ public final class FailureDetector {
     nowNanos += observedNanos;
   }
 
-  public void onHeartbeat(NodeInfo node, List<String> suspects) {
+  public void onHeartbeat(NodeInfo node, List<NodeMessage.Stall> reportedStalls) {
     Observation observation = getObservation(node);
-    if (observation.heard && nowNanos - observation.heardNanos > QUIET_NANOS) {
+    if (observation.hasReceivedHeartbeat
+        && nowNanos - observation.lastHeartbeatNanos > FailureTimeouts.TWO_HEARTBEATS_NANOS) {
       congestion.recordDelay(node, nowNanos);
     }
-    observation.heard = true;
-    observation.heardNanos = nowNanos;
+    observation.hasReceivedHeartbeat = true;
+    observation.lastHeartbeatNanos = nowNanos;
     observation.disconnectedNanos = NEVER;
     observation.hasSuccessor = false;
-    List<String> withdrawnIds = suspicions.record(node.id(), suspects, nowNanos);
+    List<String> withdrawnIds = stalls.recordStalls(node.id(), reportedStalls, nowNanos);
     // A node that was cut off suspected all its peers, and withdraws those reports on its return.
     Long returnNanos = returnNanosByNodeId.get(node.id());
     if (node.live() && (returnNanos == null || nowNanos - returnNanos > LeaseTimes.LEASE_NANOS)) {
       withdrawnSuspectIds.addAll(withdrawnIds);
     }
+  }
+
+  public void onSlowNode(NodeMessage.SlowNode report) {
+    slowNodes.recordReport(report, nowNanos);
+  }
+
+  /** Returns why a node that reaches the registry is slow or excluded, or null. */
+  public @Nullable String describeProblem(String nodeId) {
+    String slowness = slowNodes.describeProblem(nodeId, nowNanos);
+    return slowness != null ? slowness : stalls.findExclusionReason(nodeId, nowNanos);
   }
 
   public void onDisconnected(NodeInfo node) {
@@ -104,7 +96,7 @@ public final class FailureDetector {
   }
 
   /**
-   * Another process asked to register as {@code node}, which confirms a failure once it is quiet.
+   * Another process asked to register as {@code node}, which confirms a failure once it is silent.
    */
   public void onSuccessorStarted(NodeInfo node) {
     getObservation(node).hasSuccessor = true;
@@ -119,38 +111,63 @@ public final class FailureDetector {
   /** Compares the observations with {@code image}. A verdict recurs until the image reflects it. */
   public Verdict evaluate(ClusterImage image) {
     observations.keySet().retainAll(image.nodes().keySet());
-    returnNanosByNodeId.values().removeIf(nanos -> nowNanos - nanos > RETURN_HISTORY_NANOS);
+    returnNanosByNodeId
+        .values()
+        .removeIf(nanos -> nowNanos - nanos > FailureTimeouts.RETURN_HISTORY_NANOS);
     updateCongestion(image);
-    List<ProcessRef> returned = new ArrayList<>();
-    List<NodeInfo> quietNodes = new ArrayList<>();
+    List<NodeInfo> returningNodes = new ArrayList<>();
+    List<NodeInfo> silentNodes = new ArrayList<>();
     Set<String> responsiveIds = new HashSet<>();
-    boolean hasOverdueNode = false;
+    boolean hasMissedOneHeartbeat = false;
     for (NodeInfo node : image.nodes().values()) {
       Observation observation = getObservation(node);
       if (node.live()) {
         observation.failedNanos = NEVER;
-        if (isQuiet(observation)) {
-          quietNodes.add(node);
+        if (hasMissedTwoHeartbeats(observation)) {
+          silentNodes.add(node);
         } else {
           responsiveIds.add(node.id());
-          hasOverdueNode |= nowNanos - observation.heardNanos > OVERDUE_NANOS;
+          hasMissedOneHeartbeat |=
+              nowNanos - observation.lastHeartbeatNanos > FailureTimeouts.ONE_HEARTBEAT_NANOS;
         }
       } else if (observation.failedNanos == NEVER) {
         observation.failedNanos = nowNanos;
-      } else if (!isQuiet(observation)
-          && observation.heardNanos >= observation.failedNanos
-          && !suspicions.isExcluded(node.id(), nowNanos)) {
-        returned.add(ProcessRef.of(node));
-        returnNanosByNodeId.put(node.id(), nowNanos);
+      } else if (!hasMissedTwoHeartbeats(observation)
+          && observation.lastHeartbeatNanos >= observation.failedNanos
+          && stalls.findExclusionReason(node.id(), nowNanos) == null) {
+        returningNodes.add(node);
       }
     }
-    List<ProcessRef> failed = findTimedOut(quietNodes, responsiveIds.size(), hasOverdueNode);
-    for (String nodeId :
-        suspicions.chooseExclusions(
-            image, responsiveIds, getExtraTimeoutNanos(), congested, nowNanos)) {
-      failed.add(ProcessRef.of(Objects.requireNonNull(image.nodes().get(nodeId))));
+    if (silentNodes.size() > 1 && 2 * silentNodes.size() > responsiveIds.size()) {
+      // The nodes resume one by one, and the last must not be mistaken for a single failure.
+      correlatedFailureEndNanos = nowNanos + FailureTimeouts.TWO_HEARTBEATS_NANOS;
     }
-    return new Verdict(failed, returned);
+    Set<String> failedIds = findTimedOut(silentNodes, hasMissedOneHeartbeat);
+    failedIds.addAll(
+        stalls.chooseExclusions(
+            image,
+            responsiveIds,
+            describeCondition(nowNanos < correlatedFailureEndNanos),
+            nowNanos));
+    Set<String> unavailableIds = new HashSet<>(failedIds);
+    silentNodes.forEach(node -> unavailableIds.add(node.id()));
+    Set<String> slowIds = slowNodes.chooseExclusions(image, unavailableIds, nowNanos);
+    slowIds.stream().filter(responsiveIds::contains).forEach(failedIds::add);
+    returningNodes.removeIf(node -> slowIds.contains(node.id()));
+    returningNodes.forEach(node -> returnNanosByNodeId.put(node.id(), nowNanos));
+    return new Verdict(
+        failedIds.stream()
+            .map(id -> ProcessRef.of(Objects.requireNonNull(image.nodes().get(id))))
+            .toList(),
+        returningNodes.stream().map(ProcessRef::of).toList());
+  }
+
+  private FailureTimeouts.ClusterCondition describeCondition(boolean isCorrelatedFailure) {
+    return new FailureTimeouts.ClusterCondition(
+        congested,
+        isCorrelatedFailure,
+        returnNanosByNodeId.size(),
+        stalls.countRecentExclusions(nowNanos));
   }
 
   private void updateCongestion(ClusterImage image) {
@@ -168,21 +185,23 @@ public final class FailureDetector {
     }
   }
 
-  private List<ProcessRef> findTimedOut(
-      List<NodeInfo> quietNodes, int responsiveCount, boolean hasOverdueNode) {
-    if (quietNodes.size() > 1 && 2 * quietNodes.size() > responsiveCount) {
-      // The nodes resume one by one, and the last must not be mistaken for a single failure.
-      widespreadEndNanos = nowNanos + QUIET_NANOS;
-    }
-    boolean widespread = nowNanos < widespreadEndNanos;
-    long groupingDelayNanos = widespread ? LeaseTimes.LEASE_NANOS : GROUPING_DELAY_NANOS;
-    List<ProcessRef> timedOut = new ArrayList<>();
-    for (NodeInfo node : quietNodes) {
+  private Set<String> findTimedOut(List<NodeInfo> silentNodes, boolean hasMissedOneHeartbeat) {
+    FailureTimeouts timeouts =
+        FailureTimeouts.compute(describeCondition(nowNanos < correlatedFailureEndNanos));
+    long groupingDelayNanos = timeouts.groupingNanos();
+    Set<String> timedOut = new LinkedHashSet<>();
+    for (NodeInfo node : silentNodes) {
       Observation observation = getObservation(node);
-      if (hasTimedOut(observation, widespread)) {
-        timedOut.add(ProcessRef.of(node));
-      } else if (!observation.heard && nowNanos < FIRST_CONTACT_TIMEOUT_NANOS) {
-        groupingDelayNanos = Math.max(groupingDelayNanos, FIRST_CONTACT_TIMEOUT_NANOS);
+      // A successor shows that this node's failure has a cause of its own.
+      if (hasTimedOut(
+          observation,
+          observation.hasSuccessor
+              ? FailureTimeouts.compute(describeCondition(false))
+              : timeouts)) {
+        timedOut.add(node.id());
+      } else if (!observation.hasReceivedHeartbeat
+          && nowNanos < FailureTimeouts.LEADER_DISCOVERY_NANOS) {
+        groupingDelayNanos = Math.max(groupingDelayNanos, FailureTimeouts.LEADER_DISCOVERY_NANOS);
       }
     }
     if (timedOut.isEmpty()) {
@@ -192,49 +211,38 @@ public final class FailureDetector {
     if (failureDueNanos == NEVER) {
       failureDueNanos = nowNanos;
     }
-    boolean othersMayFollow = hasOverdueNode || timedOut.size() < quietNodes.size();
+    boolean othersMayFollow = hasMissedOneHeartbeat || timedOut.size() < silentNodes.size();
     if (othersMayFollow && nowNanos - failureDueNanos < groupingDelayNanos) {
       timedOut.clear();
     }
     return timedOut;
   }
 
-  private long getExtraTimeoutNanos() {
-    if (congested) {
-      return MAX_EXTRA_TIMEOUT_NANOS;
-    }
-    return Math.clamp(
-        (returnNanosByNodeId.size() - FREE_RETURN_COUNT) * EXTRA_TIMEOUT_PER_RETURN_NANOS,
-        0,
-        MAX_EXTRA_TIMEOUT_NANOS);
-  }
-
-  private boolean isQuiet(Observation observation) {
+  private boolean hasMissedTwoHeartbeats(Observation observation) {
     return observation.stopped
-        || !observation.heard
+        || !observation.hasReceivedHeartbeat
         || observation.disconnectedNanos != NEVER
-        || nowNanos - observation.heardNanos > QUIET_NANOS;
+        || nowNanos - observation.lastHeartbeatNanos > FailureTimeouts.TWO_HEARTBEATS_NANOS;
   }
 
-  private boolean hasTimedOut(Observation observation, boolean widespread) {
-    if (observation.stopped || (observation.hasSuccessor && !observation.heard)) {
+  private boolean hasTimedOut(Observation observation, FailureTimeouts timeouts) {
+    if (observation.stopped || (observation.hasSuccessor && !observation.hasReceivedHeartbeat)) {
       return true;
     }
-    long silentNanos = nowNanos - observation.heardNanos;
-    if (widespread && !observation.hasSuccessor) {
-      return silentNanos >= LeaseTimes.LEASE_NANOS;
-    }
-    return silentNanos - getExtraTimeoutNanos()
-            >= (observation.heard ? SILENCE_TIMEOUT_NANOS : FIRST_CONTACT_TIMEOUT_NANOS)
+    return nowNanos - observation.lastHeartbeatNanos
+            >= (observation.hasReceivedHeartbeat
+                ? timeouts.silenceNanos()
+                : timeouts.firstContactNanos())
         || (observation.disconnectedNanos != NEVER
-            && nowNanos - observation.disconnectedNanos >= RECONNECT_TIMEOUT_NANOS);
+            && nowNanos - observation.disconnectedNanos >= timeouts.reconnectNanos());
   }
 
   private Observation getObservation(NodeInfo node) {
     Observation observation = observations.get(node.id());
     if (observation == null || observation.incarnation != node.incarnation()) {
       if (observation != null) {
-        suspicions.forgetProcess(node.id());
+        stalls.forgetProcess(node.id());
+        slowNodes.forgetProcess(node.id());
       }
       observation = new Observation(node.incarnation(), nowNanos);
       observations.put(node.id(), observation);
@@ -245,10 +253,10 @@ public final class FailureDetector {
   /** What this leader has seen of one process. */
   private static final class Observation {
     final long incarnation;
-    boolean heard;
+    boolean hasReceivedHeartbeat;
 
     /** The time of the last heartbeat, or the start of the observation. */
-    long heardNanos;
+    long lastHeartbeatNanos;
 
     long disconnectedNanos = NEVER;
     long failedNanos = NEVER;
@@ -257,7 +265,7 @@ public final class FailureDetector {
 
     Observation(long incarnation, long startNanos) {
       this.incarnation = incarnation;
-      this.heardNanos = startNanos;
+      this.lastHeartbeatNanos = startNanos;
     }
   }
 }

@@ -61,6 +61,7 @@ final class Leader {
   private final Map<String, Long> earlierFailedNanosByNodeId;
 
   private final FailureDetector detector = new FailureDetector();
+  private final EpochAcknowledgements acknowledgements = new EpochAcknowledgements();
   private final PlacementPlanner planner;
   private final Map<String, Registration> registrations = new TreeMap<>();
   private final ProposalQueue proposals = new ProposalQueue();
@@ -101,19 +102,12 @@ final class Leader {
     }
     ClusterImage image = state.getImage();
     earlierFailedNanosByNodeId.keySet().removeIf(image::isLive);
-    FailureDetector.Verdict verdict = detector.evaluate(image);
-    if (!verdict.isEmpty() && !isPending(Command.SetLiveness.class)) {
-      LOG.info("Store nodes failed: {}; returned: {}", verdict.failed(), verdict.returned());
-      submit(new Command.SetLiveness(verdict.failed(), verdict.returned()));
-    }
+    updateLiveness();
     if (fencedEpoch > state.getFencedEpoch() && !isPending(Command.ClearDeparting.class)) {
       submit(new Command.ClearDeparting(fencedEpoch));
     }
-    ReshardStep reshardStep =
-        isPending(Command.ChangeShards.class) ? null : planner.planReshard(image);
-    if (reshardStep != null) {
-      LOG.info("Resharding: {}", reshardStep);
-      submit(new Command.ChangeShards(reshardStep));
+    if (!isPending(Command.ChangeShards.class)) {
+      submitReshardStep(planner.planReshardStart(image));
     }
     // Shards whose reshard is about to start must not be moved first.
     if (!isPending(Command.SetTargets.class) && !isPending(Command.ChangeShards.class)) {
@@ -126,6 +120,21 @@ final class Leader {
       }
     }
     flushRequests();
+  }
+
+  private void updateLiveness() {
+    FailureDetector.Verdict verdict = detector.evaluate(state.getImage());
+    if (!verdict.isEmpty() && !isPending(Command.SetLiveness.class)) {
+      LOG.info("Store nodes failed: {}; returned: {}", verdict.failed(), verdict.returned());
+      submit(new Command.SetLiveness(verdict.failed(), verdict.returned()));
+    }
+  }
+
+  private void submitReshardStep(@Nullable ReshardStep step) {
+    if (step != null) {
+      LOG.info("Resharding: {}", step);
+      submit(new Command.ChangeShards(step));
+    }
   }
 
   private boolean isLost(NodeInfo node) {
@@ -144,7 +153,7 @@ final class Leader {
       return false;
     }
     connectedNodes.bind(node, connection);
-    detector.onHeartbeat(node, request.stalls().stream().map(NodeMessage.Stall::nodeId).toList());
+    detector.onHeartbeat(node, request.stalls());
     connectedNodes.recordMemoryUse(node.id(), request.memoryUsedBytes());
     return true;
   }
@@ -164,6 +173,22 @@ final class Leader {
     }
   }
 
+  void onSlowNode(NodeMessage.SlowNode report) {
+    detector.onSlowNode(report);
+  }
+
+  /** Returns why a store node that reaches the registry is slow or excluded, or null. */
+  @Nullable String describeProblem(String nodeId) {
+    return detector.describeProblem(nodeId);
+  }
+
+  void onEpochAcknowledged(NodeMessage.EpochAcknowledgement message) {
+    if (findNode(new ProcessRef(message.nodeId(), message.incarnation())) != null) {
+      acknowledgements.record(message);
+      scheduleFlush();
+    }
+  }
+
   void submitUnlessPending(Command command) {
     if (!isPending(command.getClass())) {
       submit(command);
@@ -176,6 +201,7 @@ final class Leader {
 
   void onReshardReady(NodeMessage.ReshardReady message) {
     planner.recordReshardReady(message);
+    scheduleFlush();
   }
 
   void onProposal(NodeMessage.ProposeRoster proposal) {
@@ -247,7 +273,9 @@ final class Leader {
     }
   }
 
-  /** Submits the waiting registrations and proposals, each kind as one command. */
+  /**
+   * Submits what writes or nodes wait for, without waiting for a tick, each kind as one command.
+   */
   private void flushRequests() {
     flushScheduled = false;
     registrations
@@ -263,6 +291,16 @@ final class Leader {
     if (!requests.isEmpty() && !isPending(Command.RegisterNodes.class)) {
       LOG.info("Registering store nodes {}", requests.stream().map(r -> r.nodeId()).toList());
       submit(new Command.RegisterNodes(requests));
+    }
+    if (!isPending(Command.ClearFailedReaders.class)) {
+      Command clear = acknowledgements.createClearCommand(state.getImage());
+      if (clear != null) {
+        submit(clear);
+      }
+    }
+    if (!isPending(Command.ChangeShards.class)) {
+      submitReshardStep(
+          planner.planReshardAdvance(state.getImage(), acknowledgements::hasAcknowledged));
     }
     if (!isPending(Command.EditRosters.class)) {
       List<RosterEdit> batch =

@@ -78,7 +78,8 @@ record NodeCatalogHost(
         image.epoch(),
         image.clusterVersion(),
         registryNodes,
-        ClusterSummary.describeStoreNodes(image, connectedNodes::getMemoryUsedBytes),
+        ClusterSummary.describeStoreNodes(
+            image, connectedNodes::getMemoryUsedBytes, this::describeProblem),
         ClusterSummary.countShards(image));
   }
 
@@ -165,5 +166,10 @@ record NodeCatalogHost(
   public Map<String, Long> getReshardReservedBytes() {
     Leader leader = findLeader.get();
     return leader == null ? Map.of() : leader.getPlanner().computeReshardReservedBytes(getImage());
+  }
+
+  private @Nullable String describeProblem(String nodeId) {
+    Leader leader = findLeader.get();
+    return leader == null ? null : leader.describeProblem(nodeId);
   }
 }

@@ -398,7 +398,8 @@ public final class RegistryNode implements LogListener {
           catalog.handleAdminRequest(
               call.request(), reply -> connection.sendAdminResult(call.requestId(), reply));
       case NodeMessage.Stopped stopped -> leader.onStopped(stopped);
-      case NodeMessage.SlowNode report -> LOG.debug("{}", report);
+      case NodeMessage.SlowNode report -> leader.onSlowNode(report);
+      case NodeMessage.EpochAcknowledgement ack -> leader.onEpochAcknowledged(ack);
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -150,19 +152,25 @@ public final class PlacementPlanner {
   }
 
   /**
-   * Returns the next step of a reshard, or null. One starts only while the membership is settled.
+   * Returns the next phase change of a running reshard, if one is due.
+   *
+   * @param hasAcknowledged true if a process reads only what it may read at that epoch or later
    */
-  public @Nullable ReshardStep planReshard(ClusterImage image) {
+  public @Nullable ReshardStep planReshardAdvance(
+      ClusterImage image, BiPredicate<Roster.Reader, Long> hasAcknowledged) {
+    return reshardPlanner.planAdvance(image, hasAcknowledged, loop.getNanoTime());
+  }
+
+  /** Returns the start of a reshard, or null. One starts only while the membership is settled. */
+  public @Nullable ReshardStep planReshardStart(ClusterImage image) {
     long nowNanos = loop.getNanoTime();
-    ReshardStep step = reshardPlanner.planAdvance(image, nowNanos);
-    if (step == null
-        && nowNanos - membershipChangedNanos >= SETTLING_NANOS
-        && nowNanos - reshardPlannedNanos >= SAMPLING_INTERVAL_NANOS) {
-      reshardPlannedNanos = nowNanos;
-      load.setReservedBytes(getCatalogReservedBytes.get());
-      step = reshardPlanner.planStart(image, computeLayouts(image), nowNanos);
+    if (nowNanos - membershipChangedNanos < SETTLING_NANOS
+        || nowNanos - reshardPlannedNanos < SAMPLING_INTERVAL_NANOS) {
+      return null;
     }
-    return step;
+    reshardPlannedNanos = nowNanos;
+    load.setReservedBytes(getCatalogReservedBytes.get());
+    return reshardPlanner.planStart(image, computeLayouts(image), nowNanos);
   }
 
   /**

@@ -6,12 +6,15 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +41,8 @@ final class ReshardPlanner {
   }
 
   /** Returns the next phase change of a running reshard, if one is due. */
-  @Nullable ReshardStep planAdvance(ClusterImage image, long nowNanos) {
+  @Nullable ReshardStep planAdvance(
+      ClusterImage image, BiPredicate<Roster.Reader, Long> hasAcknowledged, long nowNanos) {
     for (Keyspace keyspace : image.keyspaces().values()) {
       Reshard reshard = keyspace.reshard();
       if (reshard == null) {
@@ -60,7 +64,11 @@ final class ReshardPlanner {
                     : elapsedNanos > SEAL_TIMEOUT_NANOS
                         ? Reshard.Phase.COPYING
                         : Reshard.Phase.SEALED;
-            case SWITCHED -> elapsedNanos >= LeaseTimes.FENCE_NANOS ? null : Reshard.Phase.SWITCHED;
+            case SWITCHED ->
+                elapsedNanos >= LeaseTimes.FENCE_NANOS
+                        || haveOldReadersStopped(image, reshard, hasAcknowledged)
+                    ? null
+                    : Reshard.Phase.SWITCHED;
           };
       if (next != reshard.phase()) {
         return new ReshardStep.Advance(keyspace.id(), reshard.phaseEpoch(), next);
@@ -159,6 +167,22 @@ final class ReshardPlanner {
       throw GenlockException.limitExceeded(shortage);
     }
     return new ReshardStep.Start(keyspaceId, keyspace.shardIds().getFirst(), shardCount);
+  }
+
+  /** Returns whether every process that may have read an old shard has acknowledged the switch. */
+  private static boolean haveOldReadersStopped(
+      ClusterImage image, Reshard reshard, BiPredicate<Roster.Reader, Long> hasAcknowledged) {
+    for (int shardId : reshard.idleShardIds()) {
+      Roster roster = Objects.requireNonNull(image.rosters().get(shardId));
+      Stream<Roster.Reader> departing =
+          roster.departing().stream()
+              .map(member -> new Roster.Reader(member.nodeId(), member.incarnation()));
+      if (!Stream.concat(roster.readers().stream(), departing)
+          .allMatch(process -> hasAcknowledged.test(process, reshard.phaseEpoch()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean areReady(List<Integer> shardIds, Reshard reshard, long nowNanos) {

@@ -7,14 +7,18 @@ import dev.genlock.protocol.admin.NodesReply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what operators see of the nodes and rosters of an image. */
 public final class ClusterSummary {
   private ClusterSummary() {}
 
   public static List<NodesReply.StoreNode> describeStoreNodes(
-      ClusterImage image, ToLongFunction<String> getMemoryUsedBytes) {
+      ClusterImage image,
+      ToLongFunction<String> getMemoryUsedBytes,
+      Function<String, @Nullable String> describeProblem) {
     Map<String, Integer> primaryCounts = new HashMap<>();
     Map<String, Integer> voterCounts = new HashMap<>();
     Map<String, Integer> cacheCounts = new HashMap<>();
@@ -36,7 +40,8 @@ public final class ClusterSummary {
                     node.memoryLimitBytes(),
                     primaryCounts.getOrDefault(node.id(), 0),
                     voterCounts.getOrDefault(node.id(), 0),
-                    cacheCounts.getOrDefault(node.id(), 0)))
+                    cacheCounts.getOrDefault(node.id(), 0),
+                    describeProblem.apply(node.id())))
         .toList();
   }
 

@@ -2,8 +2,11 @@ package dev.genlock.registry.roster;
 
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the members of a roster against the nodes of an image. */
@@ -44,5 +47,22 @@ public record MemberHealth(Map<String, NodeInfo> nodes) {
               return reader != null && isCurrent(reader) && isCurrent(roster.findVoter(id));
             })
         .toList();
+  }
+
+  /**
+   * Returns whether some shard cannot commit without {@code nodeId}, once {@code absentIds} have
+   * left.
+   */
+  public boolean isRequiredForQuorum(
+      String nodeId, Collection<Roster> rosters, Set<String> absentIds) {
+    Predicate<String> remains = id -> !id.equals(nodeId) && !absentIds.contains(id);
+    for (Roster roster : rosters) {
+      if (roster.findVoter(nodeId) != null
+          && (findIntactDurable(roster).stream().filter(remains).count() < roster.getMajority()
+              || findPrimaryCandidates(roster).stream().noneMatch(remains))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

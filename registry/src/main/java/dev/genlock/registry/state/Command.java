@@ -42,7 +42,9 @@ public sealed interface Command {
   /** States that a fence time has passed since {@code fencedEpoch} committed. */
   record ClearDeparting(long fencedEpoch) implements Command {}
 
-  /** States that {@code processes}, which were failed at {@code epoch}, hold no reader lease. */
+  /**
+   * States that {@code processes} no longer read the shards that they had left by {@code epoch}.
+   */
   record ClearFailedReaders(long epoch, List<Roster.Reader> processes) implements Command {}
 
   /** Applies the decisions of the placement planner. */

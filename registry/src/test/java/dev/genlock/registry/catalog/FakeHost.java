@@ -138,7 +138,10 @@ final class FakeHost implements CatalogHost {
         image.clusterVersion(),
         List.of(),
         NODE_IDS.stream()
-            .map(id -> new NodesReply.StoreNode(id, "zone", "", true, false, 0, freeBytes, 0, 0, 0))
+            .map(
+                id ->
+                    new NodesReply.StoreNode(
+                        id, "zone", "", true, false, 0, freeBytes, 0, 0, 0, null))
             .toList(),
         new NodesReply.ShardHealth(image.rosters().size(), 0, 0, 0));
   }

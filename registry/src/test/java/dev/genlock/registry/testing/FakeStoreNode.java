@@ -31,6 +31,7 @@ public final class FakeStoreNode implements Connection {
 
   public final List<RegistryMessage> received = new ArrayList<>();
   public List<String> suspects = List.of();
+  public long probeDelayMicros;
   public long memoryUsedBytes;
 
   /** True to stop sending, with the connection left open. */
@@ -111,7 +112,9 @@ public final class FakeStoreNode implements Connection {
             incarnation,
             image.epoch(),
             memoryUsedBytes,
-            suspects.stream().map(nodeId -> new NodeMessage.Stall(nodeId, 0, 0)).toList(),
+            suspects.stream()
+                .map(nodeId -> new NodeMessage.Stall(nodeId, probeDelayMicros, probeDelayMicros))
+                .toList(),
             List.of(),
             urgent));
     return nextRequestId++;

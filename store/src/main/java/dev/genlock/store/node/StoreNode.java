@@ -35,6 +35,7 @@ import dev.genlock.store.table.TableFactory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -62,6 +63,8 @@ public final class StoreNode {
   private final ClientService clients;
   private final BackfillReportQueue backfillReports = new BackfillReportQueue();
   private final SourceComparator sourceComparator;
+  private final EpochAcknowledger acknowledger;
+  private Consumer<Runnable> saveLayout = Runnable::run;
   private boolean hasCompiledFirstImage;
 
   /**
@@ -153,6 +156,7 @@ public final class StoreNode {
             replicas::takeMinSyncNanos,
             nodeId -> links.send(nodeId, new PeerMessage.Ping()));
     sourceComparator = new SourceComparator(session, replicas);
+    acknowledger = new EpochAcknowledger(session, onSaved -> saveLayout.accept(onSaved));
     clients =
         new ClientService(
             host.loop,
@@ -225,10 +229,22 @@ public final class StoreNode {
     return session.getImage();
   }
 
-  /** Tells the registry why the node is about to stop, so that it fails over without a timeout. */
-  public void announceStop(String reason) {
+  /**
+   * {@code saver} saves the present image's layout, and then runs its argument on the protocol
+   * loop.
+   */
+  public void setLayoutSaver(Consumer<Runnable> saver) {
+    saveLayout = saver;
+  }
+
+  /**
+   * Tells the registry why the node is about to stop, so that it fails over without a timeout. If
+   * the node runs on until the result completes, no write waits for its lease.
+   */
+  public CompletableFuture<Boolean> announceStop(String reason) {
     session.send(
         new NodeMessage.Stopped(settings.nodeId(), session.getSelf().incarnation(), reason));
+    return acknowledger.awaitDeparture();
   }
 
   /**
@@ -288,6 +304,9 @@ public final class StoreNode {
         checkFirstCompilation();
       }
       clients.updateLease(previous, deltas);
+      if (!deltas.isEmpty()) {
+        acknowledger.handleImage();
+      }
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /** Keeps the {@link ClusterLayout} on the node's disk current, on a thread of its own. */
 final class LayoutSaver implements AutoCloseable {
-  /** Well below the fence time, after which a replaced shard or table is deleted. */
+  /** Well below the fence time, after which a replaced table is deleted. */
   private static final long INTERVAL_MILLIS = 1000;
 
   private final Supplier<ClusterImage> getImage;
@@ -30,6 +30,16 @@ final class LayoutSaver implements AutoCloseable {
     thread.scheduleWithFixedDelay(this::saveIfChanged, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** Runs {@code onSaved} once the layout of the present image, or a newer one, is on disk. */
+  void saveNow(Runnable onSaved) {
+    thread.execute(
+        () -> {
+          if (saveIfChanged()) {
+            onSaved.run();
+          }
+        });
+  }
+
   /** Saves the last change. */
   @Override
   public void close() {
@@ -37,15 +47,18 @@ final class LayoutSaver implements AutoCloseable {
     thread.close();
   }
 
-  private void saveIfChanged() {
+  /** Returns false if the disk failed. */
+  private boolean saveIfChanged() {
     ClusterImage image = getImage.get();
     try {
       if (image.epoch() > savedImage.epoch() && ClusterLayout.hasChanged(savedImage, image)) {
         disk.saveLayout(ClusterLayout.fromImage(image));
       }
       savedImage = image;
+      return true;
     } catch (RuntimeException e) {
       onFailure.accept(e);
+      return false;
     }
   }
 }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** The threads, sockets, disk and memory of one {@link StoreNode}. */
 final class StoreIncarnation implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreIncarnation.class);
-  private static final long STOP_MESSAGE_DELAY_NANOS = 20_000_000;
+  private static final long DEPARTURE_TIMEOUT_MILLIS = 500;
 
   private final NettyNetwork network;
   private final EventLoop loop;
@@ -81,7 +81,10 @@ final class StoreIncarnation implements AutoCloseable {
         readLoops,
         created::acceptClient);
     node = created;
-    layoutSaver = new LayoutSaver(created::getImage, storage, failure::complete);
+    LayoutSaver saver = new LayoutSaver(created::getImage, storage, failure::complete);
+    layoutSaver = saver;
+    loop.execute(
+        () -> created.setLayoutSaver(onSaved -> saver.saveNow(() -> loop.execute(onSaved))));
     CompletableFuture<Void> warmedUp =
         warmup == null
             ? CompletableFuture.completedFuture(null)
@@ -148,14 +151,14 @@ final class StoreIncarnation implements AutoCloseable {
         : storage.getUsedBytes() + archiveDirectory.getUsedBytes();
   }
 
-  /** Gives the node a moment to tell the registry why it stops. */
+  /** Tells the registry why the node stops, and waits briefly until it has left its shards. */
   void announceStop(String reason) {
     StoreNode current = node;
     if (current != null && getEpoch() > 0) {
-      CompletableFuture<Boolean> sent = new CompletableFuture<>();
-      loop.execute(() -> current.announceStop(reason));
-      loop.schedule(STOP_MESSAGE_DELAY_NANOS, () -> sent.complete(true));
-      sent.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+      CompletableFuture.supplyAsync(() -> current.announceStop(reason), loop::execute)
+          .thenCompose(departure -> departure)
+          .completeOnTimeout(false, DEPARTURE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
     }
   }
 

@@ -109,10 +109,11 @@ public final class ClientService {
   /** Follows a renewal, after the replicas have. */
   public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
     if (deltas.isEmpty()) {
-      view =
-          view.awaitsErasures()
-              ? ServingView.create(session, routeIndex.getRoutes(), replicas)
-              : view.withLease(session.getLease());
+      if (view.awaitsErasures()) {
+        rebuildView();
+      } else {
+        view = view.withLease(session.getLease());
+      }
       return;
     }
     ClusterImage image = session.getImage();
@@ -120,8 +121,13 @@ public final class ClientService {
     List<ImageDelta> changes = hasWholeImage ? List.of(image.computeDeltaFrom(previous)) : deltas;
     Set<String> deploymentNames =
         routeIndex.applyDeltas(previous, view.getLease(), changes, image, loop.getNanoTime());
-    view = ServingView.create(session, routeIndex.getRoutes(), replicas);
+    rebuildView();
     subscriptions.publish(previous, changes, deploymentNames);
+  }
+
+  private void rebuildView() {
+    view.replaceWith(
+        ServingView.create(session, routeIndex.getRoutes(), replicas), next -> view = next);
   }
 
   public List<NodeStatus.RouteUse> listRouteUse(RegistryMessage.StatusRequest request) {

@@ -97,6 +97,8 @@ final class ReadExecutor {
       Lease lease = route.lastLease == null ? view.getLease() : route.lastLease;
       if (!view.getLease().mayRead(nowNanos)) {
         sendError(view, planner.requestIds[i], ErrorCode.LEASE_EXPIRED, sink);
+      } else if (view.isRevoked()) {
+        sendError(view, planner.requestIds[i], ErrorCode.NOT_READER, sink);
       } else if (!lease.isValid(nowNanos)) {
         sendError(view, planner.requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
       } else if (hasUnreadableRow[i]) {

@@ -9,21 +9,31 @@ import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
 import dev.genlock.store.replication.ShardReplica;
 import dev.genlock.store.state.ShardState;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable snapshot of what the node may answer under one lease: the routes, and the shards of
  * which the newest roster makes it a reader. A read that used this snapshot is valid if the
- * snapshot's lease still holds after the rows were read.
+ * snapshot's lease still holds, and it is not revoked, after the rows were read.
  */
 public final class ServingView {
   private static final @Nullable ShardState[] NO_SHARDS = new ShardState[1];
 
   private final Lease lease;
   private final ServingRoutes routes;
+
+  /** Shared with the views before this one, back to the last revocation. */
+  private AtomicBoolean revoked = new AtomicBoolean();
+
   private final @Nullable ShardState[][] shardsByKeyspace;
   private final boolean awaitsErasures;
 
@@ -49,6 +59,32 @@ public final class ServingView {
 
   public Lease getLease() {
     return lease;
+  }
+
+  /** Must be called after the rows were read. */
+  boolean isRevoked() {
+    VarHandle.loadLoadFence();
+    return revoked.get();
+  }
+
+  /**
+   * Publishes {@code next} as the successor of this view. If it lacks a shard, the reads in
+   * progress are refused, so that the node can tell the registry not to wait for its lease.
+   */
+  void replaceWith(ServingView next, Consumer<ServingView> publish) {
+    boolean keepsShards = next.collectShards().containsAll(collectShards());
+    if (keepsShards) {
+      next.revoked = revoked;
+    }
+    publish.accept(next);
+    revoked.set(!keepsShards);
+  }
+
+  private Set<ShardState> collectShards() {
+    return Arrays.stream(shardsByKeyspace)
+        .flatMap(Arrays::stream)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the cluster time of a recent read of the route, or 0. */
@@ -78,7 +114,9 @@ public final class ServingView {
   }
 
   ServingView withLease(Lease newLease) {
-    return new ServingView(newLease, routes, shardsByKeyspace, awaitsErasures);
+    ServingView renewed = new ServingView(newLease, routes, shardsByKeyspace, awaitsErasures);
+    renewed.revoked = revoked;
+    return renewed;
   }
 
   /** Returns the view of the session's lease and image. */

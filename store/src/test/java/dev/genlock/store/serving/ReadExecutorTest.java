@@ -10,6 +10,7 @@ import dev.genlock.store.congestion.ReplyBudget;
 import dev.genlock.store.table.TableMemory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ReadExecutorTest {
@@ -22,8 +23,27 @@ class ReadExecutorTest {
     assertThat(readWithPause(0)).isEqualTo(ErrorCode.LEASE_EXPIRED.getWireNumber());
   }
 
+  @Test
+  void refusesAReadWhoseNodeLeavesAShardBeforeItsRowsAreCopied() {
+    assertThat(
+            readWithInterruption(
+                view -> view.replaceWith(view.withLease(view.getLease()), _ -> {})))
+        .isEqualTo(ReadFrames.STATUS_OK);
+    assertThat(
+            readWithInterruption(
+                view ->
+                    view.withLease(view.getLease())
+                        .replaceWith(new ServingView(view.getLease()), _ -> {})))
+        .isEqualTo(ErrorCode.NOT_READER.getWireNumber());
+  }
+
   /** Returns the status of a read that pauses until {@code remainingLeaseNanos} are left. */
   private int readWithPause(long remainingLeaseNanos) {
+    return readWithInterruption(
+        view -> nowNanos = view.getLease().deadlineNanos() - remainingLeaseNanos);
+  }
+
+  private int readWithInterruption(Consumer<ServingView> interruption) {
     nowNanos = 0;
     EventLoop loop =
         (EventLoop)
@@ -41,8 +61,7 @@ class ReadExecutorTest {
       ReadExecutor.ReplySink sink =
           (frame, offset, _) -> replyStatus = frame[offset + ReadFrames.REPLY_STATUS_OFFSET];
       executor.planner.planRequest(view, Principal.TRUSTED, sink, request, true);
-      executor.execute(
-          view, request, () -> nowNanos = view.getLease().deadlineNanos() - remainingLeaseNanos);
+      executor.execute(view, request, () -> interruption.accept(view));
     }
     return replyStatus;
   }

@@ -111,11 +111,19 @@ final class StatusReporter {
         viewIds.stream().map(id -> describeView(id, pins.getOrDefault(id, Set.of()))).toList(),
         deployments.stream().map(this::describeDeployment).toList(),
         nodes,
-        listWarnings());
+        listWarnings(nodes));
   }
 
-  private List<String> listWarnings() {
+  private List<String> listWarnings(NodesReply nodes) {
     List<String> warnings = new ArrayList<>();
+    for (NodesReply.StoreNode node : nodes.storeNodes()) {
+      if (node.problem() != null) {
+        warnings.add(
+            "store node %s %s; %s"
+                .formatted(
+                    node.id(), node.live() ? "delays writes" : "is excluded", node.problem()));
+      }
+    }
     if (editor.isRestoring()) {
       warnings.add(RestoreManager.describeUnfinishedRestore(editor));
     }

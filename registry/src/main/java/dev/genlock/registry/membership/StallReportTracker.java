@@ -3,6 +3,7 @@ package dev.genlock.registry.membership;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.roster.MemberHealth;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,9 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,24 +33,10 @@ import org.slf4j.LoggerFactory;
  * that long, whereas a congested one makes progress, which withdraws its report. A shorter time
  * suffices if exactly one node has lost most of its links.
  */
-final class Suspicions {
-  private static final Logger LOG = LoggerFactory.getLogger(Suspicions.class);
-
-  private static final long REPORT_LIFETIME_NANOS = 750_000_000L;
-
-  /** Longer than one heartbeat interval, so that every affected primary has reported. */
-  private static final long GATHERING_NANOS = 300_000_000L;
-
-  /** How long a node is spared if some shard cannot commit without it. */
-  private static final long INDISPENSABLE_GRACE_NANOS = 5_000_000_000L;
+final class StallReportTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(StallReportTracker.class);
 
   private static final int MAX_LOCAL_FAULT_NODE_COUNT = 2;
-  private static final long CUT_OFF_REPORT_AGE_NANOS = 5_000_000_000L;
-  private static final long WIDESPREAD_REPORT_AGE_NANOS = 10_000_000_000L;
-
-  private static final long MIN_BACKOFF_NANOS = 2_000_000_000L;
-  private static final long MAX_BACKOFF_NANOS = 64_000_000_000L;
-  private static final long BACKOFF_RESET_NANOS = 120_000_000_000L;
 
   private record Report(String primary, String suspect, long firstNanos, long lastNanos) {
     boolean involves(String nodeId) {
@@ -59,65 +44,78 @@ final class Suspicions {
     }
   }
 
-  private record Exclusion(long backoffNanos, long endNanos) {}
-
   private final Map<String, List<Report>> reportsByPrimary = new TreeMap<>();
-  private final Map<String, Exclusion> exclusions = new TreeMap<>();
+
+  /** When each primary first named each suspect, which becomes a report after a grace period. */
+  private final Map<String, Map<String, Long>> stallStartsByPrimary = new HashMap<>();
+
+  private final Exclusions exclusions = new Exclusions(FailureTimeouts.STALL_BACKOFF);
 
   /** Replaces the reports of {@code primary}, and returns the suspects that it no longer names. */
-  List<String> record(String primary, List<String> suspects, long nowNanos) {
-    List<Report> previous = Objects.requireNonNullElse(reportsByPrimary.remove(primary), List.of());
-    for (String suspect : new TreeSet<>(suspects)) {
-      long firstNanos = nowNanos;
-      for (Report report : previous) {
-        if (report.suspect.equals(suspect)) {
-          firstNanos = report.firstNanos;
-        }
+  List<String> recordStalls(String primary, List<NodeMessage.Stall> stalls, long nowNanos) {
+    Map<String, Long> earlierStarts =
+        Objects.requireNonNullElse(stallStartsByPrimary.remove(primary), Map.of());
+    Map<String, Report> previous = new TreeMap<>();
+    Objects.requireNonNullElse(reportsByPrimary.remove(primary), List.<Report>of())
+        .forEach(report -> previous.put(report.suspect, report));
+    for (NodeMessage.Stall stall : stalls) {
+      long startNanos = earlierStarts.getOrDefault(stall.nodeId(), nowNanos);
+      stallStartsByPrimary
+          .computeIfAbsent(primary, _ -> new HashMap<>())
+          .put(stall.nodeId(), startNanos);
+      Report earlier = previous.remove(stall.nodeId());
+      if (earlier != null || nowNanos - startNanos >= FailureTimeouts.computeGraceNanos(stall)) {
+        reportsByPrimary
+            .computeIfAbsent(primary, _ -> new ArrayList<>())
+            .add(
+                new Report(
+                    primary,
+                    stall.nodeId(),
+                    earlier == null ? nowNanos : earlier.firstNanos,
+                    nowNanos));
       }
-      reportsByPrimary
-          .computeIfAbsent(primary, _ -> new ArrayList<>())
-          .add(new Report(primary, suspect, firstNanos, nowNanos));
     }
-    return previous.stream().map(Report::suspect).filter(id -> !suspects.contains(id)).toList();
+    return List.copyOf(previous.keySet());
   }
 
   /** Forgets what concerned the previous process of a node. */
   void forgetProcess(String nodeId) {
-    exclusions.remove(nodeId);
+    exclusions.removeExclusion(nodeId);
     reportsByPrimary.values().forEach(reports -> reports.removeIf(r -> r.involves(nodeId)));
   }
 
-  boolean isExcluded(String nodeId, long nowNanos) {
-    Exclusion exclusion = exclusions.get(nodeId);
-    return exclusion != null && nowNanos < exclusion.endNanos;
+  /** Returns null unless the node is excluded. */
+  @Nullable String findExclusionReason(String nodeId, long nowNanos) {
+    return exclusions.findReason(nodeId, nowNanos);
   }
 
-  /**
-   * Returns the members of {@code responsiveIds} that must be marked as failed. A report counts
-   * only once it has been repeated for {@code minAgeNanos}.
-   */
+  int countRecentExclusions(long nowNanos) {
+    return exclusions.countRecent(nowNanos);
+  }
+
+  /** Returns the members of {@code responsiveIds} that must be marked as failed. */
   List<String> chooseExclusions(
       ClusterImage image,
       Set<String> responsiveIds,
-      long minAgeNanos,
-      boolean congested,
+      FailureTimeouts.ClusterCondition condition,
       long nowNanos) {
-    exclusions.values().removeIf(entry -> nowNanos - entry.endNanos > BACKOFF_RESET_NANOS);
-    Set<String> excludedIds = new TreeSet<>(exclusions.keySet());
-    excludedIds.removeIf(nodeId -> !isExcluded(nodeId, nowNanos));
+    FailureTimeouts timeouts = FailureTimeouts.compute(condition);
+    long minAgeNanos = timeouts.localStallNanos();
+    Set<String> excludedIds = exclusions.listExcludedIds(nowNanos);
     List<Report> reports = new ArrayList<>();
     reportsByPrimary.values().forEach(reports::addAll);
     reports.removeIf(
         report ->
-            nowNanos - report.lastNanos > REPORT_LIFETIME_NANOS
+            nowNanos - report.lastNanos > FailureTimeouts.STALL_REPORT_LIFETIME_NANOS
                 || nowNanos - report.firstNanos < minAgeNanos
                 || !responsiveIds.contains(report.primary)
                 || !responsiveIds.contains(report.suspect)
-                || excludedIds.stream().anyMatch(report::involves));
-    if (isGathered(reports, minAgeNanos, nowNanos)) {
+                || excludedIds.contains(report.primary)
+                || excludedIds.contains(report.suspect));
+    if (hasCollectionDelayElapsed(reports, minAgeNanos, nowNanos)) {
       retainResolvable(reports, image);
-      if (!isLocalFault(reports, image, congested)) {
-        retainLasting(reports, image, congested, nowNanos);
+      if (!isLocalFault(reports, image, condition)) {
+        retainPersistentReports(reports, image, timeouts.widespreadStallNanos(), nowNanos);
       }
       int limit = Math.max(1, image.nodes().size() / 3);
       while (excludedIds.size() < limit) {
@@ -125,7 +123,7 @@ final class Suspicions {
         if (nodeId == null) {
           break;
         }
-        exclude(nodeId, reports, nowNanos);
+        excludeNode(nodeId, reports, nowNanos);
         excludedIds.add(nodeId);
         reports.removeIf(report -> report.involves(nodeId));
       }
@@ -134,36 +132,41 @@ final class Suspicions {
   }
 
   /** Keeps those of widespread reports that have lasted too long for congestion to explain. */
-  private void retainLasting(
-      List<Report> reports, ClusterImage image, boolean congested, long nowNanos) {
-    reports.removeIf(report -> nowNanos - report.firstNanos < CUT_OFF_REPORT_AGE_NANOS);
+  private static void retainPersistentReports(
+      List<Report> reports, ClusterImage image, long ageNanos, long nowNanos) {
+    reports.removeIf(report -> nowNanos - report.firstNanos < FailureTimeouts.CUT_OFF_STALL_NANOS);
     StalledLinks links = new StalledLinks();
     reports.forEach(report -> links.addLink(report.primary, report.suspect));
     List<String> cutOffIds = links.findCutOffNodes(image);
-    if (cutOffIds.size() == 1 && isGathered(reports, CUT_OFF_REPORT_AGE_NANOS, nowNanos)) {
+    if (cutOffIds.size() == 1
+        && hasCollectionDelayElapsed(reports, FailureTimeouts.CUT_OFF_STALL_NANOS, nowNanos)) {
       reports.removeIf(report -> !report.involves(cutOffIds.getFirst()));
       return;
     }
-    // Each exclusion that did not end the congestion makes the next one less promising.
-    long ageNanos = WIDESPREAD_REPORT_AGE_NANOS * (congested ? 2 + exclusions.size() : 1);
     reports.removeIf(report -> nowNanos - report.firstNanos < ageNanos);
-    if (!isGathered(reports, ageNanos, nowNanos)) {
+    if (!hasCollectionDelayElapsed(reports, ageNanos, nowNanos)) {
       reports.clear();
     }
   }
 
-  private static boolean isGathered(List<Report> reports, long minAgeNanos, long nowNanos) {
+  private static boolean hasCollectionDelayElapsed(
+      List<Report> reports, long minAgeNanos, long nowNanos) {
     return reports.stream()
-        .anyMatch(report -> nowNanos - report.firstNanos >= minAgeNanos + GATHERING_NANOS);
+        .anyMatch(
+            report ->
+                nowNanos - report.firstNanos
+                    >= minAgeNanos + FailureTimeouts.STALL_COLLECTION_NANOS);
   }
 
   /**
    * Returns whether a few nodes or one zone explain {@code reports}. Congestion stalls one link
    * after another, so while it lasts the recently excluded nodes count among those few.
    */
-  private boolean isLocalFault(List<Report> reports, ClusterImage image, boolean congested) {
+  private static boolean isLocalFault(
+      List<Report> reports, ClusterImage image, FailureTimeouts.ClusterCondition condition) {
+    boolean congested = condition.isCongested();
     List<Report> unresolved = new ArrayList<>(reports);
-    for (int nodeCount = congested ? exclusions.size() : 0;
+    for (int nodeCount = congested ? condition.recentExclusionCount() : 0;
         nodeCount < MAX_LOCAL_FAULT_NODE_COUNT && !unresolved.isEmpty();
         nodeCount++) {
       String nodeId = findMostReportedNode(unresolved);
@@ -207,63 +210,48 @@ final class Suspicions {
             !removableByPrimary.getOrDefault(report.primary, Set.of()).contains(report.suspect));
   }
 
-  /** Returns the node in the most reports, preferring a suspect to its accuser. */
+  /** Returns the node in the most reports, preferring a suspect to its reporter. */
   private static String findMostReportedNode(List<Report> reports) {
     Map<String, Set<String>> neighbours = new TreeMap<>();
-    Map<String, Integer> accuserCounts = new HashMap<>();
+    Map<String, Integer> reporterCounts = new HashMap<>();
     for (Report report : reports) {
       neighbours.computeIfAbsent(report.primary, _ -> new HashSet<>()).add(report.suspect);
       neighbours.computeIfAbsent(report.suspect, _ -> new HashSet<>()).add(report.primary);
-      accuserCounts.merge(report.suspect, 1, Integer::sum);
+      reporterCounts.merge(report.suspect, 1, Integer::sum);
     }
     return Collections.max(
         neighbours.keySet(),
         Comparator.comparingInt((String id) -> neighbours.getOrDefault(id, Set.of()).size())
-            .thenComparingInt(id -> accuserCounts.getOrDefault(id, 0)));
+            .thenComparingInt(id -> reporterCounts.getOrDefault(id, 0)));
   }
 
   private static @Nullable String chooseNode(
       List<Report> reports, ClusterImage image, Set<String> excludedIds, long nowNanos) {
     long longestNanos =
         reports.stream().mapToLong(report -> nowNanos - report.firstNanos).max().orElse(0);
-    if (longestNanos < GATHERING_NANOS) {
+    if (longestNanos < FailureTimeouts.STALL_COLLECTION_NANOS) {
       return null;
     }
     String nodeId = findMostReportedNode(reports);
-    boolean spared =
-        longestNanos < INDISPENSABLE_GRACE_NANOS && isIndispensable(nodeId, image, excludedIds);
-    return spared ? null : nodeId;
+    boolean isExclusionDeferred =
+        longestNanos < FailureTimeouts.QUORUM_MEMBER_STALL_NANOS
+            && new MemberHealth(image.nodes())
+                .isRequiredForQuorum(nodeId, image.rosters().values(), excludedIds);
+    return isExclusionDeferred ? null : nodeId;
   }
 
-  private static boolean isIndispensable(
-      String nodeId, ClusterImage image, Set<String> excludedIds) {
-    MemberHealth health = new MemberHealth(image.nodes());
-    Predicate<String> remains = id -> !id.equals(nodeId) && !excludedIds.contains(id);
-    for (Roster roster : image.rosters().values()) {
-      if (roster.durable().contains(nodeId)
-          && (health.findIntactDurable(roster).stream().filter(remains).count()
-                  < roster.getMajority()
-              || health.findPrimaryCandidates(roster).stream().noneMatch(remains))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void exclude(String nodeId, List<Report> reports, long nowNanos) {
-    Exclusion previous = exclusions.get(nodeId);
+  private void excludeNode(String nodeId, List<Report> reports, long nowNanos) {
+    List<String> stalls =
+        reports.stream()
+            .filter(report -> report.involves(nodeId))
+            .map(report -> report.primary + " waits for " + report.suspect)
+            .toList();
     long backoffNanos =
-        previous == null
-            ? MIN_BACKOFF_NANOS
-            : Math.min(MAX_BACKOFF_NANOS, 2 * previous.backoffNanos);
-    exclusions.put(nodeId, new Exclusion(backoffNanos, nowNanos + backoffNanos));
+        exclusions.excludeNode(nodeId, "commits stall: " + stalls.getFirst(), nowNanos);
     LOG.warn(
         "Excluding store node {} for {} s because commits stall: {}",
         nodeId,
         TimeUnit.NANOSECONDS.toSeconds(backoffNanos),
-        reports.stream()
-            .filter(report -> report.involves(nodeId))
-            .map(report -> report.primary + " waits for " + report.suspect)
-            .toList());
+        stalls);
   }
 }

@@ -1,0 +1,173 @@
+package dev.genlock.registry.membership;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.protocol.control.NodeMessage.SlowCause;
+import dev.genlock.protocol.control.NodeMessage.SlowNode;
+import dev.genlock.registry.roster.MemberHealth;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Excludes the nodes that report a slow network or disk, because every commit waits for the slowest
+ * member. An excluded node is marked failed, so it gives up its caches, primaries and its place in
+ * {@code durable} in one epoch. It acknowledges that epoch, so nothing waits for its lease.
+ *
+ * <p>Only outliers are excluded: at most a twentieth of the nodes, which must be far slower than
+ * the rest. A slow node is better than none, so one that a shard needs is kept, or readmitted. See
+ * journal/slow-nodes.md.
+ */
+final class SlowNodeTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodeTracker.class);
+  private static final int NODES_PER_EXCLUSION = 20;
+  private static final int OUTLIER_FACTOR = 3;
+
+  /** Nodes report from 50 ms on, so one slightly above that may be no slower than the others. */
+  private static final long MIN_DELAY_MICROS = 75_000;
+
+  private record Key(String nodeId, SlowCause cause) {}
+
+  private record Report(SlowNode message, long firstNanos, long lastNanos) {
+    boolean isCurrent(long nowNanos) {
+      return nowNanos - lastNanos <= FailureTimeouts.SLOW_REPORT_LIFETIME_NANOS;
+    }
+
+    String describe() {
+      long millis = message.delayMicros() / 1000;
+      return switch (message.cause()) {
+        case NETWORK -> "slow network: round trips to its peers take %d ms".formatted(millis);
+        case DISK -> "slow disk: syncs take %d ms".formatted(millis);
+      };
+    }
+  }
+
+  /** Includes the reports that ended recently, since a shared cause slows nodes in turn. */
+  private final Map<Key, Report> reports = new LinkedHashMap<>();
+
+  private final Exclusions exclusions = new Exclusions(FailureTimeouts.SLOWNESS_BACKOFF);
+
+  void recordReport(SlowNode message, long nowNanos) {
+    reports.merge(
+        new Key(message.nodeId(), message.cause()),
+        new Report(message, nowNanos, nowNanos),
+        (earlier, report) ->
+            earlier.isCurrent(nowNanos)
+                ? new Report(message, earlier.firstNanos, nowNanos)
+                : report);
+  }
+
+  /** Forgets what concerned the previous process of a node. */
+  void forgetProcess(String nodeId) {
+    exclusions.removeExclusion(nodeId);
+    reports.keySet().removeIf(key -> key.nodeId.equals(nodeId));
+  }
+
+  /** Returns why the node is excluded, or what it reports although it is not, or null. */
+  @Nullable String describeProblem(String nodeId, long nowNanos) {
+    String reason = exclusions.findReason(nodeId, nowNanos);
+    if (reason != null) {
+      return reason;
+    }
+    for (SlowCause cause : SlowCause.values()) {
+      Report report = reports.get(new Key(nodeId, cause));
+      if (report != null && report.isCurrent(nowNanos) && isPersistent(report)) {
+        return report.describe();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the nodes that must be, or stay, marked failed.
+   *
+   * @param unavailableIds the nodes that are about to be marked failed for another reason
+   */
+  SortedSet<String> chooseExclusions(
+      ClusterImage image, Set<String> unavailableIds, long nowNanos) {
+    reports
+        .values()
+        .removeIf(report -> nowNanos - report.lastNanos > FailureTimeouts.DELAY_HISTORY_NANOS);
+    if (exclusions.countRecent(nowNanos) == 0 && reports.isEmpty()) {
+      return new TreeSet<>();
+    }
+    int limit = Math.max(1, image.nodes().size() / NODES_PER_EXCLUSION);
+    Map<String, Report> outliers = findOutliers(limit, nowNanos);
+    SortedSet<String> candidateIds = exclusions.listExcludedIds(nowNanos);
+    SortedSet<String> excludedIds = new TreeSet<>();
+    Set<String> absentIds = new TreeSet<>(unavailableIds);
+    MemberHealth health = new MemberHealth(image.nodes());
+    List<String> newIds =
+        outliers.keySet().stream().filter(id -> !candidateIds.contains(id)).toList();
+    for (String nodeId : Stream.concat(candidateIds.stream(), newIds.stream()).toList()) {
+      Report report = outliers.get(nodeId);
+      if (excludedIds.size() == limit
+          || health.isRequiredForQuorum(
+              nodeId, image.rosters().values(), image.isLive(nodeId) ? absentIds : excludedIds)) {
+        exclusions.removeExclusion(nodeId);
+        continue;
+      }
+      if (report != null && (candidateIds.contains(nodeId) || !image.isLive(nodeId))) {
+        exclusions.extendExclusion(
+            nodeId,
+            report.describe(),
+            report.lastNanos + FailureTimeouts.SLOW_REPORT_LIFETIME_NANOS);
+      } else if (report != null && isPersistent(report)) {
+        long backoffNanos = exclusions.excludeNode(nodeId, report.describe(), nowNanos);
+        LOG.warn(
+            "Excluding store node {} for at least {} s; {}",
+            nodeId,
+            TimeUnit.NANOSECONDS.toSeconds(backoffNanos),
+            report.describe());
+      } else if (report != null) {
+        continue;
+      }
+      excludedIds.add(nodeId);
+      absentIds.add(nodeId);
+    }
+    return excludedIds;
+  }
+
+  /**
+   * Returns the current reports that are far above all but the {@code limit} slowest, slowest
+   * first.
+   */
+  private Map<String, Report> findOutliers(int limit, long nowNanos) {
+    List<Report> slowestFirst =
+        reports.values().stream()
+            .sorted(Comparator.comparingLong(report -> -report.message.delayMicros()))
+            .toList();
+    Map<SlowCause, Long> thresholds = new HashMap<>();
+    for (SlowCause cause : SlowCause.values()) {
+      long baselineMicros =
+          slowestFirst.stream()
+              .filter(report -> report.message.cause() == cause)
+              .skip(limit)
+              .mapToLong(report -> report.message.delayMicros())
+              .findFirst()
+              .orElse(0);
+      thresholds.put(cause, Math.max(MIN_DELAY_MICROS, OUTLIER_FACTOR * baselineMicros));
+    }
+    Map<String, Report> outliers = new LinkedHashMap<>();
+    for (Report report : slowestFirst) {
+      if (report.isCurrent(nowNanos)
+          && report.message.delayMicros() >= thresholds.getOrDefault(report.message.cause(), 0L)) {
+        outliers.putIfAbsent(report.message.nodeId(), report);
+      }
+    }
+    return outliers;
+  }
+
+  private static boolean isPersistent(Report report) {
+    return report.lastNanos - report.firstNanos >= FailureTimeouts.SLOWNESS_NANOS;
+  }
+}
