@@ -67,8 +67,9 @@ public record Roster(
   static final Comparator<Departing> DEPARTING_ORDER =
       Comparator.comparing(Departing::nodeId).thenComparingLong(Departing::incarnation);
 
-  /** Sorts the lists that can hold every node, so that they can be searched and merged. */
+  /** Sorts the lists of members, so that they can be searched and merged. */
   public Roster {
+    durable = sortIfNeeded(durable, Comparator.naturalOrder());
     readers = sortIfNeeded(readers, READER_ORDER);
     departing = sortIfNeeded(departing, DEPARTING_ORDER);
   }
@@ -135,7 +136,8 @@ public record Roster(
       long newVersion,
       List<Reader> newReaders,
       List<Departing> newDeparting,
-      List<String> newCaches) {
+      List<String> newCaches,
+      List<String> newDurable) {
     return new Roster(
         shardId,
         keyspaceId,
@@ -144,7 +146,7 @@ public record Roster(
         primary,
         recovering,
         voters,
-        durable,
+        newDurable,
         newReaders,
         newDeparting,
         target.withCaches(newCaches),

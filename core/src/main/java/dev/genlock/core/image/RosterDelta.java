@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
 /**
- * The changes to the rosters. Readers, departing readers and target caches are listed once per node
- * and not once per shard, so the size grows with the sum of the nodes and shards, not their
- * product. See journal/cache-membership.md.
+ * The changes to the rosters. Readers, departing readers, target caches and durable voters are
+ * listed once per node and not once per shard, so the size grows with the sum of the nodes and
+ * shards, not their product. See journal/cache-membership.md.
  *
- * @param updated the rosters of which anything changed other than those three lists and an
- *     increment of the version. They omit the lists, except in the snapshots of release 0.1.0.
- * @param memberChanges the edits of the three lists
+ * @param updated the rosters of which anything changed other than those four lists and an increment
+ *     of the version. They omit the lists, except in the snapshots of release 0.1.0.
+ * @param memberChanges the edits of the four lists
  */
 public record RosterDelta(
     List<Roster> updated, List<Integer> removed, List<MemberChange> memberChanges) {
@@ -34,7 +34,8 @@ public record RosterDelta(
       List<Integer> shardIds,
       Edit<Roster.Reader> readers,
       Edit<Roster.Departing> departing,
-      Edit<String> caches) {}
+      Edit<String> caches,
+      Edit<String> durable) {}
 
   /** The elements that one list gains and loses. */
   public record Edit<T>(List<T> added, List<T> removed) {
@@ -110,12 +111,14 @@ public record RosterDelta(
         new ShardsByElement<>(Roster::departing, Roster.DEPARTING_ORDER);
     ShardsByElement<String> caches =
         new ShardsByElement<>(roster -> roster.target().caches(), String::compareTo);
+    ShardsByElement<String> durable = new ShardsByElement<>(Roster::durable, String::compareTo);
     for (Roster after : changes.updated()) {
       Roster before = older.get(after.shardId());
       int editCount =
           readers.addChanges(before, after)
               + departing.addChanges(before, after)
-              + caches.addChanges(before, after);
+              + caches.addChanges(before, after)
+              + durable.addChanges(before, after);
       Roster withoutLists = omitLists(after, after.version());
       if (before == null
           || editCount == 0
@@ -127,6 +130,7 @@ public record RosterDelta(
     readers.groupByShards(changesByShardIds, MemberChange::readers);
     departing.groupByShards(changesByShardIds, MemberChange::departing);
     caches.groupByShards(changesByShardIds, MemberChange::caches);
+    durable.groupByShards(changesByShardIds, MemberChange::durable);
     return new RosterDelta(updated, changes.removed(), List.copyOf(changesByShardIds.values()));
   }
 
@@ -154,13 +158,14 @@ public record RosterDelta(
                       replacement == null ? base.version() + 1 : replacement.version(),
                       joinEdits(changes, MemberChange::readers).applyTo(base.readers()),
                       joinEdits(changes, MemberChange::departing).applyTo(base.departing()),
-                      joinEdits(changes, MemberChange::caches).applyTo(base.target().caches())));
+                      joinEdits(changes, MemberChange::caches).applyTo(base.target().caches()),
+                      joinEdits(changes, MemberChange::durable).applyTo(base.durable())));
     }
     return result;
   }
 
   private static Roster omitLists(Roster roster, long version) {
-    return roster.withMembers(version, List.of(), List.of(), List.of());
+    return roster.withMembers(version, List.of(), List.of(), List.of(), List.of());
   }
 
   private static <T> Edit<T> joinEdits(
@@ -173,7 +178,7 @@ public record RosterDelta(
     return joined;
   }
 
-  /** For one of the three lists, the shards that gain or lose each element. */
+  /** For one of the four lists, the shards that gain or lose each element. */
   private static final class ShardsByElement<T> {
     private final Function<Roster, List<T>> getList;
     private final Comparator<T> order;
@@ -207,7 +212,11 @@ public record RosterDelta(
                       shardIds,
                       key ->
                           new MemberChange(
-                              key, Edit.createEmpty(), Edit.createEmpty(), Edit.createEmpty())));
+                              key,
+                              Edit.createEmpty(),
+                              Edit.createEmpty(),
+                              Edit.createEmpty(),
+                              Edit.createEmpty())));
       added.forEach((element, shardIds) -> getEditOfShards.apply(shardIds).added.add(element));
       removed.forEach((element, shardIds) -> getEditOfShards.apply(shardIds).removed.add(element));
     }

@@ -45,12 +45,14 @@ class RosterDeltaTest {
         IntStream.range(0, 100).mapToObj(index -> new Roster.Reader("n" + index, 1)).toList();
     ImageEditor editor = new ImageEditor(ClusterImage.EMPTY);
     for (int shardId = 1; shardId <= SHARD_COUNT; shardId++) {
-      editor.rosters.put(drawRoster(shardId, 1).withMembers(1, readers, List.of(), List.of()));
+      editor.rosters.put(
+          drawRoster(shardId, 1).withMembers(1, readers, List.of(), List.of(), List.of()));
     }
     ImageEditor failure = new ImageEditor(editor.toImage());
     List<Roster.Departing> departing = List.of(new Roster.Departing("n0", 1, 2));
     for (Roster roster : failure.rosters.getAll().values()) {
-      failure.rosters.put(roster.withMembers(2, readers.subList(1, 100), departing, List.of()));
+      failure.rosters.put(
+          roster.withMembers(2, readers.subList(1, 100), departing, List.of(), List.of()));
     }
 
     RosterDelta delta = failure.toDelta().rosters();
@@ -84,7 +86,7 @@ class RosterDeltaTest {
         "v",
         false,
         List.of(new Roster.Voter("v", "disk")),
-        List.of("v"),
+        random.nextInt(4) == 0 ? List.of("w", "v") : List.of("v"),
         readers,
         departing,
         new Roster.Target("v", List.of("v"), caches));

@@ -155,7 +155,13 @@ final class SlowNodeTracker {
               .mapToLong(report -> report.message.delayMicros())
               .findFirst()
               .orElse(0);
-      thresholds.put(cause, Math.max(MIN_DELAY_MICROS, OUTLIER_FACTOR * baselineMicros));
+      // On a congested network, the traffic of an excluded node would only congest another link.
+      boolean isCongested = cause == SlowCause.NETWORK && baselineMicros > 0;
+      thresholds.put(
+          cause,
+          isCongested
+              ? Long.MAX_VALUE
+              : Math.max(MIN_DELAY_MICROS, OUTLIER_FACTOR * baselineMicros));
     }
     Map<String, Report> outliers = new LinkedHashMap<>();
     for (Report report : slowestFirst) {

@@ -49,6 +49,9 @@ final class Leader {
   /** A log entry holds this many rosters, even with the most members and the longest names. */
   private static final int MAX_BATCH_SIZE = 1000;
 
+  /** Every node applies every epoch, so joins are batched for one tick per this many nodes. */
+  private static final int NODES_PER_BATCHING_TICK = 100;
+
   private record Registration(NodeConnection connection, NodeMessage.Register request) {}
 
   private final EventLoop loop;
@@ -67,6 +70,10 @@ final class Leader {
   private final ProposalQueue proposals = new ProposalQueue();
   private final Set<String> pendingCommandKinds = new HashSet<>();
   private long tickNanos;
+
+  /** The ticks until registrations and proposals are submitted again. */
+  private int batchingTickCount;
+
   private boolean flushScheduled;
 
   Leader(
@@ -97,6 +104,7 @@ final class Leader {
   void runTick(long fencedEpoch) {
     long elapsedNanos = loop.getNanoTime() - tickNanos;
     tickNanos += elapsedNanos;
+    batchingTickCount = Math.max(0, batchingTickCount - 1);
     if (!proposer.isStalled()) {
       detector.advanceTime(Math.min(elapsedNanos, MAX_TICK_GAP_NANOS));
     }
@@ -278,20 +286,6 @@ final class Leader {
    */
   private void flushRequests() {
     flushScheduled = false;
-    registrations
-        .values()
-        .removeIf(waiting -> waiting.connection.isClosed() || answerIfRegistered(waiting));
-    MemberHealth health = new MemberHealth(state.getImage().nodes());
-    List<NodeMessage.Register> requests =
-        registrations.values().stream()
-            .map(Registration::request)
-            .filter(request -> !health.isLive(request.nodeId()))
-            .limit(MAX_BATCH_SIZE)
-            .toList();
-    if (!requests.isEmpty() && !isPending(Command.RegisterNodes.class)) {
-      LOG.info("Registering store nodes {}", requests.stream().map(r -> r.nodeId()).toList());
-      submit(new Command.RegisterNodes(requests));
-    }
     if (!isPending(Command.ClearFailedReaders.class)) {
       Command clear = acknowledgements.createClearCommand(state.getImage());
       if (clear != null) {
@@ -302,13 +296,38 @@ final class Leader {
       submitReshardStep(
           planner.planReshardAdvance(state.getImage(), acknowledgements::hasAcknowledged));
     }
+    registrations
+        .values()
+        .removeIf(waiting -> waiting.connection.isClosed() || answerIfRegistered(waiting));
+    if (batchingTickCount == 0) {
+      submitJoins();
+    }
+  }
+
+  private void submitJoins() {
+    MemberHealth health = new MemberHealth(state.getImage().nodes());
+    List<NodeMessage.Register> requests =
+        registrations.values().stream()
+            .map(Registration::request)
+            .filter(request -> !health.isLive(request.nodeId()))
+            .limit(MAX_BATCH_SIZE)
+            .toList();
+    if (!requests.isEmpty() && !isPending(Command.RegisterNodes.class)) {
+      LOG.info("Registering store nodes {}", requests.stream().map(r -> r.nodeId()).toList());
+      submitBatch(new Command.RegisterNodes(requests));
+    }
     if (!isPending(Command.EditRosters.class)) {
       List<RosterEdit> batch =
           proposals.takeBatch(state.getImage(), MAX_BATCH_SIZE, loop.getNanoTime());
       if (!batch.isEmpty()) {
-        submit(new Command.EditRosters(batch));
+        submitBatch(new Command.EditRosters(batch));
       }
     }
+  }
+
+  private void submitBatch(Command command) {
+    batchingTickCount = state.getImage().nodes().size() / NODES_PER_BATCHING_TICK;
+    submit(command);
   }
 
   private @Nullable NodeInfo findNode(ProcessRef process) {

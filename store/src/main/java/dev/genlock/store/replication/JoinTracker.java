@@ -107,7 +107,8 @@ final class JoinTracker {
   }
 
   private boolean isJoiner(Roster roster, Roster.Reader peer) {
-    if (roster.readers().contains(peer) || roster.hasDeparting(peer.nodeId(), peer.incarnation())) {
+    if (roster.hasReader(peer.nodeId(), peer.incarnation())
+        || roster.hasDeparting(peer.nodeId(), peer.incarnation())) {
       return false;
     }
     NodeInfo node = context.session.getImage().nodes().get(peer.nodeId());

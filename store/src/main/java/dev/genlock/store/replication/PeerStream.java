@@ -170,6 +170,7 @@ final class PeerStream {
     }
     rosterVersion = Math.max(rosterVersion, ack.rosterVersion());
     if (ack.accepted()) {
+      context.waitingStreams.remove(this);
       matchIndex = Math.max(matchIndex, ack.index());
       if (snapshot != null && matchIndex >= snapshot.scan.getHeader().index()) {
         endSnapshot();
@@ -316,12 +317,23 @@ final class PeerStream {
     }
   }
 
-  /** If no transfer is free, the next probe is rejected and leads here again. */
+  /** Starts the snapshot that found no free transfer, unless the stream is busy otherwise. */
+  void retrySnapshot() {
+    if (!isBusy()) {
+      startSnapshot();
+    }
+  }
+
+  /** If no transfer is free, the end of one or the next rejected probe leads here again. */
   private void startSnapshot() {
     rejectedIndex = UNKNOWN_INDEX;
     sentIndex = log.getCommitIndex();
     sentTerm = log.getCommitTerm();
-    if (matchIndex >= sentIndex || !context.tryStartTransfer()) {
+    if (matchIndex >= sentIndex) {
+      return;
+    }
+    if (!context.tryStartTransfer()) {
+      context.waitingStreams.add(this);
       return;
     }
     StateScan scan = new StateScan(state, sentIndex, sentTerm, kind == ReplicaKind.VOTER);
@@ -341,6 +353,7 @@ final class PeerStream {
   }
 
   private void endSnapshot() {
+    context.waitingStreams.remove(this);
     if (snapshot != null) {
       snapshot = null;
       context.endTransfer();

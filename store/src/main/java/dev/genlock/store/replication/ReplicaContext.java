@@ -7,6 +7,9 @@ import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableFactory;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** What the replicas of one node share. */
 public final class ReplicaContext {
@@ -36,6 +39,9 @@ public final class ReplicaContext {
 
   /** The fastest of the recent appends, from the call until it was durable. */
   long minSyncNanos = Long.MAX_VALUE;
+
+  /** The streams that found no free snapshot transfer. */
+  final Set<PeerStream> waitingStreams = new LinkedHashSet<>();
 
   private final long firstId;
   private long nextId;
@@ -84,7 +90,23 @@ public final class ReplicaContext {
     return true;
   }
 
+  /** Ends a transfer, and starts that of a waiting stream. */
   void endTransfer() {
     transferCount--;
+    loop.execute(this::startWaitingTransfers);
+  }
+
+  /** Voters go first. Caches are drawn at random, or all primaries would fill the same nodes. */
+  private void startWaitingTransfers() {
+    while (transferCount < MAX_CONCURRENT_TRANSFERS && !waitingStreams.isEmpty()) {
+      List<PeerStream> streams = List.copyOf(waitingStreams);
+      PeerStream next =
+          streams.stream()
+              .filter(stream -> stream.getKind() == ReplicaKind.VOTER)
+              .findFirst()
+              .orElseGet(() -> streams.get(loop.getRandom().nextInt(streams.size())));
+      waitingStreams.remove(next);
+      next.retrySnapshot();
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage.ProposeRoster;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -71,7 +72,7 @@ final class RosterChange {
       durable.remove(nodeId);
     }
     // This also removes a cache that must become a voter. It joins again with the archives.
-    readers.keySet().removeIf(id -> !voters.containsKey(id) && !target.caches().contains(id));
+    readers.keySet().removeIf(id -> !voters.containsKey(id) && !target.hasCache(id));
   }
 
   private @Nullable ProposeRoster toProposal(boolean mayHandOver) {
@@ -107,6 +108,6 @@ final class RosterChange {
   }
 
   private static <T> boolean hasSameElements(Collection<T> first, Collection<T> second) {
-    return first.size() == second.size() && first.containsAll(second);
+    return first.size() == second.size() && new HashSet<>(first).containsAll(second);
   }
 }

@@ -68,6 +68,9 @@ final class RosterProposer {
     }
     List<RosterChange.Joiner> readyJoiners =
         joinTracker.listReadyJoiners(roster.version(), decidedIndex);
+    if (isRosterSettled && readyJoiners.isEmpty()) {
+      return;
+    }
     if (waitsForMoreJoiners(readyJoiners)) {
       isRosterSettled = false;
       return;

@@ -59,6 +59,7 @@ public final class RoundPlan {
   public RoundPlan(ClusterImage image, String selfId, FrameBudget budget) {
     TreeSet<String> primaryIds = new TreeSet<>();
     Set<String> memberIds = new HashSet<>();
+    List<Roster.Reader> previousReaders = List.of();
     for (Roster roster : image.rosters().values()) {
       Roster.Target target = roster.target();
       int memberCount =
@@ -67,8 +68,14 @@ public final class RoundPlan {
         relayedRosters.put(roster.shardId(), roster);
         primaryIds.add(roster.primary());
         memberIds.addAll(target.voters());
-        memberIds.addAll(target.caches());
-        roster.readers().forEach(reader -> servingIds.add(reader.nodeId()));
+        // The shards of a keyspace mostly have the same members.
+        if (memberIds.size() < image.nodes().size()) {
+          memberIds.addAll(target.caches());
+        }
+        if (!roster.readers().equals(previousReaders)) {
+          roster.readers().forEach(reader -> servingIds.add(reader.nodeId()));
+        }
+        previousReaders = roster.readers();
       }
     }
     memberIds.addAll(servingIds);
