@@ -7,6 +7,7 @@ import dev.genlock.client.read.ReadPlan;
 import dev.genlock.client.read.RouteBinding;
 import dev.genlock.client.topology.MetadataSubscription;
 import dev.genlock.client.topology.RequestRetrier;
+import dev.genlock.client.topology.RouteEntry;
 import dev.genlock.client.topology.RouteTable;
 import dev.genlock.client.topology.Topology;
 import dev.genlock.client.write.WriteDispatcher;
@@ -33,7 +34,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Connects the parts of one client, and passes the events of its links to them. Loop only. */
-final class ClientEngine implements NodeLink.Listener, MetadataSubscription.Listener {
+final class ClientEngine
+    implements NodeLink.Listener, MetadataSubscription.Listener, RouteTable.Listener {
   private static final long MAINTENANCE_INTERVAL_NANOS = 500_000_000L;
 
   final ClientContext context;
@@ -45,14 +47,14 @@ final class ClientEngine implements NodeLink.Listener, MetadataSubscription.List
   final RequestRetrier retrier;
 
   private final List<CompletableFuture<Void>> connectionWaiters = new ArrayList<>();
+  private int linkCount;
 
   ClientEngine(List<Address> seeds, ClientContext context, Network network) {
     this.context = context;
-    topology = new Topology(seeds, address -> new NodeLink(address, context, network, this));
+    topology =
+        new Topology(seeds, address -> new NodeLink(address, linkCount++, context, network, this));
     subscription = new MetadataSubscription(context, topology, this);
-    routes =
-        new RouteTable(
-            context, subscription, this::resumeReads, this::getReadCount, this::isCongested);
+    routes = new RouteTable(context, subscription, this);
     reads = new ReadDispatcher(context, topology, routes);
     writes = new WriteDispatcher(context, topology, subscription);
     retrier = new RequestRetrier(context, subscription);
@@ -70,12 +72,14 @@ final class ClientEngine implements NodeLink.Listener, MetadataSubscription.List
     }
   }
 
-  private long getReadCount() {
+  @Override
+  public long getReadCount() {
     return reads.completer.readCount;
   }
 
-  private void resumeReads() {
-    reads.resumeWaitingCalls();
+  @Override
+  public void onRoutesResolved() {
+    reads.handleResolvedRoutes();
   }
 
   void awaitConnection(CompletableFuture<Void> future) {
@@ -131,7 +135,7 @@ final class ClientEngine implements NodeLink.Listener, MetadataSubscription.List
         new RouteState(new RouteKey("", name), epoch, null, view.id(), List.of(served), null);
     return createReader(
         new RouteBinding(
-            new RouteTable.Entry(state, /* fixed= */ true),
+            new RouteEntry(state, /* fixed= */ true),
             ReadPlan.create(new Manifest(name, features, List.of(binding)))));
   }
 
@@ -187,9 +191,12 @@ final class ClientEngine implements NodeLink.Listener, MetadataSubscription.List
   public void onUpdateApplied(ClientReply.Update update) {
     routes.applyUpdate(update);
     writes.handleTopologyChange();
-    if (update.fromEpoch() != 0 && !update.keyspaces().isEmpty()) {
-      reads.handleNewShards();
-    }
+    reads.handleTopologyChange();
+  }
+
+  @Override
+  public void onRecovered(NodeLink link) {
+    reads.handleRecovery(link);
   }
 
   @Override

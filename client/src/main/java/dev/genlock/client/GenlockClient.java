@@ -147,7 +147,7 @@ public final class GenlockClient implements AutoCloseable {
         reads.completer.rowCount,
         reads.completer.staleRowCount,
         reads.messageCount,
-        reads.hedgeCount,
+        reads.getHedgeCount(),
         reads.retryCount,
         reads.completer.failureCount.sum(),
         writes.writtenRowCount,

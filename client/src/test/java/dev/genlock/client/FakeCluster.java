@@ -202,7 +202,10 @@ final class FakeCluster implements Network {
     if (route == null) {
       RouteState.Refusal refusal =
           new RouteState.Refusal(ErrorCode.MANIFEST_NOT_ADMITTED, "not admitted");
-      return new RouteState(key, epoch, activeManifestId, 0, List.of(), refusal);
+      RouteKey activeKey = new RouteKey(key.deployment(), String.valueOf(activeManifestId));
+      RouteState replacement =
+          admittedRoutes.containsKey(activeKey) ? describeRoute(activeKey) : null;
+      return new RouteState(key, epoch, activeManifestId, 0, List.of(), refusal, replacement);
     }
     List<RouteState.View> served = new ArrayList<>();
     for (int viewId : route.viewIds()) {

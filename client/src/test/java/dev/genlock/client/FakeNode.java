@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** One store node of a {@link FakeCluster}, whose fields script its behavior. */
 final class FakeNode {
@@ -35,6 +36,7 @@ final class FakeNode {
   /** A silent node drops every frame, as one that is paused or cut off appears to. */
   boolean silent;
 
+  String zone;
   boolean dead;
   boolean dropUpdates;
 
@@ -60,7 +62,10 @@ final class FakeNode {
   private long busyUntilNanos = Long.MIN_VALUE;
 
   long replyDelayMillis;
+  LongSupplier jitterNanos = () -> 0;
+  int acceptedCount;
   int costlySourceId;
+  long readsPerSecond;
   int readCount;
   int writeCount;
   int keyCount;
@@ -69,6 +74,7 @@ final class FakeNode {
 
   FakeNode(String id, FakeCluster cluster) {
     this.id = id;
+    this.zone = "zone-" + id;
     this.cluster = cluster;
   }
 
@@ -77,12 +83,13 @@ final class FakeNode {
   }
 
   NodeInfo describe() {
-    return new NodeInfo(id, 1, id, "zone-" + id, getAddress(), getAddress(), 0, true, false);
+    return new NodeInfo(id, 1, id, zone, getAddress(), getAddress(), 0, true, false);
   }
 
   Connection accept(FrameHandler handler) {
     FakeConnection connection = new FakeConnection(handler);
     connections.add(connection);
+    acceptedCount++;
     if (dead) {
       connection.close();
     }
@@ -218,7 +225,9 @@ final class FakeNode {
       if (read) {
         long nowNanos = cluster.loop.getNanoTime();
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + serviceNanos;
-        deliver(answerRead(frame), busyUntilNanos - nowNanos + replyDelayMillis * 1_000_000);
+        deliver(
+            answerRead(frame),
+            busyUntilNanos - nowNanos + replyDelayMillis * 1_000_000 + jitterNanos.getAsLong());
         return;
       }
       ClientRequest request = ClientFrames.decodeRequest(frame, 0, frame.length);
@@ -243,7 +252,10 @@ final class FakeNode {
         return new ClientReply.Failure(ErrorCode.LEASE_EXPIRED, "no lease", cluster.epoch);
       } else if (body instanceof ClientRequest.Ping) {
         return new ClientReply.Pong(
-            Math.min(cluster.epoch, isolatedAtEpoch), updateEpoch, getClusterTimeMicros());
+            Math.min(cluster.epoch, isolatedAtEpoch),
+            updateEpoch,
+            getClusterTimeMicros(),
+            readsPerSecond);
       } else if (body instanceof ClientRequest.ResolveRoutes resolve) {
         routeKeys.addAll(resolve.keys());
         return new ClientReply.Routes(resolve.keys().stream().map(cluster::describeRoute).toList());

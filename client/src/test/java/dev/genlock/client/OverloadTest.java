@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -88,6 +89,39 @@ class OverloadTest extends ClientFixture {
     assertThat(overloaded.latencies.size()).isGreaterThan(2 * 10_000 * 90 / 100);
     assertThat(Collections.max(overloaded.latencies)).isLessThan(500);
     assertThat(recovered.latencies).hasSize(500).allMatch(millis -> millis < 2);
+  }
+
+  @Test
+  void overloadThatMakesEveryReplyTooLateIsShed() {
+    readers.clear();
+    while (readers.size() < 100) {
+      connect(ClientOptions.DEFAULT.withReadTimeout(Duration.ofMillis(150)));
+      readers.add(openReader());
+    }
+
+    offerReads(4, 2000);
+    Outcomes overloaded = offerReads(4, 3000);
+    loop.runForMillis(200);
+
+    assertThat(overloaded.latencies.size()).isGreaterThan(2 * 3000 * 90 / 100);
+  }
+
+  @Test
+  void pauseShorterThanAShortTimeoutFailsNoRead() {
+    readers.clear();
+    connect(ClientOptions.DEFAULT.withReadTimeout(Duration.ofMillis(150)));
+    readers.add(openReader());
+    getNode("a").serviceNanos = 0;
+    offerReads(8, 10);
+
+    getNode("a").replyDelayMillis = 40;
+    Outcomes slow = offerReads(8, 150);
+    getNode("a").replyDelayMillis = 0;
+    Outcomes recovered = offerReads(8, 500);
+    loop.runForMillis(200);
+
+    assertThat(slow.errors).isEmpty();
+    assertThat(recovered.errors).isEmpty();
   }
 
   @Test

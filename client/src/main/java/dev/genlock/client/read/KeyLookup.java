@@ -1,12 +1,11 @@
 package dev.genlock.client.read;
 
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.topology.ReaderSet;
 import org.jspecify.annotations.Nullable;
 
 /** One distinct key of a read call, which fetches one row of each view in its key group. */
 public final class KeyLookup {
-  private static final NodeLink[] NO_READERS = new NodeLink[0];
-
   public final int groupIndex;
 
   /** The index of the first view's row among the call's rows. */
@@ -24,8 +23,9 @@ public final class KeyLookup {
   /** The newest attempt that asks for this key, or null if it needs one. */
   @Nullable ReadAttempt attempt;
 
-  /** Scratch space of {@link ReaderSelector}. */
-  NodeLink[] readers = NO_READERS;
+  // Scratch space of ReaderSelector.
+  ReaderSet readers = ReaderSet.EMPTY;
+  NodeLink[] candidates = ReaderSet.EMPTY.links;
 
   KeyLookup(int groupIndex, int firstRowIndex, long hash, long int64Key, byte @Nullable [] key) {
     this.groupIndex = groupIndex;

@@ -35,16 +35,13 @@ public final class PendingKeyRouter {
    * Groups the keys that {@code attempt} did not get by their primary. A key whose primary is not a
    * usable reader stays with the attempt's node.
    */
-  Map<NodeLink, List<KeyLookup>> assignPendingKeys(ReadAttempt attempt, long nowNanos) {
+  Map<NodeLink, List<KeyLookup>> assignPendingKeys(ReadAttempt attempt) {
     Topology.ShardMap[] shardMaps = attempt.call.getPlan().shardMaps;
     Map<NodeLink, List<KeyLookup>> lookupsByLink = new LinkedHashMap<>();
     for (KeyLookup lookup : ReadCall.findMissing(attempt.lookups, attempt)) {
       credits -= CREDITS_PER_PENDING_KEY;
       NodeLink primary = shardMaps[lookup.groupIndex].getShard(lookup.hash).findPrimaryReader();
-      NodeLink link =
-          primary != null && primary.getFitness(nowNanos) <= NodeLink.BACKING_OFF
-              ? primary
-              : attempt.link;
+      NodeLink link = primary != null && !primary.health.isSuspect() ? primary : attempt.link;
       lookupsByLink.computeIfAbsent(link, unused -> new ArrayList<>()).add(lookup);
     }
     return lookupsByLink;

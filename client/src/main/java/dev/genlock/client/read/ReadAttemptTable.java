@@ -38,7 +38,7 @@ final class ReadAttemptTable {
     attempt.requestId = lastRequestId;
     slots[lastRequestId & mask] = attempt;
     peakSize = Math.max(peakSize, ++size);
-    attempt.link.inFlightReadCount++;
+    attempt.link.cost.addInFlightReads(1);
   }
 
   /** Removes and returns the attempt that {@code link} was sent under this id, or null. */
@@ -50,7 +50,7 @@ final class ReadAttemptTable {
     }
     slots[index] = null;
     size--;
-    link.inFlightReadCount--;
+    link.cost.addInFlightReads(-1);
     return attempt;
   }
 

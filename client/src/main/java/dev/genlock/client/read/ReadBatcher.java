@@ -45,13 +45,13 @@ final class ReadBatcher {
     if (bufferedCount == 0
         && (attempts.size() <= MAX_UNBATCHED_READ_COUNT
             || meanIntervalNanos > MAX_BATCHED_INTERVAL_NANOS)) {
-      link.sendFrame(frame, length, nowNanos);
+      link.sendRead(frame, length, nowNanos);
       return;
     }
     if (bufferedCount++ == 0) {
       deadlineNanos = nowNanos + MAX_DELAY_NANOS;
     }
-    if (!link.hasBufferedReads()) {
+    if (!link.cost.hasBufferedReads()) {
       bufferingLinks.add(link);
     }
     link.bufferRead(frame, length, nowNanos);

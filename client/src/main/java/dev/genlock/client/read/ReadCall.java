@@ -1,6 +1,7 @@
 package dev.genlock.client.read;
 
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.KeyHash;
 import java.util.ArrayList;
@@ -25,6 +26,19 @@ public abstract class ReadCall {
   private static final AtomicIntegerFieldUpdater<ReadCall> CALLBACK_CLAIMED =
       AtomicIntegerFieldUpdater.newUpdater(ReadCall.class, "callbackClaimed");
 
+  /** What a call waits for. Any phase can lead to FINISHED. */
+  enum Phase {
+    /** The congestion window, or the loop. */
+    QUEUED,
+    /** The reply to {@link #routeRequestId}. */
+    RESOLVING_ROUTE,
+    /** The replies to its attempts. */
+    READING,
+    /** A reader of {@link #blockingShard}. Attempts for other keys may be in flight. */
+    BLOCKED,
+    FINISHED
+  }
+
   final RouteBinding binding;
   public final int vectorCount;
 
@@ -38,14 +52,18 @@ public abstract class ReadCall {
   public final int[] rowOffsets;
 
   private volatile int callbackClaimed;
+  Phase phase = Phase.QUEUED;
+  long startNanos;
   long deadlineNanos;
   long minimumEpoch;
   int round;
   private long replyBytes;
-  boolean finished;
 
-  /** Whether the call counts against the limit of {@link ReadAdmission}. */
-  boolean admitted;
+  /** Whether the call counts against the congestion window. */
+  boolean holdsWindow;
+
+  /** The client's count of answered calls when the round began. */
+  long answeredCountAtSend;
 
   @Nullable RoutePlan plan;
   int missingLookupCount;
@@ -65,17 +83,12 @@ public abstract class ReadCall {
   /** The resolution of the route that the call waits or has waited for, or 0. */
   long routeRequestId;
 
-  boolean waiting;
-  long resumeAtNanos;
+  // The state of WaitingReads.
+  boolean hasWaited;
+  boolean isProbe;
+  Topology.@Nullable Shard blockingShard;
 
-  /**
-   * The client's count of successful reads when a node that may not read last refused this call.
-   */
-  long readCountAtLeaseRefusal = Long.MAX_VALUE;
-
-  boolean usedFreeRetry;
-  int backoffCount;
-  int forcedHedgeCount;
+  int overdueHedgeCount;
   @Nullable String lastFailure;
   @Nullable List<NodeLink> triedLinks;
 
@@ -201,6 +214,7 @@ public abstract class ReadCall {
   }
 
   void beginRound(RoutePlan routePlan, long nowNanos) {
+    phase = Phase.READING;
     plan = routePlan;
     missingLookupCount = lookups.length;
     epoch = Long.MAX_VALUE;
@@ -219,6 +233,10 @@ public abstract class ReadCall {
 
   RoutePlan getPlan() {
     return Objects.requireNonNull(plan);
+  }
+
+  boolean hasTried(NodeLink link) {
+    return triedLinks != null && triedLinks.contains(link);
   }
 
   void markTried(NodeLink link) {

@@ -6,9 +6,11 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.transport.EventLoop;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,8 @@ public final class ReadCompleter {
   private final int maxCallCount;
   private final GenlockException overloadError;
   private final AtomicInteger callCount = new AtomicInteger();
+  private @Nullable GenlockException deadlineError;
+  private @Nullable String deadlineCause;
 
   public long readCount;
   public long vectorCount;
@@ -75,18 +79,22 @@ public final class ReadCompleter {
   }
 
   void failAtDeadline(ReadCall call) {
-    String message =
-        "the read did not finish within " + Durations.format(context.options.readTimeout());
     String cause = call.routeRequestId != 0 ? "its route could not be resolved" : call.lastFailure;
-    fail(
-        call,
-        cause == null
-            ? new GenlockException(ErrorCode.TIMEOUT, message)
-            : new GenlockException(ErrorCode.UNAVAILABLE, message + "; " + cause));
+    // In an outage every read ends here, and a new exception would cost more than a read.
+    if (deadlineError == null || !Objects.equals(cause, deadlineCause)) {
+      String message =
+          "the read did not finish within " + Durations.format(context.options.readTimeout());
+      deadlineCause = cause;
+      deadlineError =
+          cause == null
+              ? new GenlockException(ErrorCode.TIMEOUT, message)
+              : new GenlockException(ErrorCode.UNAVAILABLE, message + "; " + cause);
+    }
+    fail(call, deadlineError);
   }
 
   void fail(ReadCall call, GenlockException error) {
-    if (!call.finished) {
+    if (call.phase != ReadCall.Phase.FINISHED) {
       finish(call);
       failureCount.increment();
       // Not inline: a callback that starts another read could recurse without bound.
@@ -95,8 +103,8 @@ public final class ReadCompleter {
   }
 
   private void finish(ReadCall call) {
-    call.finished = true;
     onFinished.accept(call);
+    call.phase = ReadCall.Phase.FINISHED;
     call.endRound();
     callCount.decrementAndGet();
   }

@@ -1,8 +1,12 @@
 package dev.genlock.client.read;
 
 import dev.genlock.client.connection.ClientContext;
-import dev.genlock.client.connection.EarliestTimer;
+import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.overload.LoadState;
+import dev.genlock.client.overload.OverloadController;
+import dev.genlock.client.overload.RetryReason;
+import dev.genlock.client.topology.RouteEntry;
 import dev.genlock.client.topology.RouteTable;
 import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.ErrorCode;
@@ -11,21 +15,19 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.transport.EventLoop;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Owns the read calls in flight: it sends their frames, hedges and retries them, and completes
- * them. Loop only, except for {@link #submit}.
+ * Sends the frames of read calls, handles their replies and completes them. Loop only, except for
+ * {@link #submit}.
  *
- * <p>Every unfinished call has an attempt in flight or is in the waiting list, and one timer visits
- * both. A failed attempt is repeated at once at a reader that the call has not tried. After that
- * the call backs off, and each further message needs a token from {@link HedgePolicy}.
+ * <p>A failed attempt is repeated at once at a reader that the call has not tried. If there is
+ * none, the call joins {@link WaitingReads}.
  */
-public final class ReadDispatcher {
+public final class ReadDispatcher implements WaitingReads.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ReadDispatcher.class);
 
   /** The remainder is shortened by 2%: the node's clock and this one may each be off by 1%. */
@@ -34,29 +36,23 @@ public final class ReadDispatcher {
   /** Bounds a reply's size and the time for which one frame occupies a node's loop. */
   private static final int MAX_ROWS_PER_FRAME = 2048;
 
-  private static final long SCAN_INTERVAL_NANOS_PER_ATTEMPT = 2_000L;
-  private static final long MIN_BACKOFF_NANOS = 2_000_000L;
-  private static final long MAX_BACKOFF_NANOS = 200_000_000L;
-
   private final ClientContext context;
   private final EventLoop loop;
   private final Topology topology;
   private final RouteTable routes;
-  private final HedgePolicy hedgePolicy;
+  private final OverloadController overload;
   private final ReadAdmission admission;
-  private final EarliestTimer timer;
+  private final WaitingReads waiting;
   private final ReadBatcher batcher;
   private final ReadHedger hedger;
   private final long timeoutNanos;
   private final ReadAttemptTable attempts = new ReadAttemptTable();
   private final ReadFrameCodec codec = new ReadFrameCodec();
-  private final ReaderSelector selector = new ReaderSelector(this::sendLookups);
+  private final ReaderSelector selector;
   private final PendingKeyRouter pendingKeys = new PendingKeyRouter();
-  private List<ReadCall> waitingCalls = new ArrayList<>();
 
   public final ReadCompleter completer;
   public long messageCount;
-  public long hedgeCount;
   public long retryCount;
 
   public ReadDispatcher(ClientContext context, Topology topology, RouteTable routes) {
@@ -65,18 +61,23 @@ public final class ReadDispatcher {
     this.topology = topology;
     this.routes = routes;
     timeoutNanos = context.options.readTimeout().toNanos();
-    completer = new ReadCompleter(context, this::releaseAdmission);
-    hedgePolicy = new HedgePolicy(timeoutNanos, loop.getNanoTime());
-    timer = new EarliestTimer(loop, this::handleTimer);
+    completer = new ReadCompleter(context, this::releaseCall);
+    overload = new OverloadController(timeoutNanos, loop.getNanoTime());
+    selector = new ReaderSelector(this::sendLookups, new ReaderBalancer(context));
+    waiting = new WaitingReads(context, this);
     GenlockException shedError =
         new GenlockException(
             ErrorCode.OVERLOADED,
             "the read was not sent, because the store nodes answer fewer reads than are requested");
     admission =
         new ReadAdmission(
-            loop, timeoutNanos, this::startRound, call -> completer.fail(call, shedError));
-    hedger = new ReadHedger(hedgePolicy, admission, selector, timeoutNanos);
+            loop, overload, this::startRound, call -> completer.fail(call, shedError));
     batcher = new ReadBatcher(loop, attempts);
+    hedger = new ReadHedger(loop, timeoutNanos, overload, attempts, selector, batcher, completer);
+  }
+
+  public long getHedgeCount() {
+    return hedger.hedgeCount;
   }
 
   /** Starts {@code call}, or throws if the client is closed or overloaded. Thread-safe. */
@@ -86,6 +87,7 @@ public final class ReadDispatcher {
     }
     completer.registerCall();
     long nowNanos = loop.getNanoTime();
+    call.startNanos = nowNanos;
     call.deadlineNanos = nowNanos + timeoutNanos;
     call.minimumEpoch = context.getRequiredEpoch();
     if (loop.isCurrentThread()) {
@@ -105,7 +107,8 @@ public final class ReadDispatcher {
     }
   }
 
-  private void releaseAdmission(ReadCall call) {
+  private void releaseCall(ReadCall call) {
+    waiting.remove(call);
     admission.release(call);
   }
 
@@ -122,40 +125,55 @@ public final class ReadDispatcher {
       completer.failAtDeadline(call);
       return;
     }
-    RouteTable.Entry route = call.binding.route;
-    RouteState state = route.state;
-    if (state.epoch() < call.minimumEpoch && !route.fixed) {
-      waitForRoute(call);
-      return;
-    }
-    RoutePlan plan;
-    try {
-      plan = call.binding.bindRoute(state, topology);
-    } catch (GenlockException refusal) {
-      // A promotion that was acknowledged before this read began may not have arrived yet.
-      if (call.routeRequestId == 0 && !route.fixed) {
-        waitForRoute(call);
-      } else {
-        completer.fail(call, refusal);
-      }
+    RoutePlan plan = findPlan(call);
+    if (plan == null) {
       return;
     }
     call.beginRound(plan, nowNanos);
-    hedgePolicy.recordCall();
+    call.answeredCountAtSend = overload.getAnsweredCount();
     pendingKeys.recordKeys(call.lookups.length);
+    selector.recordInFlightCount(attempts.size());
     if (call.lookups.length == 0) {
-      call.epoch = state.epoch();
+      call.epoch = call.binding.route.state.epoch();
       loop.execute(() -> completer.succeed(call, new byte[0]));
-    } else if (selector.assign(call, call.lookups, NodeLink.SUSPECT, nowNanos)
-        < call.lookups.length) {
-      call.lastFailure = "a shard has no reachable reader";
-      backOff(call, nowNanos);
+    } else {
+      sendOrBlock(call, call.lookups, LinkHealth.BACKING_OFF, nowNanos);
+    }
+  }
+
+  /** Returns the plan of the next round, or null after failing the call or making it wait. */
+  private @Nullable RoutePlan findPlan(ReadCall call) {
+    RouteEntry route = call.binding.route;
+    RouteState state = route.state;
+    if (state.epoch() < call.minimumEpoch && !route.fixed) {
+      waitForRoute(call);
+      return null;
+    } else if (route.isRevokedAt(call.startNanos)) {
+      completer.fail(call, call.binding.getRefusalError());
+      return null;
+    }
+    boolean isConfirmed = call.routeRequestId != 0 || route.fixed;
+    if (!isConfirmed && route.isRevoked() && route.servedState != null && call.lookups.length > 0) {
+      // A node answers it for as long as the revocation needs no confirmation by the registry.
+      state = route.servedState;
+    }
+    try {
+      return call.binding.bindRoute(state, topology);
+    } catch (GenlockException refusal) {
+      if (isConfirmed) {
+        completer.fail(call, refusal);
+      } else {
+        // A promotion that was acknowledged before this read began may not have arrived yet.
+        waitForRoute(call);
+      }
+      return null;
     }
   }
 
   private void sendLookups(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos) {
     // In an overload, hot keys stay pending, and their reads would saturate the primaries.
-    boolean skipsPending = !admission.isShedding(nowNanos) && pendingKeys.maySkipPendingKeys(call);
+    boolean skipsPending =
+        overload.getState(nowNanos) != LoadState.SHEDDING && pendingKeys.maySkipPendingKeys(call);
     if (call.rowOffsets.length <= MAX_ROWS_PER_FRAME) {
       sendAttempt(new ReadAttempt(call, link, lookups, skipsPending, nowNanos));
       return;
@@ -182,8 +200,7 @@ public final class ReadDispatcher {
     int length = codec.encodeRequest(attempt, context.getNewestEpoch());
     batcher.sendFrame(attempt.link, codec.getBuffer(), length, attempt.sentNanos);
     messageCount++;
-    scheduleCheck(
-        attempt, hedgePolicy.getDelayNanos(attempt.call.rowOffsets.length), attempt.sentNanos);
+    hedger.watchAttempt(attempt);
   }
 
   public void handleReply(NodeLink link, byte[] frame, int offset, int length) {
@@ -194,13 +211,18 @@ public final class ReadDispatcher {
     if (status == ReadFrames.STATUS_OK) {
       link.markServing();
     }
-    ReadAttempt attempt =
-        attempts.remove(LittleEndian.getInt(frame, offset + ReadFrames.REQUEST_ID_OFFSET), link);
+    int requestId = LittleEndian.getInt(frame, offset + ReadFrames.REQUEST_ID_OFFSET);
+    ReadAttempt attempt = attempts.remove(requestId, link);
     if (attempt != null && status == ReadFrames.STATUS_OK) {
-      link.recordRoundTrip(link.getLastReceivedNanos() - attempt.sentNanos);
+      link.cost.recordRoundTrip(link.getLastReceivedNanos() - attempt.sentNanos);
     }
     batcher.scheduleCheck();
     if (attempt == null || !attempt.isCurrent()) {
+      // Once queues exceed the timeout, such replies are the only sign of them.
+      ReadAttempt expired = hedger.findExpiredAttempt(requestId);
+      if (expired != null) {
+        recordFailedRoundTrip(expired.call, expired.call.startNanos, link);
+      }
       return;
     }
     ReadCall call = attempt.call;
@@ -214,7 +236,7 @@ public final class ReadDispatcher {
     long leaseMicros = LittleEndian.getInt(frame, offset + ReadFrames.REPLY_LEASE_OFFSET);
     long leaseEndNanos = attempt.sentNanos + leaseMicros * LEASE_NANOS_PER_MICRO;
     if (arrivalNanos - leaseEndNanos >= 0) {
-      recordFailedRoundTrip(attempt);
+      recordFailedRoundTrip(call, attempt.sentNanos, link);
       retry(attempt, "the reply arrived after its lease had ended");
       return;
     }
@@ -240,7 +262,7 @@ public final class ReadDispatcher {
     }
     long roundTripNanos = arrivalNanos - attempt.sentNanos;
     long clusterMicros = LittleEndian.getLong(frame, offset + ReadFrames.REPLY_CLUSTER_TIME_OFFSET);
-    hedgePolicy.recordRoundTrip(roundTripNanos, call.rowOffsets.length);
+    overload.recordReply(roundTripNanos, call.rowOffsets.length);
     call.epoch = Math.min(call.epoch, epoch);
     call.maxRoundTripNanos = Math.max(call.maxRoundTripNanos, roundTripNanos);
     call.clusterTimeOffsetMicros =
@@ -255,19 +277,19 @@ public final class ReadDispatcher {
   }
 
   /** Congestion can delay the nodes' leases too, and then no read succeeds that could reveal it. */
-  private void recordFailedRoundTrip(ReadAttempt attempt) {
-    long arrivalNanos = attempt.link.getLastReceivedNanos();
-    admission.recordRoundTrip(
-        arrivalNanos - attempt.sentNanos, attempt.call.rowOffsets.length, arrivalNanos);
+  private void recordFailedRoundTrip(ReadCall call, long sentNanos, NodeLink link) {
+    long arrivalNanos = link.getLastReceivedNanos();
+    overload.recordAnswer(
+        arrivalNanos - sentNanos, call.rowOffsets.length, call.answeredCountAtSend, arrivalNanos);
   }
 
   public boolean isCongested() {
-    return admission.isCongested(loop.getNanoTime());
+    return overload.getState(loop.getNanoTime()) != LoadState.NORMAL;
   }
 
   private void resendPendingKeys(ReadAttempt attempt, long nowNanos) {
     pendingKeys
-        .assignPendingKeys(attempt, nowNanos)
+        .assignPendingKeys(attempt)
         .forEach(
             (link, lookups) ->
                 sendAttempt(
@@ -282,7 +304,18 @@ public final class ReadDispatcher {
       restart(call, "a lease ended before all replies had arrived");
       return;
     }
-    admission.recordRoundTrip(call.maxRoundTripNanos, call.rowOffsets.length, nowNanos);
+    overload.recordAnswer(
+        call.maxRoundTripNanos, call.rowOffsets.length, call.answeredCountAtSend, nowNanos);
+    if (call.isProbe) {
+      call.isProbe = false;
+      loop.execute(() -> waiting.handleProbeSuccess(call));
+    }
+    RouteEntry route = call.binding.route;
+    route.recordRead(call.epoch, call.leaseEndNanos);
+    if (route.isRevokedAt(call.startNanos)) {
+      completer.fail(call, call.binding.getRefusalError());
+      return;
+    }
     byte[] rowStatuses;
     try {
       rowStatuses = StalenessCheck.computeRowStatuses(call, nowNanos, wallMicros);
@@ -300,7 +333,7 @@ public final class ReadDispatcher {
   private void handleRefusal(ReadAttempt attempt, ErrorCode code, String text, long nodeEpoch) {
     ReadCall call = attempt.call;
     NodeLink link = attempt.link;
-    RouteTable.Entry route = call.binding.route;
+    RouteEntry route = call.binding.route;
     String reason = code + (text.isEmpty() ? "" : ": " + text);
     switch (code) {
       case ROUTE_UNKNOWN,
@@ -317,6 +350,7 @@ public final class ReadDispatcher {
                 || state.refusal() != null
                 || state.routeId() != call.getPlan().routeId)) {
           call.minimumEpoch = Math.max(call.minimumEpoch, nodeEpoch);
+          route.servedState = state.refusal() == null ? route.servedState : null;
           restart(call, link.describeFailure(reason));
         } else {
           retry(attempt, reason);
@@ -324,21 +358,20 @@ public final class ReadDispatcher {
       }
       case LEASE_EXPIRED, NOT_READER -> {
         if (code == ErrorCode.LEASE_EXPIRED) {
-          recordFailedRoundTrip(attempt);
+          recordFailedRoundTrip(call, attempt.sentNanos, link);
         }
-        call.readCountAtLeaseRefusal = completer.readCount;
         link.markRefusing(link.getLastReceivedNanos());
         retry(attempt, reason);
       }
       case OVERLOADED -> {
-        // The longest round trip moves later reads to other nodes.
-        link.recordRoundTrip(timeoutNanos);
+        link.cost.recordOverload();
+        long nowNanos = loop.getNanoTime();
         // If two readers are saturated, the others probably are too.
-        if (call.triedLinks == null && !isCongested() && hedgePolicy.hasToken()) {
-          hedgePolicy.spendToken();
+        if (call.triedLinks == null
+            && overload.tryAcquireRetry(RetryReason.OVERLOADED_NODE, link, nowNanos)) {
           retry(attempt, reason);
         } else {
-          admission.recordRefusal(loop.getNanoTime());
+          overload.recordRefusal(nowNanos);
           completer.fail(call, new GenlockException(code, link.describeFailure(text)));
         }
       }
@@ -353,7 +386,7 @@ public final class ReadDispatcher {
   }
 
   public void handleClosed(NodeLink link, String reason) {
-    if (link.inFlightReadCount == 0 || context.isClosed()) {
+    if (link.cost.getInFlightReadCount() == 0 || context.isClosed()) {
       return;
     }
     for (ReadAttempt attempt : attempts.listMatching(candidate -> candidate.link == link)) {
@@ -372,159 +405,87 @@ public final class ReadDispatcher {
     for (KeyLookup lookup : missing) {
       lookup.attempt = null;
     }
-    if (missing.length > 0) {
-      resend(call, missing, NodeLink.BACKING_OFF, loop.getNanoTime());
+    resend(call, missing, LinkHealth.BACKING_OFF);
+  }
+
+  private void resend(ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth) {
+    if (lookups.length > 0 && sendOrBlock(call, lookups, worstHealth, loop.getNanoTime()) > 0) {
+      retryCount++;
     }
   }
 
-  private void resend(ReadCall call, KeyLookup[] lookups, int worstFitness, long nowNanos) {
-    int sentCount = selector.assign(call, lookups, worstFitness, nowNanos);
-    retryCount += sentCount > 0 ? 1 : 0;
-    if (sentCount < lookups.length) {
-      backOff(call, nowNanos);
+  /** Returns the number of keys sent. The call waits for the others. */
+  private int sendOrBlock(
+      ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth, long nowNanos) {
+    int sentCount = selector.assignKeys(call, lookups, worstHealth, nowNanos);
+    if (sentCount == lookups.length) {
+      return sentCount;
     }
+    if (call.lastFailure == null) {
+      call.lastFailure = "a shard has no reachable reader";
+    }
+    // Calls on an unavailable shard must leave capacity for the others.
+    if (completer.isHalfFull()) {
+      completer.fail(call, new GenlockException(ErrorCode.UNAVAILABLE, call.lastFailure));
+    } else {
+      admission.release(call);
+      waiting.addBlockedCall(call, ReadCall.findMissing(lookups, null)[0]);
+    }
+    return sentCount;
   }
 
   private void restart(ReadCall call, String reason) {
     retryCount++;
     call.lastFailure = reason;
+    waiting.remove(call);
     call.endRound();
     startRound(call, loop.getNanoTime());
   }
 
-  private void backOff(ReadCall call, long nowNanos) {
-    // Calls on an unavailable shard must leave capacity for the others.
-    if (completer.isHalfFull()) {
-      completer.fail(
-          call, new GenlockException(ErrorCode.UNAVAILABLE, String.valueOf(call.lastFailure)));
-      return;
-    }
-    long delayNanos =
-        context.computeBackoffNanos(call.backoffCount++, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-    addWaitingCall(call, nowNanos + Math.min(delayNanos, call.deadlineNanos - nowNanos));
-  }
-
   private void waitForRoute(ReadCall call) {
     call.routeRequestId = routes.requestResolution(call.binding.route, call.minimumEpoch);
-    addWaitingCall(call, call.deadlineNanos);
+    admission.release(call);
+    waiting.addRouteWaiter(call);
   }
 
-  private void addWaitingCall(ReadCall call, long resumeAtNanos) {
-    if (!call.waiting) {
-      call.waiting = true;
-      waitingCalls.add(call);
-    }
-    call.resumeAtNanos = resumeAtNanos;
-    timer.requestFiring(resumeAtNanos);
-  }
-
-  /** Continues the calls whose route has been resolved or whose backoff has ended. */
-  public void resumeWaitingCalls() {
-    if (waitingCalls.isEmpty()) {
-      return;
-    }
+  @Override
+  public void onRouteResolved(ReadCall call) {
     long nowNanos = loop.getNanoTime();
-    List<ReadCall> calls = waitingCalls;
-    waitingCalls = new ArrayList<>();
-    for (ReadCall call : calls) {
-      call.waiting = false;
-      if (call.finished) {
-        continue;
-      }
-      if (nowNanos - call.deadlineNanos >= 0) {
-        completer.failAtDeadline(call);
-      } else if (call.plan == null && call.binding.route.isResolved(call.routeRequestId)) {
-        startRound(call, nowNanos);
-      } else if (call.plan == null || nowNanos - call.resumeAtNanos < 0) {
-        addWaitingCall(call, call.resumeAtNanos);
-      } else {
-        resumeAfterBackoff(call, nowNanos);
-      }
+    if (admission.tryEnterWindow(call, nowNanos)) {
+      startRound(call, nowNanos);
     }
   }
 
-  /** Repeats the calls that have backed off, outside the budget, because their keys have moved. */
-  public void handleNewShards() {
-    long nowNanos = loop.getNanoTime();
-    for (ReadCall call : waitingCalls) {
-      if (call.plan != null) {
-        call.resumeAtNanos = nowNanos;
-        call.usedFreeRetry = false;
-        call.readCountAtLeaseRefusal = -1;
-      }
-    }
-    resumeWaitingCalls();
-  }
-
-  private void resumeAfterBackoff(ReadCall call, long nowNanos) {
-    KeyLookup[] missing = ReadCall.findMissing(call.lookups, null);
-    if (missing.length == 0) {
-      return;
-    }
-    // The budget is too small for all the calls that a short loss of every lease leaves waiting.
-    boolean free = !call.usedFreeRetry && completer.readCount > call.readCountAtLeaseRefusal;
-    if (free || hedgePolicy.tryAcquireRetry(nowNanos)) {
-      call.usedFreeRetry |= free;
-      call.triedLinks = null;
-      resend(call, missing, NodeLink.SUSPECT, nowNanos);
-    } else {
-      backOff(call, nowNanos);
+  @Override
+  public void onUnblocked(ReadCall call, LinkHealth worstHealth) {
+    if (admission.tryEnterWindow(call, loop.getNanoTime())) {
+      resend(call, ReadCall.findMissing(call.lookups, null), worstHealth);
     }
   }
 
-  private void scheduleCheck(ReadAttempt attempt, long delayNanos, long nowNanos) {
-    attempt.checkAtNanos = nowNanos + Math.min(delayNanos, attempt.call.deadlineNanos - nowNanos);
-    timer.requestFiring(attempt.checkAtNanos);
+  @Override
+  public void onDeadline(ReadCall call) {
+    completer.failAtDeadline(call);
   }
 
-  private void handleTimer(long dueNanos) {
-    attempts.shrinkIfSparse();
-    if (attempts.size() > 0) {
-      // Attempts that fell due while the timer was late wait for the next firing. The loop reads
-      // its sockets first, so a pause of this process does not look like silent nodes.
-      long nowNanos = loop.getNanoTime();
-      long nextNanos = nowNanos + timeoutNanos;
-      for (ReadAttempt attempt : attempts.listMatching(unused -> true)) {
-        if (dueNanos - attempt.checkAtNanos >= 0) {
-          checkAttempt(attempt, nowNanos);
-        } else if (attempt.checkAtNanos - nextNanos < 0) {
-          nextNanos = attempt.checkAtNanos;
-        }
-      }
-      // The scan costs time per attempt, so a congested client must not repeat it at once.
-      long earliestNanos = nowNanos + attempts.size() * SCAN_INTERVAL_NANOS_PER_ATTEMPT;
-      timer.requestFiring(nextNanos - earliestNanos < 0 ? earliestNanos : nextNanos);
-    }
-    resumeWaitingCalls();
+  public void handleResolvedRoutes() {
+    waiting.resumeResolvedCalls();
   }
 
-  private void checkAttempt(ReadAttempt attempt, long nowNanos) {
-    ReadCall call = attempt.call;
-    NodeLink link = attempt.link;
-    if (attempt.isCurrent() && nowNanos - call.deadlineNanos >= 0) {
-      completer.failAtDeadline(call);
-    }
-    if (!attempt.isCurrent()) {
-      attempts.remove(attempt.requestId, link);
-      return;
-    }
-    long ageNanos = nowNanos - attempt.sentNanos;
-    long delayNanos = hedgePolicy.getDelayNanos(call.rowOffsets.length);
-    scheduleCheck(attempt, ageNanos < delayNanos ? delayNanos - ageNanos : ageNanos / 2, nowNanos);
-    KeyLookup[] missing = ReadCall.findMissing(attempt.lookups, attempt);
-    if (ageNanos >= delayNanos
-        && missing.length > 0
-        && hedger.tryHedge(attempt, missing, delayNanos, nowNanos)) {
-      hedgeCount++;
-      batcher.flush();
-    }
+  public void handleTopologyChange() {
+    waiting.handleTopologyChange();
+  }
+
+  public void handleRecovery(NodeLink link) {
+    overload.recordRecovery(link);
+    waiting.handleRecovery(link);
   }
 
   /** Fails every call, after the client has been marked closed. */
   public void close() {
     GenlockException error = ClientContext.createClosedError(ErrorCode.UNAVAILABLE);
     attempts.listMatching(unused -> true).forEach(attempt -> completer.fail(attempt.call, error));
-    waitingCalls.forEach(call -> completer.fail(call, error));
-    admission.takeWaitingCalls().forEach(call -> completer.fail(call, error));
+    waiting.listCalls().forEach(call -> completer.fail(call, error));
+    admission.takeCalls().forEach(call -> completer.fail(call, error));
   }
 }

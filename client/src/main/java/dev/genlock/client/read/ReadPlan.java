@@ -125,7 +125,7 @@ public final class ReadPlan {
     for (ViewBinding binding : manifest.views()) {
       for (AcceptedGeneration generation : binding.generations()) {
         layouts.computeIfAbsent(
-            generation.fingerprint(), unused -> RowLayout.of(generation.definition()));
+            generation.fingerprint(), unused -> LayoutCache.getLayout(generation));
       }
     }
     return new ReadPlan(

@@ -1,33 +1,56 @@
 package dev.genlock.client.read;
 
+import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.topology.ReaderSet;
 import dev.genlock.client.topology.Topology;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the nodes that answer a set of keys. Each key considers only its fittest readers. Among
- * those, a greedy set cover repeatedly takes the node that reads the most remaining keys, and
- * breaks ties by {@link NodeLink#getCost}. Messages cost far more than rows, so fewer nodes is
+ * Chooses the nodes that answer a set of keys. Each key considers only the healthiest in a subset
+ * of its readers. Among those, a greedy set cover repeatedly takes the node that reads the most
+ * remaining keys, and breaks ties by cost. Messages cost far more than rows, so fewer nodes is
  * better. Loop only.
+ *
+ * <p>The subset grows with the client's reads in flight, like the aperture of Finagle's load
+ * balancer, so a quiet client of a large cluster keeps few connections.
  */
 final class ReaderSelector {
+  private static final int IN_FLIGHT_READS_PER_LINK = 2;
+
   /** Receives each chosen node with its keys, which keep their order. */
   interface Sink {
     void send(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos);
   }
 
   private final Sink sink;
-  private long round;
+  private final ReaderBalancer balancer;
+  private double meanInFlightCount;
+  private int subsetSize = ReaderSet.MIN_SUBSET_SIZE;
 
-  ReaderSelector(Sink sink) {
+  /** Scratch space, by link index. Zero between two uses. */
+  private int[] coverCounts = new int[0];
+
+  ReaderSelector(Sink sink, ReaderBalancer balancer) {
     this.sink = sink;
+    this.balancer = balancer;
   }
 
-  /** Sends each key that has a reader of {@code worstFitness} or better, and returns how many. */
-  int assign(ReadCall call, KeyLookup[] lookups, int worstFitness, long nowNanos) {
+  /** Records the number of attempts in flight at the start of a call. */
+  void recordInFlightCount(int attemptCount) {
+    meanInFlightCount += (attemptCount - meanInFlightCount) / 256;
+    subsetSize =
+        Math.max(ReaderSet.MIN_SUBSET_SIZE, (int) meanInFlightCount / IN_FLIGHT_READS_PER_LINK);
+  }
+
+  /** Sends each key that has a reader of {@code worstHealth} or better, and returns how many. */
+  int assignKeys(ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth, long nowNanos) {
     Topology.ShardMap[] shardMaps = call.getPlan().shardMaps;
-    NodeLink onlyLink =
-        call.triedLinks == null ? findLinkForAll(shardMaps, lookups, nowNanos) : null;
+    for (KeyLookup lookup : lookups) {
+      lookup.readers = shardMaps[lookup.groupIndex].getShard(lookup.hash).getReaderSet();
+    }
+    NodeLink onlyLink = call.triedLinks == null ? findLinkForAll(lookups, nowNanos) : null;
     if (onlyLink != null) {
       sink.send(call, onlyLink, lookups, nowNanos);
       return lookups.length;
@@ -35,121 +58,133 @@ final class ReaderSelector {
     KeyLookup[] remaining = new KeyLookup[lookups.length];
     int remainingCount = 0;
     for (KeyLookup lookup : lookups) {
-      lookup.readers =
-          selectHealthiest(
-              call,
-              shardMaps[lookup.groupIndex].getShard(lookup.hash).readers,
-              worstFitness,
-              nowNanos);
-      if (lookup.readers.length > 0) {
+      lookup.candidates = selectHealthiest(call, lookup.readers, worstHealth, nowNanos);
+      if (lookup.candidates.length > 0) {
         remaining[remainingCount++] = lookup;
       }
     }
     int assignedCount = remainingCount;
     while (remainingCount > 0) {
       NodeLink link = chooseLink(remaining, remainingCount);
-      KeyLookup[] covered = new KeyLookup[link.coverCount];
+      LinkHealth health = getHealth(call, link, nowNanos);
+      KeyLookup[] covered = new KeyLookup[remainingCount];
       int coveredCount = 0;
       int keptCount = 0;
       for (int i = 0; i < remainingCount; i++) {
-        if (containsLink(remaining[i].readers, link)) {
-          covered[coveredCount++] = remaining[i];
+        KeyLookup lookup = remaining[i];
+        if (lookup.readers.contains(link)
+            && !getHealth(call, lookup.candidates[0], nowNanos).isBetterThan(health)) {
+          covered[coveredCount++] = lookup;
         } else {
-          remaining[keptCount++] = remaining[i];
+          remaining[keptCount++] = lookup;
         }
       }
       remainingCount = keptCount;
-      sink.send(call, link, covered, nowNanos);
+      sink.send(call, link, Arrays.copyOf(covered, coveredCount), nowNanos);
     }
     return assignedCount;
+  }
+
+  /** Returns whether some key has a reader of {@code worstHealth} or better. */
+  boolean canAssignAnyKey(
+      ReadCall call, KeyLookup[] lookups, LinkHealth worstHealth, long nowNanos) {
+    for (KeyLookup lookup : lookups) {
+      ReaderSet readers =
+          call.getPlan().shardMaps[lookup.groupIndex].getShard(lookup.hash).getReaderSet();
+      if (selectHealthiest(call, readers, worstHealth, nowNanos).length > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
    * Returns the cheapest healthy reader of the key with the fewest readers, if it reads every key.
    * The set cover would choose it too, but only after visiting all links.
    */
-  private static @Nullable NodeLink findLinkForAll(
-      Topology.ShardMap[] shardMaps, KeyLookup[] lookups, long nowNanos) {
-    NodeLink[] candidates = null;
+  private @Nullable NodeLink findLinkForAll(KeyLookup[] lookups, long nowNanos) {
+    ReaderSet fewest = lookups[0].readers;
     for (KeyLookup lookup : lookups) {
-      lookup.readers = shardMaps[lookup.groupIndex].getShard(lookup.hash).readers;
-      if (candidates == null || lookup.readers.length < candidates.length) {
-        candidates = lookup.readers;
+      if (lookup.readers.links.length < fewest.links.length) {
+        fewest = lookup.readers;
       }
-    }
-    if (candidates == null) {
-      return null;
     }
     NodeLink best = null;
-    for (NodeLink link : candidates) {
-      if (link.getFitness(nowNanos) == NodeLink.HEALTHY
-          && (best == null || link.getCost() < best.getCost())) {
+    int bestCost = Integer.MAX_VALUE;
+    for (int i = 0, end = fewest.findSubsetEnd(subsetSize); i < end; i++) {
+      NodeLink link = fewest.links[i];
+      int cost = link.cost.getCost();
+      if (cost < bestCost && link.getHealth(nowNanos) == LinkHealth.HEALTHY) {
         best = link;
+        bestCost = cost;
       }
     }
+    if (best == null) {
+      return null;
+    }
     for (KeyLookup lookup : lookups) {
-      if (best == null || !containsLink(lookup.readers, best)) {
+      if (!lookup.readers.contains(best)) {
         return null;
       }
     }
+    if (fewest.links.length > ReaderSet.MIN_SUBSET_SIZE) {
+      balancer.recordRead(fewest, best, nowNanos);
+    }
     return best;
   }
 
-  /** Returns the fittest of {@code readers}, which is the same array when all are healthy. */
-  private static NodeLink[] selectHealthiest(
-      ReadCall call, NodeLink[] readers, int worstFitness, long nowNanos) {
-    int bestFitness = worstFitness;
-    int bestCount = 0;
-    for (NodeLink link : readers) {
-      int fitness = getFitness(call, link, nowNanos);
-      if (fitness < bestFitness) {
-        bestFitness = fitness;
-        bestCount = 1;
-      } else if (fitness == bestFitness) {
-        bestCount++;
+  private NodeLink[] selectHealthiest(
+      ReadCall call, ReaderSet readers, LinkHealth worstHealth, long nowNanos) {
+    NodeLink[] healthiest = new NodeLink[readers.findSubsetEnd(subsetSize)];
+    LinkHealth bestHealth = worstHealth;
+    int count = 0;
+    for (int i = 0; i < healthiest.length; i++) {
+      LinkHealth health = getHealth(call, readers.links[i], nowNanos);
+      if (health.isBetterThan(bestHealth)) {
+        bestHealth = health;
+        count = 0;
+      }
+      if (health == bestHealth) {
+        healthiest[count++] = readers.links[i];
       }
     }
-    if (bestCount == readers.length) {
-      return readers;
-    }
-    NodeLink[] fittest = new NodeLink[bestCount];
-    for (NodeLink link : readers) {
-      if (getFitness(call, link, nowNanos) == bestFitness) {
-        fittest[--bestCount] = link;
-      }
-    }
-    return fittest;
+    return count == healthiest.length ? healthiest : Arrays.copyOf(healthiest, count);
   }
 
-  private static int getFitness(ReadCall call, NodeLink link, long nowNanos) {
-    int fitness = link.getFitness(nowNanos);
-    return call.triedLinks != null && call.triedLinks.contains(link)
-        ? Math.max(fitness, NodeLink.TRIED)
-        : fitness;
+  private static LinkHealth getHealth(ReadCall call, NodeLink link, long nowNanos) {
+    LinkHealth health = link.getHealth(nowNanos);
+    return health.isBetterThan(LinkHealth.TRIED) && call.hasTried(link) ? LinkHealth.TRIED : health;
   }
 
+  /**
+   * Returns the candidate of the most keys. Keys with twice as many readers as the others do not
+   * count, because the node of another key probably reads them too.
+   */
   private NodeLink chooseLink(KeyLookup[] lookups, int lookupCount) {
-    round++;
-    NodeLink best = lookups[0].readers[0];
+    int maxReaderCount = Integer.MAX_VALUE;
     for (int i = 0; i < lookupCount; i++) {
-      for (NodeLink link : lookups[i].readers) {
-        link.coverCount = link.coverRound == round ? link.coverCount + 1 : 1;
-        link.coverRound = round;
-        if (link.coverCount > best.coverCount
-            || (link.coverCount == best.coverCount && link.getCost() < best.getCost())) {
+      maxReaderCount = Math.min(maxReaderCount, lookups[i].readers.links.length);
+    }
+    maxReaderCount = 2 * Math.max(maxReaderCount, subsetSize) - 1;
+    NodeLink best = lookups[0].candidates[0];
+    int bestCount = 0;
+    for (int i = 0; i < lookupCount; i++) {
+      if (lookups[i].readers.links.length > maxReaderCount) {
+        continue;
+      }
+      for (NodeLink link : lookups[i].candidates) {
+        if (link.index >= coverCounts.length) {
+          coverCounts = Arrays.copyOf(coverCounts, 2 * link.index + 1);
+        }
+        int count = ++coverCounts[link.index];
+        if (count > bestCount
+            || (count == bestCount && link.cost.getCost() < best.cost.getCost())) {
           best = link;
+          bestCount = count;
         }
       }
     }
+    Arrays.fill(coverCounts, 0);
     return best;
-  }
-
-  private static boolean containsLink(NodeLink[] links, NodeLink expected) {
-    for (NodeLink link : links) {
-      if (link == expected) {
-        return true;
-      }
-    }
-    return false;
   }
 }

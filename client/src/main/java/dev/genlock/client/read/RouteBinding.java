@@ -1,14 +1,16 @@
 package dev.genlock.client.read;
 
-import dev.genlock.client.topology.RouteTable;
+import dev.genlock.client.topology.RouteEntry;
 import dev.genlock.client.topology.Topology;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The features and the route of one reader, and the {@link RoutePlan} that combines them. */
 public final class RouteBinding {
-  public final RouteTable.Entry route;
+  public final RouteEntry route;
   public final ReadPlan plan;
 
   /** The binding that holds the route: this one, unless it came from {@link #select}. */
@@ -19,12 +21,13 @@ public final class RouteBinding {
   // Loop only.
   private @Nullable RouteState boundState;
   private @Nullable RoutePlan boundPlan;
+  private @Nullable GenlockException refusalError;
 
-  public RouteBinding(RouteTable.Entry route, ReadPlan plan) {
+  public RouteBinding(RouteEntry route, ReadPlan plan) {
     this(route, plan, null);
   }
 
-  private RouteBinding(RouteTable.Entry route, ReadPlan plan, @Nullable RouteBinding owner) {
+  private RouteBinding(RouteEntry route, ReadPlan plan, @Nullable RouteBinding owner) {
     this.route = route;
     this.plan = plan;
     this.owner = owner == null ? this : owner;
@@ -45,6 +48,15 @@ public final class RouteBinding {
     }
     boundState = state;
     return boundPlan;
+  }
+
+  /** Returns the error of a route whose state has a refusal. Loop only. */
+  GenlockException getRefusalError() {
+    RouteState.Refusal refusal = Objects.requireNonNull(route.state.refusal());
+    if (refusalError == null || !refusalError.getMessage().equals(refusal.message())) {
+      refusalError = new GenlockException(refusal.code(), refusal.message());
+    }
+    return refusalError;
   }
 
   public boolean isClosed() {

@@ -1,11 +1,13 @@
 package dev.genlock.client.topology;
 
 import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -83,7 +85,7 @@ public final class MetadataSubscription {
     return lastFailure;
   }
 
-  /** Subscribes at the fittest candidate, choosing at random among equals. */
+  /** Subscribes at the healthiest candidate, choosing at random among equals. */
   public void start() {
     if (context.isClosed()) {
       return;
@@ -92,8 +94,9 @@ public final class MetadataSubscription {
     List<NodeLink> candidates = topology.listMetadataNodeCandidates();
     // After many failures the health records say little, so every candidate gets a chance.
     if (failureCount < candidates.size()) {
-      int best = candidates.stream().mapToInt(c -> c.getFitness(nowNanos)).min().orElseThrow();
-      candidates = candidates.stream().filter(c -> c.getFitness(nowNanos) == best).toList();
+      LinkHealth best =
+          Collections.min(candidates.stream().map(c -> c.getHealth(nowNanos)).toList());
+      candidates = candidates.stream().filter(c -> c.getHealth(nowNanos) == best).toList();
     }
     subscribe(candidates.get(context.loop.getRandom().nextInt(candidates.size())));
   }
@@ -157,7 +160,7 @@ public final class MetadataSubscription {
     NodeLink metadataNode = findLink();
     List<NodeLink> others =
         topology.listMetadataNodeCandidates().stream()
-            .filter(other -> other != metadataNode && other.isLive() && !other.isSuspect())
+            .filter(other -> other != metadataNode && other.isLive() && !other.health.isSuspect())
             .toList();
     if (metadataNode == null || others.isEmpty()) {
       return;

@@ -6,124 +6,75 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
-import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Owns the routes of the open readers, and the requests that resolve them at the metadata node. One
- * request is in flight at a time. Loop only.
- *
- * <p>A mass rollout makes a process open hundreds of readers at once. While the client also reads,
- * their routes are resolved at about 1,000 a second, so that the loop keeps most of its time for
- * reads. Routes that reads wait for come first. See journal/rollout-cost.md.
- */
+/** Owns the routes of the open readers. Loop only. */
 public final class RouteTable {
   private static final Logger LOG = LoggerFactory.getLogger(RouteTable.class);
-  private static final long REQUEST_TIMEOUT_NANOS = 2_000_000_000L;
-  private static final long EPOCH_CHECK_INTERVAL_NANOS = 250_000_000L;
 
-  /** Each refusal costs the registry a barrier, so reads of a refused route must not spin. */
-  private static final long PAUSE_NANOS = 20_000_000L;
+  /** The client's reads, as far as routes concern them. */
+  public interface Listener {
+    void onRoutesResolved();
 
-  /** Bounds the time for which one reply, and the readers that it opens, delay reads. */
-  private static final int MAX_KEYS_PER_REQUEST = 32;
+    long getReadCount();
 
-  private static final int PACED_KEYS_PER_REQUEST = 8;
-  private static final long PAUSE_PER_PACED_KEY_NANOS = 1_000_000L;
-
-  /** The newest known state of one route. */
-  public static final class Entry {
-    final RouteKey key;
-
-    /** True for a single view generation, whose route never changes. */
-    public final boolean fixed;
-
-    public final List<Consumer<String>> activeManifestListeners = new ArrayList<>();
-
-    /** Readable from any thread. */
-    public volatile RouteState state;
-
-    private int referenceCount;
-    private long sentRequestId;
-    private long resolvedRequestId;
-    private long minimumEpoch;
-
-    public Entry(RouteState state, boolean fixed) {
-      this.key = state.key();
-      this.state = state;
-      this.fixed = fixed;
-    }
-
-    /** Returns whether a request sent after {@code requestId} was issued has been answered. */
-    public boolean isResolved(long requestId) {
-      return resolvedRequestId >= requestId;
-    }
+    boolean isCongested();
   }
 
-  private record Waiter(Entry entry, long requestId, Runnable callback) {}
+  private record Waiter(RouteEntry entry, long requestId, Runnable callback) {}
 
   private final ClientContext context;
   private final MetadataSubscription subscription;
-  private final Runnable onRoutesChanged;
-  private final LongSupplier getReadCount;
-  private final BooleanSupplier isCongested;
-  private final Map<RouteKey, Entry> entries = new LinkedHashMap<>();
-  private final Set<Entry> unresolvedEntries = new LinkedHashSet<>();
+  private final Listener listener;
+  private final RouteResolver resolver;
 
-  /** The unresolved entries that reads wait for. */
-  private final Set<Entry> urgentEntries = new LinkedHashSet<>();
+  /** Confirming a refusal waits for the registry, which other routes must not queue behind. */
+  private final RouteResolver refusalResolver;
+
+  private final Map<RouteKey, RouteEntry> entries = new LinkedHashMap<>();
+
+  /** The active routes of the deployments in which an open route is revoked. */
+  private final Map<RouteKey, RouteState> replacementStates = new HashMap<>();
 
   private final List<Waiter> waiters = new ArrayList<>();
   private final Set<RouteKey> releasedKeys = new LinkedHashSet<>();
+  private long lastRequestId;
 
-  /** True while a request is scheduled or in flight. */
-  private boolean busy;
-
-  private long lastReadCount;
-  private EventLoop.@Nullable Timer epochCheckTimer;
-
-  public RouteTable(
-      ClientContext context,
-      MetadataSubscription subscription,
-      Runnable onRoutesChanged,
-      LongSupplier getReadCount,
-      BooleanSupplier isCongested) {
-    this.isCongested = isCongested;
-    this.getReadCount = getReadCount;
+  public RouteTable(ClientContext context, MetadataSubscription subscription, Listener listener) {
     this.context = context;
     this.subscription = subscription;
-    this.onRoutesChanged = onRoutesChanged;
+    this.listener = listener;
+    resolver = new RouteResolver(context, subscription, this, listener);
+    refusalResolver = new RouteResolver(context, subscription, this, listener);
   }
 
-  public Entry acquire(RouteKey key) {
+  public RouteEntry acquire(RouteKey key) {
     releasedKeys.remove(key);
-    Entry entry =
+    RouteEntry entry =
         entries.computeIfAbsent(
-            key, unused -> new Entry(new RouteState(key, -1, null, 0, List.of(), null), false));
+            key,
+            unused -> new RouteEntry(new RouteState(key, -1, null, 0, List.of(), null), false));
     entry.referenceCount++;
     return entry;
   }
 
-  public void release(Entry entry) {
+  public void release(RouteEntry entry) {
     if (entry.fixed || --entry.referenceCount > 0) {
       return;
     }
     entries.remove(entry.key);
-    unresolvedEntries.remove(entry);
-    urgentEntries.remove(entry);
+    removeReplacement(entry.state);
+    resolver.remove(entry);
+    refusalResolver.remove(entry);
     waiters.removeIf(waiter -> waiter.entry == entry);
     if (releasedKeys.isEmpty()) {
       context.loop.schedule(0, this::sendRelease);
@@ -137,112 +88,60 @@ public final class RouteTable {
     if (link != null && !releasedKeys.isEmpty() && !context.isClosed()) {
       link.sendRequest(
           new ClientRequest.ReleaseRoutes(List.copyOf(releasedKeys)),
-          REQUEST_TIMEOUT_NANOS,
+          RouteResolver.REQUEST_TIMEOUT_NANOS,
           reply -> {});
     }
     releasedKeys.clear();
   }
 
-  /** Asks for the route at {@code minimumEpoch} or later, and returns the request's id. */
-  public long requestResolution(Entry entry, long minimumEpoch) {
+  /** Asks for the route at {@code minimumEpoch} or later, and returns the request's least id. */
+  public long requestResolution(RouteEntry entry, long minimumEpoch) {
     entry.minimumEpoch = Math.max(entry.minimumEpoch, minimumEpoch);
-    urgentEntries.add(entry);
-    return enqueue(entry);
+    return enqueue(entry, true);
   }
 
-  private long enqueue(Entry entry) {
-    unresolvedEntries.add(entry);
-    scheduleRequest(0);
-    return entry.sentRequestId + 1;
+  private long enqueue(RouteEntry entry, boolean urgent) {
+    (entry.state.refusal() == null ? resolver : refusalResolver).enqueue(entry, urgent);
+    return lastRequestId + 1;
   }
 
-  /** Runs {@code callback} once a new request for the route has been answered. */
-  public void resolve(Entry entry, Runnable callback) {
-    waiters.add(new Waiter(entry, enqueue(entry), callback));
+  long allocateRequestId() {
+    return ++lastRequestId;
+  }
+
+  /**
+   * Registers the route, and runs {@code callback} once its state is known. That is at once for the
+   * replacement of a revoked route, whose callers are waiting.
+   */
+  public void resolve(RouteEntry entry, Runnable callback) {
+    RouteState replacement = replacementStates.get(entry.key);
+    if (replacement != null) {
+      applyState(entry, replacement);
+    }
+    long requestId = enqueue(entry, false);
+    if (replacement != null
+        && entry.state.refusal() == null
+        && entry.state.epoch() >= context.getRequiredEpoch()) {
+      callback.run();
+    } else {
+      waiters.add(new Waiter(entry, requestId, callback));
+    }
   }
 
   /** Registers every route at a new metadata node. */
   public void resolveAll() {
-    unresolvedEntries.addAll(entries.values());
-    scheduleRequest(0);
+    entries.values().forEach(entry -> enqueue(entry, false));
+    resolver.scheduleRequest(0);
+    refusalResolver.scheduleRequest(0);
   }
 
-  private void scheduleRequest(long delayNanos) {
-    if (!busy && (delayNanos > 0 || !unresolvedEntries.isEmpty())) {
-      busy = true;
-      context.loop.schedule(delayNanos, this::sendRequest);
-    }
-  }
-
-  private void sendRequest() {
-    NodeLink link = subscription.findLink();
-    long readCount = getReadCount.getAsLong();
-    boolean paced = urgentEntries.isEmpty() && readCount != lastReadCount;
-    lastReadCount = readCount;
-    List<Entry> batch =
-        Stream.concat(urgentEntries.stream(), unresolvedEntries.stream())
-            .distinct()
-            .limit(paced ? PACED_KEYS_PER_REQUEST : MAX_KEYS_PER_REQUEST)
-            .toList();
-    if (link == null || batch.isEmpty()) {
-      busy = false;
-      return;
-    }
-    long minimumEpoch = context.getRequiredEpoch();
-    for (Entry entry : batch) {
-      unresolvedEntries.remove(entry);
-      urgentEntries.remove(entry);
-      entry.sentRequestId++;
-      minimumEpoch = Math.max(minimumEpoch, Math.max(entry.minimumEpoch, entry.state.epoch()));
-      entry.minimumEpoch = 0;
-    }
-    List<RouteKey> keys = batch.stream().map(entry -> entry.key).toList();
-    scheduleEpochCheck();
-    link.sendRequest(
-        new ClientRequest.ResolveRoutes(keys, minimumEpoch),
-        REQUEST_TIMEOUT_NANOS,
-        reply -> handleReply(batch, paced, reply));
-  }
-
-  /**
-   * A metadata node without contact to the registry holds the request, but answers pings for 3 s
-   * more.
-   */
-  private void scheduleEpochCheck() {
-    epochCheckTimer =
-        context.loop.schedule(
-            EPOCH_CHECK_INTERVAL_NANOS,
-            () -> {
-              if (!context.isClosed()) {
-                scheduleEpochCheck();
-                if (!isCongested.getAsBoolean()) {
-                  subscription.replaceIfOutdated();
-                }
-              }
-            });
-  }
-
-  private void handleReply(List<Entry> batch, boolean paced, ClientReply.Body reply) {
-    Objects.requireNonNull(epochCheckTimer).cancel();
-    busy = false;
-    if (!(reply instanceof ClientReply.Routes routes)) {
-      List<Entry> retried = batch.stream().filter(entry -> entry.referenceCount > 0).toList();
-      unresolvedEntries.addAll(retried);
-      if (!paced) {
-        urgentEntries.addAll(retried);
-      }
-      scheduleRequest(context.computeBackoffNanos(0, 4 * PAUSE_NANOS, 4 * PAUSE_NANOS));
-      return;
-    }
-    boolean refused = routes.routes().stream().anyMatch(state -> state.refusal() != null);
-    long pacingNanos =
-        paced && urgentEntries.isEmpty() ? batch.size() * PAUSE_PER_PACED_KEY_NANOS : 0;
-    scheduleRequest(refused ? PAUSE_NANOS : pacingNanos);
+  void applyResolution(long requestId, List<RouteEntry> batch, List<RouteState> states) {
     for (int i = 0; i < batch.size(); i++) {
-      batch.get(i).resolvedRequestId = batch.get(i).sentRequestId;
-      applyState(batch.get(i), routes.routes().get(i));
+      RouteEntry entry = batch.get(i);
+      entry.resolvedRequestId = Math.max(entry.resolvedRequestId, requestId);
+      applyState(entry, states.get(i));
     }
-    onRoutesChanged.run();
+    listener.onRoutesResolved();
     List<Waiter> ready = waiters.stream().filter(w -> w.entry.isResolved(w.requestId)).toList();
     waiters.removeIf(waiter -> waiter.entry.isResolved(waiter.requestId));
     ready.forEach(waiter -> waiter.callback.run());
@@ -253,23 +152,36 @@ public final class RouteTable {
       resolveAll();
     }
     for (RouteState state : update.routes()) {
-      Entry entry = entries.get(state.key());
+      RouteEntry entry = entries.get(state.key());
       if (entry != null) {
         applyState(entry, state);
       }
     }
   }
 
-  private void applyState(Entry entry, RouteState state) {
+  private void applyState(RouteEntry entry, RouteState state) {
     RouteState previous = entry.state;
-    if (state.epoch() < previous.epoch()) {
+    if (state.epoch() < previous.epoch() || entry.referenceCount == 0) {
       return;
     }
     context.observeEpoch(state.epoch());
     entry.state = state;
+    if (state.refusal() == null) {
+      entry.servedState = state;
+    }
+    removeReplacement(previous);
+    if (state.replacement() != null) {
+      replacementStates.put(state.replacement().key(), state.replacement());
+    }
     String activeId = state.activeManifestId();
     if (activeId != null && !activeId.equals(previous.activeManifestId())) {
       List.copyOf(entry.activeManifestListeners).forEach(l -> notifyListener(l, activeId));
+    }
+  }
+
+  private void removeReplacement(RouteState state) {
+    if (state.replacement() != null) {
+      replacementStates.remove(state.replacement().key());
     }
   }
 

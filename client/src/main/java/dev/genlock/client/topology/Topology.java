@@ -27,14 +27,29 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
   private static final NodeLink[] NO_LINKS = new NodeLink[0];
 
+  /** Bounds the cost of an outage of a large cluster. */
+  private static final int MAX_PROBES_PER_PASS = 4;
+
   /** The current location of a shard. It has no readers and no primary while it is unknown. */
   public static final class Shard {
     public final int id;
     public NodeLink[] readers = NO_LINKS;
     public @Nullable NodeInfo primary;
 
+    private NodeLink[] sortedReaders = NO_LINKS;
+    private ReaderSet readerSet = ReaderSet.EMPTY;
+
     private Shard(int id) {
       this.id = id;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each change replaces the array.
+    public ReaderSet getReaderSet() {
+      if (sortedReaders != readers) {
+        sortedReaders = readers;
+        readerSet = new ReaderSet(readers);
+      }
+      return readerSet;
     }
 
     /** Returns the read link to the primary, or null if the primary is not among the readers. */
@@ -102,6 +117,7 @@ public final class Topology {
   private final Map<Address, NodeLink> readLinks = new LinkedHashMap<>();
   private final Map<Address, NodeLink> bulkLinks = new LinkedHashMap<>();
   private final Map<String, NodeLink> liveLinksByNodeId = new HashMap<>();
+  private int probeCursor;
 
   public Topology(List<Address> seeds, Function<Address, NodeLink> createLink) {
     this.seeds = new LinkedHashSet<>(seeds);
@@ -218,12 +234,22 @@ public final class Topology {
   public void maintainLinks(long nowNanos) {
     Set<Address> knownAddresses = new HashSet<>(seeds);
     nodes.values().forEach(node -> knownAddresses.add(node.clientAddress()));
+    List<NodeLink> suspectLinks = new ArrayList<>();
     for (Map<Address, NodeLink> links : List.of(readLinks, bulkLinks)) {
       for (NodeLink link : new ArrayList<>(links.values())) {
-        if (!link.maintain(nowNanos) && !knownAddresses.contains(link.address)) {
+        link.expireIdleState(nowNanos);
+        if (!link.isOpen() && !knownAddresses.contains(link.address)) {
           links.remove(link.address);
+        } else if (link.isLive() && link.health.isSuspect()) {
+          suspectLinks.add(link);
         }
       }
+    }
+    for (int i = 0, probeCount = 0;
+        i < suspectLinks.size() && probeCount < MAX_PROBES_PER_PASS;
+        i++) {
+      probeCursor = (probeCursor + 1) % suspectLinks.size();
+      probeCount += suspectLinks.get(probeCursor).tryProbe(nowNanos) ? 1 : 0;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.genlock.core.image;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -134,6 +135,10 @@ public final class ImageEditor {
     /** Returns an immutable snapshot, which can be iterated during further changes. */
     public SortedMap<K, V> getAll() {
       return current;
+    }
+
+    public Set<K> getChangedKeys() {
+      return Collections.unmodifiableSet(changedKeys);
     }
 
     public @Nullable V find(K key) {

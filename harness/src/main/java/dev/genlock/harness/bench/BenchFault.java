@@ -17,6 +17,12 @@ public enum BenchFault {
   /** As {@link #CUT_OFF}, but the clients still reach the node. */
   ISOLATE,
   KILL_REGISTRY_LEADER,
+  /** The registry leader gets SIGKILL as soon as it has acknowledged the mass rollback. */
+  KILL_LEADER_IN_ROLLBACK,
+  /** See {@link NewServerRun}. */
+  NEW_SERVER,
+  /** See {@link OutageRun}. */
+  OUTAGE,
   /** A store node is killed and started again at once. */
   RESTART,
   /** All nodes are killed and started again at once. */
@@ -47,6 +53,8 @@ public enum BenchFault {
   boolean extendsRun() {
     return this == REPLACE
         || this == RESTART_ALL
+        || this == NEW_SERVER
+        || this == OUTAGE
         || this == DOUBLE_STORES
         || this == DRAIN
         || this == ROLLING_RESTART

@@ -124,7 +124,7 @@ public final class CheckedRead implements ReadCallback, VectorChecker.Request {
     recordFailure(error);
   }
 
-  void recordFailure(RuntimeException error) {
+  void recordFailure(Throwable error) {
     call.recordFailure(error);
   }
 }

@@ -45,12 +45,17 @@ final class FaultInjector implements AutoCloseable {
   }
 
   /** Returns {@code others} together with {@code fault}, for one run. */
-  Disturbances addFault(BenchFault fault, Disturbances others) {
+  Disturbances addFault(BenchFault fault, double vectorsPerSecond, Disturbances others) {
     return new Disturbances() {
       private CompletableFuture<Void> injection = CompletableFuture.completedFuture(null);
 
       @Override
       public void schedule(RunSchedule schedule) {
+        if (fault == BenchFault.KILL_LEADER_IN_ROLLBACK) {
+          String leaderId = health.findRegistryLeader().orElseThrow();
+          target.setAfterMassRollback(() -> events.runStep("the kill", () -> killNode(leaderId)));
+          repair = () -> target.setAfterMassRollback(() -> {});
+        }
         others.schedule(schedule);
         long faultNanos = schedule.getWindowEndNanos(0) + schedule.durationNanos() / 3;
         injection =
@@ -59,7 +64,7 @@ final class FaultInjector implements AutoCloseable {
                   RunSchedule.sleepUntil(faultNanos);
                   // A killed process takes its CPU time with it.
                   serverCpu.sampleCpuNanos();
-                  injectFault(fault);
+                  injectFault(fault, vectorsPerSecond);
                 },
                 Thread.ofPlatform().name("bench-fault").daemon()::start);
       }
@@ -100,10 +105,15 @@ final class FaultInjector implements AutoCloseable {
     health.close();
   }
 
-  private void injectFault(BenchFault fault) {
+  private void injectFault(BenchFault fault, double vectorsPerSecond) {
     String nodeId = chooseStoreNode();
     switch (fault) {
-      case NONE, OVERLOAD -> {}
+      case NONE, OVERLOAD, KILL_LEADER_IN_ROLLBACK -> {}
+      case NEW_SERVER ->
+          events.runStep(
+              "the new model server",
+              () -> NewServerRun.measure(target.getSpec(), cluster, vectorsPerSecond));
+      case OUTAGE -> events.runStep("the outage", () -> OutageRun.measure(cluster));
       case DOUBLE_STORES -> events.runStep("the doubling", changes::doubleStores);
       case REPLACE -> target.createDataReplacement().run();
       case DRAIN -> events.runStep("the drain", changes::drainLastStore);

@@ -11,6 +11,7 @@ import dev.genlock.harness.workload.Oracle;
 import dev.genlock.harness.workload.RowEncoder;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadDeployment;
+import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -35,6 +36,7 @@ final class GenlockTarget implements Target {
   private final ManifestCache manifests;
   private final List<GenlockClient> clients = new CopyOnWriteArrayList<>();
   private volatile @Nullable GenlockClient writingClient;
+  private volatile Runnable afterMassRollback = () -> {};
 
   GenlockTarget(
       Workload workload,
@@ -80,7 +82,16 @@ final class GenlockTarget implements Target {
   }
 
   RolloutDriver createRolloutDriver() {
-    return new RolloutDriver(workload, new AdminCalls(adminClient), manifests, events);
+    return new RolloutDriver(
+        workload, new AdminCalls(adminClient), manifests, events, () -> afterMassRollback.run());
+  }
+
+  void setAfterMassRollback(Runnable action) {
+    afterMassRollback = action;
+  }
+
+  WorkloadSpec getSpec() {
+    return workload.getSpec();
   }
 
   @Override

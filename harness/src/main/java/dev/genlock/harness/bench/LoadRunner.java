@@ -18,6 +18,8 @@ import java.util.function.Supplier;
 
 /** The clients of one load process on one target, and the runs that they make. */
 final class LoadRunner {
+  static final String READ_LOOP_PREFIX = "bench-read-";
+
   private final Workload workload;
   private final Target target;
   private final CpuMeter clientCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
@@ -58,7 +60,7 @@ final class LoadRunner {
       maxLoopCount *= 2;
     }
     for (int[] clients : share.assignReadClients(spec.reads().clientCount(), maxLoopCount)) {
-      EventLoop loop = network.createLoop("bench-read-" + readLoads.size());
+      EventLoop loop = network.createLoop(READ_LOOP_PREFIX + readLoads.size());
       readLoads.add(new ReadLoad(workload, target, loop, clients, versions, random.split()));
     }
     writeLoads.forEach(WriteLoad::waitUntilOpen);

@@ -1,7 +1,11 @@
 package dev.genlock.harness.bench;
 
+import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.client.ReadCallback;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadDeployment;
@@ -13,12 +17,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client instance, acting as a model server: it reads each of its deployments under the active
- * manifest, and swaps readers after a promotion or rollback. Used only on its loop.
+ * manifest, and swaps readers after a promotion or rollback. A read that is refused because its
+ * manifest is revoked is repeated under the active one. Used only on its loop.
  */
 final class ModelServer implements Target.ReadClient {
   /** Opening a reader verifies its manifest, which a model server does off its serving threads. */
@@ -35,8 +42,47 @@ final class ModelServer implements Target.ReadClient {
   private final IntObjectMap<Model> modelsByDeployment = new IntObjectHashMap<>();
   private final Map<Integer, String> activeManifestIds = new HashMap<>();
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Model(FeatureReader reader, ReaderKeys keys, int[] generations) {}
+  private static final class Model {
+    final FeatureReader reader;
+    final ReaderKeys keys;
+    final int[] generations;
+
+    /** The swap that the first refusal has started. */
+    @Nullable CompletableFuture<Void> replacement;
+
+    Model(FeatureReader reader, ReaderKeys keys, int[] generations) {
+      this.reader = reader;
+      this.keys = keys;
+      this.generations = generations;
+    }
+  }
+
+  private final class RepeatingCallback implements ReadCallback {
+    private final CheckedRead call;
+    private final Model model;
+
+    RepeatingCallback(CheckedRead call, Model model) {
+      this.call = call;
+      this.model = model;
+    }
+
+    @Override
+    public void onSuccess(FeatureBatch batch) {
+      call.onSuccess(batch);
+    }
+
+    @Override
+    public void onFailure(GenlockException error) {
+      String activeId = model.reader.getActiveManifestId();
+      if (error.getCode() == ErrorCode.MANIFEST_NOT_ADMITTED
+          && activeId != null
+          && !activeId.equals(model.reader.getManifest().id())) {
+        repeatUnderActiveManifest(call, model);
+      } else {
+        call.onFailure(error);
+      }
+    }
+  }
 
   ModelServer(
       int clientIndex,
@@ -60,10 +106,14 @@ final class ModelServer implements Target.ReadClient {
     if (manifestId.equals(activeManifestIds.put(deployment.index(), manifestId))) {
       return CompletableFuture.completedFuture(null);
     }
+    return loadModel(deployment, manifestId, MODEL_LOADER);
+  }
+
+  private CompletableFuture<Void> loadModel(
+      WorkloadDeployment deployment, String manifestId, Executor executor) {
     return manifests
         .get(manifestId)
-        .thenComposeAsync(
-            manifest -> client.openReaderAsync(deployment.name(), manifest), MODEL_LOADER)
+        .thenComposeAsync(manifest -> client.openReaderAsync(deployment.name(), manifest), executor)
         .thenAcceptAsync(reader -> installReader(deployment, reader), loop::execute);
   }
 
@@ -71,12 +121,37 @@ final class ModelServer implements Target.ReadClient {
   public void read(CheckedRead call) {
     Model model = Objects.requireNonNull(modelsByDeployment.get(call.getDeployment().index()));
     call.setGenerations(model.generations);
-    model.reader.read(model.keys.fillBatch(call), call);
+    model.reader.read(model.keys.fillBatch(call), new RepeatingCallback(call, model));
+  }
+
+  /** Opens the active manifest on the loop, because reads wait for it, and repeats {@code call}. */
+  private void repeatUnderActiveManifest(CheckedRead call, Model refused) {
+    WorkloadDeployment deployment = call.getDeployment();
+    if (modelsByDeployment.get(deployment.index()) != refused) {
+      read(call);
+      return;
+    }
+    if (refused.replacement == null || refused.replacement.isCompletedExceptionally()) {
+      String activeId = Objects.requireNonNull(refused.reader.getActiveManifestId());
+      activeManifestIds.put(deployment.index(), activeId);
+      refused.replacement = loadModel(deployment, activeId, loop::execute);
+    }
+    var _ =
+        refused.replacement.whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                read(call);
+              } else {
+                call.recordFailure(error);
+              }
+            });
   }
 
   private void installReader(WorkloadDeployment deployment, FeatureReader reader) {
     Manifest manifest = reader.getManifest();
-    if (!manifest.id().equals(activeManifestIds.get(deployment.index()))) {
+    Model current = modelsByDeployment.get(deployment.index());
+    if (!manifest.id().equals(activeManifestIds.get(deployment.index()))
+        || (current != null && current.reader.getManifest().id().equals(manifest.id()))) {
       reader.close();
       return;
     }

@@ -32,7 +32,8 @@ import java.util.random.RandomGenerator;
  * <p>A periodic change picks a deployment by its traffic and one of its views, backfills the view's
  * next generation, and promotes the view's busiest deployments to manifests that pin it. During a
  * long backfill it also tries that promotion early. The mass promotion does that for every view of
- * the smallest entity and all deployments, in one epoch, and then rolls that epoch back.
+ * the smallest entity and all deployments, in one epoch, and then rolls that epoch back and revokes
+ * its manifests.
  */
 final class RolloutDriver implements Disturbances, AutoCloseable {
   private static final String MASS_CHANGE_PREFIX = "all ";
@@ -42,6 +43,7 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
   private final AdminCalls admin;
   private final ManifestCache manifests;
   private final EventLog events;
+  private final Runnable afterMassRollback;
   private final RandomGenerator random;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -50,7 +52,13 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
   private List<Manifest> massManifests = List.of();
   private Future<?> massPromotion = CompletableFuture.completedFuture(null);
 
-  RolloutDriver(Workload workload, AdminCalls admin, ManifestCache manifests, EventLog events) {
+  RolloutDriver(
+      Workload workload,
+      AdminCalls admin,
+      ManifestCache manifests,
+      EventLog events,
+      Runnable afterMassRollback) {
+    this.afterMassRollback = afterMassRollback;
     this.workload = workload;
     this.admin = admin;
     this.manifests = manifests;
@@ -178,12 +186,13 @@ final class RolloutDriver implements Disturbances, AutoCloseable {
         };
     Supplier<String> rollBack =
         () -> {
-          admin.call(new AdminRequest.Rollback(null, epoch.get(), null, false));
-          return MASS_CHANGE_PREFIX + deployments.size() + " deployments rolled back";
+          admin.call(new AdminRequest.Rollback(null, epoch.get(), null, /* revoke= */ true));
+          return MASS_CHANGE_PREFIX + deployments.size() + " deployments rolled back and revoked";
         };
     if (events.runStep("the mass promotion", promote)) {
       RunSchedule.sleepUntil(System.nanoTime() + holdNanos);
       events.runStep("the mass rollback", rollBack);
+      afterMassRollback.run();
     }
   }
 

@@ -67,7 +67,8 @@ final class RunSeries {
           progress.accept("  " + overloadRuns.getLast().format());
         } else {
           RunSchedule schedule = createSchedule(spec.measurement().durationSeconds());
-          RunRecord run = runner.run(rate, schedule, false, injector.addFault(fault, disturbances));
+          RunRecord run =
+              runner.run(rate, schedule, false, injector.addFault(fault, rate, disturbances));
           report("", RunSummary.of(spec, run, fault), runs);
         }
       }

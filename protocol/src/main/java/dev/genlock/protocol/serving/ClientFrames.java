@@ -15,7 +15,7 @@ import java.util.function.Function;
  *
  * <pre>
  * ping: u8 type, i64 requestId
- * pong: u8 type, i64 requestId, i64 epoch, i64 updateEpoch, i64 clusterTimeMicros
+ * pong: u8 type, i64 requestId, i64 epoch, i64 updateEpoch, i64 clusterTimeMicros, i64 readsPerSecond
  * </pre>
  */
 public final class ClientFrames {
@@ -37,10 +37,11 @@ public final class ClientFrames {
       return WriteFrames.encodeReply(reply.requestId(), written);
     }
     if (reply.body() instanceof ClientReply.Pong pong) {
-      return startFrame(FrameType.PONG, reply.requestId(), 3 * Long.BYTES)
+      return startFrame(FrameType.PONG, reply.requestId(), 4 * Long.BYTES)
           .putLong(pong.epoch())
           .putLong(pong.updateEpoch())
           .putLong(pong.clusterTimeMicros())
+          .putLong(pong.readsPerSecond())
           .array();
     }
     return MessageCodec.encodeFrame(reply);
@@ -83,7 +84,8 @@ public final class ClientFrames {
               frame ->
                   new ClientReply(
                       frame.getLong(),
-                      new ClientReply.Pong(frame.getLong(), frame.getLong(), frame.getLong())));
+                      new ClientReply.Pong(
+                          frame.getLong(), frame.getLong(), frame.getLong(), frame.getLong())));
       default ->
           MessageCodec.decodeReply(FrameType.MESSAGE, buffer, offset, length, ClientReply.class);
     };

@@ -69,8 +69,10 @@ public record ClientReply(long requestId, Body body) {
    * The node holds a lease on {@code epoch}.
    *
    * @param updateEpoch the epoch of the last update sent on this connection, or 0
+   * @param readsPerSecond the read requests that the node has recently answered, from all clients
    */
-  public record Pong(long epoch, long updateEpoch, long clusterTimeMicros) implements Body {}
+  public record Pong(long epoch, long updateEpoch, long clusterTimeMicros, long readsPerSecond)
+      implements Body {}
 
   /** One state for each requested key, in order. */
   public record Routes(List<RouteState> routes) implements Body {}

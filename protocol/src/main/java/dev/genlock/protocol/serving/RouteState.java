@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param routeId 0 if the manifest is not admitted
  * @param views the served generation of each view binding; empty if the manifest is not admitted
  * @param refusal why the route cannot be read, or null if it can
+ * @param replacement the deployment's active route, if this manifest is not admitted and the client
+ *     may read that one; otherwise null
  */
 public record RouteState(
     RouteKey key,
@@ -17,7 +19,23 @@ public record RouteState(
     @Nullable String activeManifestId,
     long routeId,
     List<View> views,
-    @Nullable Refusal refusal) {
+    @Nullable Refusal refusal,
+    @Nullable RouteState replacement) {
+  /** Creates a state without a replacement. */
+  public RouteState(
+      RouteKey key,
+      long epoch,
+      @Nullable String activeManifestId,
+      long routeId,
+      List<View> views,
+      @Nullable Refusal refusal) {
+    this(key, epoch, activeManifestId, routeId, views, refusal, null);
+  }
+
+  public RouteState withReplacement(RouteState active) {
+    return new RouteState(key, epoch, activeManifestId, routeId, views, refusal, active);
+  }
+
   /** A served generation. */
   public record View(int number, String fingerprint, int keyspaceId) {}
 

@@ -59,7 +59,7 @@ class ClientFramesTest {
           List.of(
               new ClientReply.Written(
                   BitSet.valueOf(new long[] {value}), new ClientReply.NextRound((int) value, 7)),
-              new ClientReply.Pong(value ^ 1, value ^ 2, value ^ 3),
+              new ClientReply.Pong(value ^ 1, value ^ 2, value ^ 3, value ^ 4),
               new ClientReply.Done())) {
         byte[] frame = ClientFrames.encodeReply(new ClientReply(value, body));
         assertThat(ClientFrames.decodeReply(addPadding(frame), 3, frame.length))

@@ -1,8 +1,10 @@
 package dev.genlock.registry.catalog;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.coordinator.AdmissionFence;
 import dev.genlock.registry.catalog.coordinator.Coordinator;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
@@ -27,6 +29,7 @@ public final class ReplicatedCatalog implements Catalog {
   private final CatalogHost host;
   private final Duration rollbackWindow;
   private final CatalogStateMachine stateMachine;
+  private final AdmissionFence admissionFence;
   private @Nullable Coordinator coordinator;
 
   public ReplicatedCatalog(CatalogHost host) {
@@ -43,6 +46,7 @@ public final class ReplicatedCatalog implements Catalog {
     this.host = host;
     this.rollbackWindow = rollbackWindow;
     stateMachine = new CatalogStateMachine(host);
+    admissionFence = new AdmissionFence(host.getLoop());
   }
 
   public CatalogStateMachine getStateMachine() {
@@ -57,7 +61,12 @@ public final class ReplicatedCatalog implements Catalog {
     } catch (GenlockException e) {
       throw new UnreadableCommandException(e);
     }
-    return stateMachine.applyCommand(decoded, editor, clusterTimeMicros);
+    Map<String, Deployment> previous = editor.deployments.getAll();
+    byte[] reply = stateMachine.applyCommand(decoded, editor, clusterTimeMicros);
+    for (String name : editor.deployments.getChangedKeys()) {
+      admissionFence.recordChange(name, previous.get(name), editor.deployments.find(name));
+    }
+    return reply;
   }
 
   @Override
@@ -73,7 +82,11 @@ public final class ReplicatedCatalog implements Catalog {
 
   @Override
   public Runnable decodeSnapshot(byte[] snapshot) {
-    return stateMachine.decodeSnapshot(snapshot);
+    Runnable restoreState = stateMachine.decodeSnapshot(snapshot);
+    return () -> {
+      restoreState.run();
+      admissionFence.recordSnapshot();
+    };
   }
 
   @Override
@@ -81,7 +94,8 @@ public final class ReplicatedCatalog implements Catalog {
     if (coordinator != null) {
       coordinator.close();
     }
-    coordinator = leading ? new Coordinator(host, stateMachine, rollbackWindow) : null;
+    coordinator =
+        leading ? new Coordinator(host, stateMachine, admissionFence, rollbackWindow) : null;
   }
 
   @Override

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -59,6 +60,24 @@ class CoordinatorTest extends CatalogFixture {
 
     assertThat(call(createRollback("eta"), KEYED)).isEqualTo(first);
     assertThat(getActiveManifest("eta")).isEqualTo(manifests.get(1));
+  }
+
+  @Test
+  void admissionOfAFreshlyRevokedManifestIsAcknowledgedOnlyAfterTheFenceOnAnyLeader() {
+    long startNanos = host.loop.getNanoTime();
+    call(new Rollback(List.of("eta"), null, null, true));
+    promote("eta", manifests.getFirst());
+    assertThat(host.loop.getNanoTime() - startNanos).isLessThan(LeaseTimes.FENCE_NANOS / 10);
+
+    var admit = new AdminRequest.PromoteDeployments(Map.of("eta", manifests.getLast()), null);
+    send(admit, KEYED);
+    assertThat(host.getImage().deployments().get("eta").activeManifestId())
+        .isEqualTo(manifests.getLast());
+    host.catalog.onLeadershipChanged(false);
+    host.catalog.onLeadershipChanged(true);
+    call(admit, KEYED);
+
+    assertThat(host.loop.getNanoTime() - startNanos).isGreaterThanOrEqualTo(LeaseTimes.FENCE_NANOS);
   }
 
   @Test

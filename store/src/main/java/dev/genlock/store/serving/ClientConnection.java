@@ -111,7 +111,11 @@ final class ClientConnection implements FrameHandler {
     }
     sendQueuedFrames();
     ClientReply.Pong pong =
-        new ClientReply.Pong(lease.epoch(), updateEpoch, lease.getClusterTimeMicros(nowNanos));
+        new ClientReply.Pong(
+            lease.epoch(),
+            updateEpoch,
+            lease.getClusterTimeMicros(nowNanos),
+            service.readRate.getRatePerSecond());
     connection.send(ClientFrames.encodeReply(new ClientReply(requestId, pong)));
     return true;
   }

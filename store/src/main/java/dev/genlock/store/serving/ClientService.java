@@ -42,6 +42,7 @@ public final class ClientService {
   final DeferredReads deferredReads;
   final Materializer materializer;
   final ReplyBudget replyBudget;
+  final RateMeter readRate;
   final AtomicLong queuedBytes = new AtomicLong();
 
   private final RegistrySession session;
@@ -71,6 +72,7 @@ public final class ClientService {
     this.limits = limits;
     this.replyBudget = replyBudget;
     metrics = new ServingMetrics(meterRegistry);
+    readRate = new RateMeter(loop.getNanoTime());
     view = new ServingView(session.getLease());
     subscriptions = new Subscriptions(loop, session);
     deferredReads =
@@ -108,6 +110,7 @@ public final class ClientService {
 
   /** Follows a renewal, after the replicas have. */
   public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
+    readRate.recordCount(metrics.readRequests.count(), loop.getNanoTime());
     if (deltas.isEmpty()) {
       if (view.awaitsErasures()) {
         rebuildView();
@@ -141,7 +144,7 @@ public final class ClientService {
           request.body() instanceof ClientRequest.Write write ? write.epoch() : Long.MAX_VALUE,
           renewed -> {
             if (renewed) {
-              answer(client, request, onDone);
+              answerRequest(client, request, onDone);
             } else {
               String message = "node " + session.getSelf().nodeId() + " cannot reach the registry";
               client.sendFailure(request, new GenlockException(ErrorCode.UNAVAILABLE, message));
@@ -149,7 +152,7 @@ public final class ClientService {
             }
           });
     } else {
-      answer(client, request, onDone);
+      answerRequest(client, request, onDone);
     }
   }
 
@@ -167,12 +170,12 @@ public final class ClientService {
     };
   }
 
-  private void answer(ClientConnection client, ClientRequest request, Runnable onDone) {
+  private void answerRequest(ClientConnection client, ClientRequest request, Runnable onDone) {
     Consumer<ClientReply.Body> reply =
         body -> client.send(new ClientReply(request.requestId(), body));
     Consumer<GenlockException> fail = failure -> client.sendFailure(request, failure);
     if (request.body() instanceof ClientRequest.Admin) {
-      dispatch(
+      dispatchRequest(
           client,
           request.body(),
           reply.andThen(_ -> onDone.run()),
@@ -186,13 +189,13 @@ public final class ClientService {
             ErrorCode.LEASE_EXPIRED,
             "node " + session.getSelf().nodeId() + " has no lease from the registry");
       }
-      dispatch(client, request.body(), reply, fail);
+      dispatchRequest(client, request.body(), reply, fail);
     } catch (GenlockException e) {
       fail.accept(e);
     }
   }
 
-  private void dispatch(
+  private void dispatchRequest(
       ClientConnection client,
       ClientRequest.Body body,
       Consumer<ClientReply.Body> reply,
@@ -212,7 +215,10 @@ public final class ClientService {
       case ClientRequest.Ping _ ->
           reply.accept(
               new ClientReply.Pong(
-                  image.epoch(), client.subscription.updateEpoch, session.getClusterTimeMicros()));
+                  image.epoch(),
+                  client.subscription.updateEpoch,
+                  session.getClusterTimeMicros(),
+                  readRate.getRatePerSecond()));
       case ClientRequest.ResolveRoutes resolve -> {
         checkEpoch(resolve.minimumEpoch());
         reply.accept(new ClientReply.Routes(subscriptions.openRoutes(client, resolve.keys())));

@@ -8,14 +8,36 @@ import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Describes routes to clients, with the reason when one cannot be read. */
 final class RouteStates {
   private RouteStates() {}
+
+  /** Adds the active route to a state that is not admitted, so that its callers switch at once. */
+  static RouteState addReplacement(
+      RouteState state, Principal principal, Function<RouteKey, RouteState> getState) {
+    String deployment = state.key().deployment();
+    String activeId = state.activeManifestId();
+    if (state.routeId() != 0
+        || activeId == null
+        || !principal.mayRead(Principal.RouteRoles.of(deployment, activeId))) {
+      return state;
+    }
+    RouteState active = getState.apply(new RouteKey(deployment, activeId));
+    return active.refusal() == null ? state.withReplacement(active) : state;
+  }
+
+  /** Returns the size of {@code state} in a message, in units of about 100 bytes. */
+  static long computeWeight(RouteState state) {
+    RouteState replacement = state.replacement();
+    return 2 + state.views().size() + (replacement == null ? 0 : computeWeight(replacement));
+  }
 
   static RouteState describe(ClusterImage image, RouteKey key) {
     Deployment deployment = image.deployments().get(key.deployment());

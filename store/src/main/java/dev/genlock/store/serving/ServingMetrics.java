@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Counts what the node answers. Thread-safe. */
 final class ServingMetrics {
   private final MeterRegistry registry;
-  private final Counter readRequests;
+  final Counter readRequests;
   private final Counter readRows;
   private final Map<ErrorCode, Counter> refusals = new ConcurrentHashMap<>();
   final Counter deferredReads;

@@ -77,7 +77,7 @@ final class Subscriptions {
   ClientReply.Update subscribe(ClientConnection client) {
     add(client);
     client.subscription.recordUpdate(getTopology());
-    client.subscription.routes.replaceAll((key, _) -> getState(key));
+    client.subscription.routes.replaceAll((key, _) -> getState(client, key));
     return withRoutes(
         getUpdateFrom(ClientTopology.EMPTY), List.copyOf(client.subscription.routes.values()));
   }
@@ -123,7 +123,7 @@ final class Subscriptions {
           List.of(),
           new RouteState.Refusal(e.getCode(), e.getMessage()));
     }
-    RouteState state = getState(key);
+    RouteState state = getState(client, key);
     if (!client.subscription.closed && client.subscription.routes.put(key, state) == null) {
       routeCount++;
       subscribers
@@ -159,6 +159,10 @@ final class Subscriptions {
     client.subscription.closed = true;
     clients.remove(client);
     releaseRoutes(client, List.copyOf(client.subscription.routes.keySet()));
+  }
+
+  private RouteState getState(ClientConnection client, RouteKey key) {
+    return RouteStates.addReplacement(getState(key), client.principal, this::getState);
   }
 
   RouteState getState(RouteKey key) {
@@ -259,7 +263,7 @@ final class Subscriptions {
   private void sendUpdate(ClientConnection client) {
     Subscription subscription = client.subscription;
     subscription.hasOutdatedTopology = false;
-    List<RouteState> routes = refreshRoutes(subscription);
+    List<RouteState> routes = refreshRoutes(client);
     if (subscription.updateEpoch == 0) {
       return;
     }
@@ -298,14 +302,15 @@ final class Subscriptions {
     }
   }
 
-  private List<RouteState> refreshRoutes(Subscription subscription) {
+  private List<RouteState> refreshRoutes(ClientConnection client) {
+    Subscription subscription = client.subscription;
     List<RouteState> changed = new ArrayList<>();
     for (RouteKey key : subscription.outdatedKeys) {
       RouteState sent = subscription.routes.get(key);
       if (sent == null) {
         continue;
       }
-      RouteState current = getState(key);
+      RouteState current = getState(client, key);
       if (current.routeId() != sent.routeId()
           || !Objects.equals(current.activeManifestId(), sent.activeManifestId())
           || !Objects.equals(current.refusal(), sent.refusal())) {
@@ -319,8 +324,7 @@ final class Subscriptions {
 
   private static ClientReply.Update withRoutes(
       ClientReply.Update topology, List<RouteState> routes) {
-    boolean fits =
-        routes.stream().mapToLong(route -> 2 + route.views().size()).sum() <= MAX_UPDATE_WEIGHT;
+    boolean fits = routes.stream().mapToLong(RouteStates::computeWeight).sum() <= MAX_UPDATE_WEIGHT;
     return new ClientReply.Update(
         topology.clusterId(),
         topology.fromEpoch(),

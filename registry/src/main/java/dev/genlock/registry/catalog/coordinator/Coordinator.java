@@ -61,6 +61,7 @@ public final class Coordinator {
       new ShardSurvey.Scope(null, null, false, true, null, null);
 
   private final Leader leader;
+  private final AdmissionFence admissionFence;
   private final MemoryLedger ledger;
   private final MemoryAdmission admission;
   private final ShardMonitor monitor;
@@ -73,7 +74,12 @@ public final class Coordinator {
   private int pendingRequestCount;
   private long pendingRequestBytes;
 
-  public Coordinator(CatalogHost host, CatalogStateMachine stateMachine, Duration rollbackWindow) {
+  public Coordinator(
+      CatalogHost host,
+      CatalogStateMachine stateMachine,
+      AdmissionFence admissionFence,
+      Duration rollbackWindow) {
+    this.admissionFence = admissionFence;
     leader = new Leader(host, stateMachine, rollbackWindow);
     quota = new CatalogQuota(leader);
     erasures = new ErasureTracker(leader);
@@ -121,7 +127,7 @@ public final class Coordinator {
     pendingRequestBytes += request.length;
     var _ =
         CompletableFuture.completedFuture(request)
-            .thenCompose(bytes -> dispatchRequest(decodeRequest(bytes)))
+            .thenCompose(bytes -> executeRequest(decodeRequest(bytes)))
             .exceptionally(Coordinator::encodeFailure)
             .thenAccept(
                 reply -> {
@@ -148,6 +154,20 @@ public final class Coordinator {
     checkLength("the idempotency key", call.options().idempotencyKey());
     checkLength("the caller", call.options().caller());
     return call;
+  }
+
+  /** The reply to any change acknowledges all earlier ones too, so each waits for the fence. */
+  private CompletableFuture<byte[]> executeRequest(AdminEnvelope call) {
+    CompletableFuture<byte[]> reply = dispatchRequest(call);
+    if (call.request() instanceof AdminRequest.Query) {
+      return reply;
+    }
+    CompletableFuture<byte[]> fenced = new CompletableFuture<>();
+    return reply.thenCompose(
+        bytes -> {
+          admissionFence.runWhenFenced(() -> fenced.complete(bytes));
+          return fenced;
+        });
   }
 
   private CompletableFuture<byte[]> dispatchRequest(AdminEnvelope call) {

@@ -1,0 +1,18 @@
+package dev.genlock.client.connection;
+
+/** How suitable a link is for a request, best first. */
+public enum LinkHealth {
+  HEALTHY,
+  /** The node answers again, but has failed recently. */
+  BACKING_OFF,
+  /** Healthy or backing off, but an earlier attempt of the same call used it without success. */
+  TRIED,
+  /** The node is silent, has no lease or has dropped the connection. */
+  SUSPECT,
+  /** Suspect, and too recently disconnected to connect again. */
+  UNUSABLE;
+
+  public boolean isBetterThan(LinkHealth other) {
+    return ordinal() < other.ordinal();
+  }
+}

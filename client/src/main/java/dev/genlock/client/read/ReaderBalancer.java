@@ -1,0 +1,109 @@
+package dev.genlock.client.read;
+
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.LinkHealth;
+import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.topology.ReaderSet;
+import dev.genlock.protocol.serving.ClientReply;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the one node of its subset that a client prefers, so that many clients load the nodes
+ * evenly without coordination. Loop only.
+ *
+ * <p>Every few seconds a reading client asks its subset for their read rates. If it would lower the
+ * higher rate by moving, it moves with probability {@code 1 - lowRate / highRate}, which keeps the
+ * clients of one node from moving together (Berenbrink et al., Distributed Selfish Load Balancing).
+ * The pings also keep the connections for hedges open. See journal/reader-subsets.md.
+ */
+final class ReaderBalancer {
+  private static final long INTERVAL_NANOS = 4_000_000_000L;
+
+  private final ClientContext context;
+  private @Nullable NodeLink preferredLink;
+  private long startNanos;
+  private long nextSurveyNanos;
+  private int preferredReadCount;
+
+  ReaderBalancer(ClientContext context) {
+    this.context = context;
+  }
+
+  /** Records a read from {@code link}, which is one of more {@code readers} than a subset holds. */
+  void recordRead(ReaderSet readers, NodeLink link, long nowNanos) {
+    if (preferredLink == null) {
+      setPreferredLink(link, nowNanos);
+      scheduleSurvey(nowNanos - INTERVAL_NANOS / 4);
+    }
+    preferredReadCount += link == preferredLink ? 1 : 0;
+    if (nowNanos - nextSurveyNanos >= 0) {
+      scheduleSurvey(nowNanos);
+      surveySubset(readers, nowNanos);
+    }
+  }
+
+  private void scheduleSurvey(long fromNanos) {
+    nextSurveyNanos =
+        fromNanos + INTERVAL_NANOS / 2 + context.loop.getRandom().nextLong(INTERVAL_NANOS);
+  }
+
+  private void surveySubset(ReaderSet readers, long nowNanos) {
+    Survey survey = new Survey(preferredReadCount * 1e9 / (nowNanos - startNanos));
+    startNanos = nowNanos;
+    preferredReadCount = 0;
+    for (int i = 0, end = readers.findSubsetEnd(ReaderSet.MIN_SUBSET_SIZE); i < end; i++) {
+      if (readers.links[i].getHealth(nowNanos).isBetterThan(LinkHealth.SUSPECT)) {
+        survey.askNode(readers.links[i]);
+      }
+    }
+  }
+
+  private void setPreferredLink(NodeLink link, long nowNanos) {
+    if (preferredLink != null) {
+      preferredLink.cost.setPreferred(false);
+    }
+    link.cost.setPreferred(true);
+    preferredLink = link;
+    startNanos = nowNanos;
+    preferredReadCount = 0;
+  }
+
+  private final class Survey {
+    private final double ownReadsPerSecond;
+    private final Map<NodeLink, Long> readsPerSecondByLink = new LinkedHashMap<>();
+    private int pendingCount;
+
+    Survey(double ownReadsPerSecond) {
+      this.ownReadsPerSecond = ownReadsPerSecond;
+    }
+
+    void askNode(NodeLink link) {
+      pendingCount++;
+      link.sendRequest(
+          new ClientRequest.Ping(),
+          NodeLink.PING_TIMEOUT_NANOS,
+          reply -> {
+            if (reply instanceof ClientReply.Pong pong && !link.cost.isInOtherZone()) {
+              readsPerSecondByLink.put(link, pong.readsPerSecond());
+            }
+            if (--pendingCount == 0) {
+              readsPerSecondByLink.entrySet().stream()
+                  .min(Map.Entry.comparingByValue())
+                  .ifPresent(lowest -> considerMove(lowest.getKey(), lowest.getValue()));
+            }
+          });
+    }
+
+    private void considerMove(NodeLink link, long lowRate) {
+      Long highRate = readsPerSecondByLink.get(preferredLink);
+      if (highRate == null
+          || (lowRate + ownReadsPerSecond < highRate
+              && context.loop.getRandom().nextLong(highRate) >= lowRate)) {
+        setPreferredLink(link, context.loop.getNanoTime());
+      }
+    }
+  }
+}
