@@ -46,6 +46,7 @@ public final class WriterSession implements AutoCloseable {
   private long checkpointCount;
   private @Nullable String lastRejection;
   private @Nullable List<CreatedTimeBase> createdTimeBases;
+  private @Nullable Map<String, Long> startPositions;
   private volatile boolean fenced;
 
   WriterSession(
@@ -131,6 +132,19 @@ public final class WriterSession implements AutoCloseable {
     createdTimeBases = List.copyOf(bases);
   }
 
+  /** Returns what an earlier session last passed to {@link #setStartPositions} and saved. */
+  public Map<String, Long> getResumeStartPositions() {
+    return Objects.requireNonNullElse(opened.startPositions(), Map.of());
+  }
+
+  /**
+   * States with the next checkpoint that this writer has passed over the records before {@code
+   * positions}. An older generation that this one feeds must receive them from its own writers.
+   */
+  public synchronized void setStartPositions(Map<String, Long> positions) {
+    startPositions = Map.copyOf(positions);
+  }
+
   /** Reports an undecodable record with the next checkpoint. */
   public synchronized void recordRejected(String reason) {
     rejectedRecordCount++;
@@ -166,7 +180,8 @@ public final class WriterSession implements AutoCloseable {
             rejectedRecordCount,
             lastRejection,
             createdTimeBases,
-            ++checkpointCount);
+            ++checkpointCount,
+            startPositions);
     CompletableFuture<Void> checkpoint =
         CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
             .thenCompose(none -> client.callAdminAsync(request))

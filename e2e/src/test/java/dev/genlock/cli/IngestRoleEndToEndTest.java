@@ -4,8 +4,12 @@ import static dev.genlock.cli.TestCluster.formatRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.launcher.cluster.ClusterOptions;
@@ -13,8 +17,12 @@ import dev.genlock.launcher.cluster.JavaCommand;
 import dev.genlock.launcher.cluster.LocalCluster;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.security.ClientCredentials;
+import dev.genlock.protocol.security.NodeCredentials;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +30,16 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.avro.io.EncoderFactory;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code server --role ingest} as a process: its options, log, metrics and exit code. */
@@ -157,6 +174,111 @@ class IngestRoleEndToEndTest extends KafkaFixture {
         process.destroyForcibly();
       }
     }
+  }
+
+  @Test
+  void serverRoleReadsAvroOverTlsAndOAuthAndOutlastsTheSchemaRegistry() throws Exception {
+    createTopic(1, Map.of());
+    sendRowAt(-60_000, 1, 10);
+    Schema schema =
+        SchemaBuilder.record("Stats")
+            .fields()
+            .requiredLong("restaurant_id")
+            .name("event_time")
+            .type(LogicalTypes.timestampMillis().addToSchema(Schema.create(Schema.Type.LONG)))
+            .noDefault()
+            .optionalDouble("prep_seconds")
+            .endRecord();
+    ByteArrayOutputStream value = new ByteArrayOutputStream();
+    value.write(new byte[] {0, 0, 0, 0, 7});
+    new GenericDatumWriter<>(schema)
+        .write(
+            new GenericRecordBuilder(schema)
+                .set("restaurant_id", 2L)
+                .set("event_time", now.toEpochMilli())
+                .set("prep_seconds", 19.99)
+                .build(),
+            EncoderFactory.get().directBinaryEncoder(value, null));
+    try (var bytes =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+            new ByteArraySerializer(),
+            new ByteArraySerializer())) {
+      bytes.send(new ProducerRecord<>(topic, value.toByteArray())).get();
+    }
+    String token = broker.issueToken("kafka");
+    AtomicBoolean available = new AtomicBoolean();
+    HttpsServer server =
+        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(
+            NodeCredentials.read(broker.getCertificate().resolveSibling("node"))
+                .createHttpsContext()));
+    server.createContext(
+        "/token", exchange -> sendJson(exchange, 200, Map.of("access_token", token)));
+    server.createContext(
+        "/schemas/ids/7",
+        exchange -> {
+          boolean authorized =
+              ("Bearer " + token).equals(exchange.getRequestHeaders().getFirst("Authorization"));
+          sendJson(
+              exchange,
+              authorized ? available.get() ? 200 : 503 : 401,
+              Map.of("schema", schema.toString()));
+        });
+    server.start();
+    String url = "https://127.0.0.1:" + server.getAddress().getPort();
+    Path properties =
+        Files.writeString(
+            directory.resolve("oauth.properties"),
+            """
+            security.protocol=SASL_SSL
+            ssl.truststore.type=PEM
+            ssl.truststore.location=%1$s
+            sasl.mechanism=OAUTHBEARER
+            sasl.login.callback.handler.class=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler
+            sasl.jaas.config=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required ssl.truststore.type="PEM" ssl.truststore.location="%1$s";
+            sasl.oauthbearer.token.endpoint.url=%2$s/token
+            sasl.oauthbearer.client.credentials.client.id=ingest
+            sasl.oauthbearer.client.credentials.client.secret=secret
+            schema.registry.ssl.truststore.type=PEM
+            schema.registry.ssl.truststore.location=%1$s
+            bearer.auth.credentials.source=SASL_OAUTHBEARER_INHERIT
+            """
+                .formatted(broker.getCertificate(), url));
+    Path log = directory.resolve("oauth.log");
+    Process process =
+        startServer(
+            cluster.getProcesses(),
+            Map.of(),
+            log,
+            "--kafka-servers=" + broker.getSecureAddress(),
+            "--kafka-properties=" + properties,
+            "--format",
+            "avro",
+            "--schema-registry=" + url,
+            "--start-from=" + now.minusSeconds(30),
+            "--metrics-port=" + TestBroker.findFreePort());
+    try {
+      waitUntil(
+          () -> assertThat(Files.readString(log)).contains("Waiting for the schema registry"));
+      available.set(true);
+
+      waitUntilCaughtUp(2);
+      assertThat(List.of(readValue(1), readValue(2)))
+          .containsExactly(FeatureStatus.NOT_FOUND, 19.99);
+      assertThat(getSourceStatus().at("/writers/0/rejected_record_count").asInt()).isZero();
+      assertThat(Files.readString(log)).doesNotContain(token, "=secret");
+    } finally {
+      process.destroyForcibly();
+      server.stop(0);
+    }
+  }
+
+  private static void sendJson(HttpExchange exchange, int status, Object body) throws IOException {
+    exchange.sendResponseHeaders(status, 0);
+    JsonCodec.getMapper().writeValue(exchange.getResponseBody(), body);
+    exchange.close();
   }
 
   private Process startServer(

@@ -10,6 +10,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.launcher.cluster.NodeRole;
@@ -323,6 +324,72 @@ class KafkaEndToEndTest extends KafkaFixture {
   }
 
   @Test
+  void addedColumnNeedsNoReplayAndKeepsTheOldGenerationPromotable() throws Exception {
+    createTopic(1, Map.of());
+    for (int key = 0; key < 200; key++) {
+      producer.send(new ProducerRecord<>(topic, formatRow(key, now, key)));
+    }
+    KafkaIngester old = startIngester(null);
+    waitUntilCaughtUp(200);
+    Path file = cluster.writeDefinitions(topic, "s");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("max_lag: never", "max_lag: 2s")
+            .replace("unit: s}\n", "unit: s}\n      - {name: orders, type: float64}\n")
+            .replace("\"prep_seconds\"", "orders"));
+    assertThat(cluster.runCommand("apply", file, "--wait").assertSuccess().stderr())
+        .contains("is empty");
+    Path newManifest = directory.resolve(topic + "-new.json");
+    cluster.runForJson("manifest", "create", topic + "@2:*", "-o", newManifest);
+    IngestSettings settings =
+        new IngestSettings(
+            new GenerationName(topic + "_stats", 2),
+            null,
+            "kafka",
+            topic,
+            null,
+            100,
+            Map.of("bootstrap.servers", broker.getAddress()),
+            RecordFormat.JSON,
+            null,
+            null);
+    try (KafkaIngester _ = KafkaIngester.start(client, settings, meters)) {
+      waitUntil(
+          () ->
+              assertThat(
+                      meters
+                          .get("genlock.ingest.predating.records")
+                          .tag("source", topic + "_stats@2")
+                          .counter()
+                          .count())
+                  .isEqualTo(200));
+    }
+    cluster.runCommand("admit", topic + "=" + newManifest).assertFailure(1, "is empty");
+    waitUntilWatermarkPasses(Instant.now().plusSeconds(3));
+    assertPromotable();
+
+    sendRow(0, 1, 11);
+    sendValue(0, formatRow(2, now, 22).replace("}", ", \"orders\": 5}"));
+    waitUntilCaughtUp(202);
+    old.close();
+    ingesters.add(KafkaIngester.start(client, settings, meters));
+    sendValue(0, formatRow(3, now, 33).replace("}", ", \"orders\": 6}"));
+
+    waitUntil(
+        () ->
+            assertThat(List.of(readValue(1), readValue(2), readValue(3)))
+                .containsExactly(11.0, 22.0, 33.0));
+    waitUntil(
+        () ->
+            cluster.runCommand("promote", topic, newManifest, "--min-coverage=0").assertSuccess());
+    assertThat(cluster.runCommand("get", topic, newManifest, "restaurant_id=2").stdout())
+        .contains("5.0");
+    assertThat(cluster.runCommand("status").stdout()).doesNotContain("rejected 1 record");
+    cluster.runCommand("rollback", topic).assertSuccess();
+  }
+
+  @Test
   void undecodableTopicStopsTheIngesterBeforeItsPositionPassesTheRecords() throws Exception {
     createTopic(1, Map.of());
     for (int key = 0; key < 200; key++) {
@@ -390,7 +457,17 @@ class KafkaEndToEndTest extends KafkaFixture {
         () ->
             KafkaIngester.start(
                 client,
-                new IngestSettings(source, null, "kafka", topic, null, 0, properties),
+                new IngestSettings(
+                    source,
+                    null,
+                    "kafka",
+                    topic,
+                    null,
+                    0,
+                    properties,
+                    RecordFormat.JSON,
+                    null,
+                    null),
                 meters);
 
     properties.put("fetch.min.bytes", "many");

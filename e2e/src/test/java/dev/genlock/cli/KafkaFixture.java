@@ -10,6 +10,7 @@ import dev.genlock.client.FeatureVector;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.row.EpochUnit;
+import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -146,7 +147,10 @@ abstract class KafkaFixture {
         topic,
         epochUnit,
         IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS,
-        Map.of("bootstrap.servers", broker.getAddress()));
+        Map.of("bootstrap.servers", broker.getAddress()),
+        RecordFormat.JSON,
+        null,
+        null);
   }
 
   KafkaIngester startIngester(@Nullable EpochUnit epochUnit) {

@@ -15,13 +15,24 @@ import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallbackHandler;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
+import org.jose4j.jwk.JsonWebKeySet;
+import org.jose4j.jwk.RsaJsonWebKey;
+import org.jose4j.jwk.RsaJwkGenerator;
+import org.jose4j.jws.JsonWebSignature;
+import org.jose4j.jwt.JwtClaims;
+import org.jose4j.lang.JoseException;
 
 /** A real Kafka broker and controller in the test's process, on loopback. */
 final class TestBroker implements AutoCloseable {
   private final Properties properties = new Properties();
   private final String address;
+  private final String secureAddress;
+  private final Path certificate;
+  private final RsaJsonWebKey tokenKey = createTokenKey();
   private KafkaRaftServer server;
 
   TestBroker(Path directory) throws IOException {
@@ -29,7 +40,13 @@ final class TestBroker implements AutoCloseable {
     String controllerAddress = "127.0.0.1:" + findFreePort();
     properties.put("process.roles", "broker,controller");
     properties.put("node.id", "1");
-    properties.put("listeners", "PLAINTEXT://" + address + ",CONTROLLER://" + controllerAddress);
+    secureAddress = "127.0.0.1:" + findFreePort();
+    certificate = directory.resolve("broker-credentials").resolve("ca.pem");
+    properties.put(
+        "listeners",
+        "PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://%s"
+            .formatted(address, secureAddress, controllerAddress));
+    configureSecurity(directory);
     properties.put("controller.listener.names", "CONTROLLER");
     properties.put("controller.quorum.voters", "1@" + controllerAddress);
     properties.put("log.dirs", directory.resolve("kafka").toString());
@@ -47,6 +64,66 @@ final class TestBroker implements AutoCloseable {
         new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file},
         System.out);
     startServer();
+  }
+
+  /** The second listener needs TLS, and a token that {@link #issueToken} signed. */
+  private void configureSecurity(Path directory) throws IOException {
+    Path credentials = certificate.getParent();
+    CommandResult.runCommand("credentials", "create", credentials, "--host=127.0.0.1")
+        .assertSuccess();
+    properties.put("ssl.keystore.type", "PEM");
+    properties.put("ssl.keystore.key", Files.readString(credentials.resolve("node/node.key")));
+    properties.put(
+        "ssl.keystore.certificate.chain", Files.readString(credentials.resolve("node/node.pem")));
+    String keysUrl =
+        Files.writeString(directory.resolve("jwks.json"), new JsonWebKeySet(tokenKey).toJson())
+            .toUri()
+            .toString();
+    System.setProperty("org.apache.kafka.sasl.oauthbearer.allowed.urls", keysUrl);
+    String prefix = "listener.name.sasl_ssl.oauthbearer.";
+    properties.put("sasl.enabled.mechanisms", "OAUTHBEARER");
+    properties.put("sasl.oauthbearer.jwks.endpoint.url", keysUrl);
+    properties.put("sasl.oauthbearer.expected.audience", "kafka");
+    properties.put("sasl.oauthbearer.expected.issuer", "test");
+    properties.put(
+        prefix + "sasl.jaas.config", OAuthBearerLoginModule.class.getName() + " required;");
+    properties.put(
+        prefix + "sasl.server.callback.handler.class",
+        OAuthBearerValidatorCallbackHandler.class.getName());
+  }
+
+  private static RsaJsonWebKey createTokenKey() {
+    try {
+      RsaJsonWebKey key = RsaJwkGenerator.generateJwk(2048);
+      key.setKeyId("test");
+      return key;
+    } catch (JoseException error) {
+      throw new IllegalStateException(error);
+    }
+  }
+
+  String issueToken(String audience) throws JoseException {
+    JwtClaims claims = new JwtClaims();
+    claims.setSubject("ingest");
+    claims.setIssuer("test");
+    claims.setAudience(audience);
+    claims.setIssuedAtToNow();
+    claims.setExpirationTimeMinutesInTheFuture(60);
+    JsonWebSignature signature = new JsonWebSignature();
+    signature.setPayload(claims.toJson());
+    signature.setKey(tokenKey.getPrivateKey());
+    signature.setKeyIdHeaderValue(tokenKey.getKeyId());
+    signature.setAlgorithmHeaderValue("RS256");
+    return signature.getCompactSerialization();
+  }
+
+  String getSecureAddress() {
+    return secureAddress;
+  }
+
+  /** Returns the certificate of the broker's authority, whose directory has its credentials. */
+  Path getCertificate() {
+    return certificate;
   }
 
   static int findFreePort() throws IOException {

@@ -3,11 +3,15 @@ package dev.genlock.cli.cluster;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.EpochUnit;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.IngestSettings;
 import java.io.IOException;
 import java.io.Reader;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -22,10 +26,7 @@ final class IngestOptions {
       description = "Ingest: the source generation to write.")
   @Nullable String source;
 
-  @Option(
-      names = "--topic",
-      paramLabel = "TOPIC",
-      description = "Ingest: the Kafka topic, with JSON values.")
+  @Option(names = "--topic", paramLabel = "TOPIC", description = "Ingest: the Kafka topic.")
   @Nullable String topic;
 
   @Option(
@@ -39,6 +40,19 @@ final class IngestOptions {
       paramLabel = "FILE",
       description = "Ingest: Kafka client properties, such as those for TLS and SASL.")
   private @Nullable Path propertiesFile;
+
+  @Option(
+      names = "--schema-registry",
+      paramLabel = "URL",
+      description = "Ingest: the schema registry, which --format avro and protobuf need.")
+  private @Nullable URI schemaRegistry;
+
+  @Option(
+      names = "--start-from",
+      paramLabel = "TIME",
+      description =
+          "Ingest: the record timestamp at which a writer without a checkpoint starts. Default: the oldest record.")
+  private @Nullable String startTime;
 
   @Option(
       names = "--revision",
@@ -66,7 +80,7 @@ final class IngestOptions {
           "Ingest: exit after more than N undecodable records in a row. Default: ${DEFAULT-VALUE}.")
   private long maxConsecutiveRejections = IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS;
 
-  IngestSettings createSettings(String sourceName, String topicName) {
+  IngestSettings createSettings(String sourceName, String topicName, RecordFormat format) {
     Properties properties = new Properties();
     if (propertiesFile != null) {
       try (Reader reader = Files.newBufferedReader(propertiesFile)) {
@@ -90,6 +104,17 @@ final class IngestOptions {
         topicName,
         epochUnit,
         maxConsecutiveRejections,
-        values);
+        values,
+        format,
+        schemaRegistry,
+        parseStartTime());
+  }
+
+  private @Nullable Instant parseStartTime() {
+    try {
+      return startTime == null ? null : Timestamps.toInstant(Timestamps.parseMicros(startTime));
+    } catch (GenlockException error) {
+      throw error.withContext("--start-from");
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.genlock.gateway.GatewaySettings;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.launcher.cluster.NodeResources;
+import dev.genlock.launcher.cluster.NodeRole;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistrySettings;
@@ -72,9 +73,9 @@ public final class ServerCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "genlock-shutdown"));
     LoggerFactory.getLogger(ServerCommand.class)
         .info(
-            "Started a {} node on {} with pid {}",
+            "Started the {} node on {} with pid {}",
             options.role,
-            options.getAddress(),
+            options.role == NodeRole.INGEST ? options.getMetricsAddress() : options.getAddress(),
             ProcessHandle.current().pid());
     node.termination().join();
     return ExitCodes.SUCCESS;
@@ -90,7 +91,7 @@ public final class ServerCommand implements Callable<Integer> {
                 RegistryNodeSettings.DEFAULT_REPLACEMENT_DELAY),
             options.getPeerAddress().port(),
             requireOption(options.dataDirectory, "--data-dir"),
-            options.format,
+            options.formatsDirectory(),
             options.vouchForDisk,
             options.getRollbackWindow(),
             credentials);
@@ -147,7 +148,8 @@ public final class ServerCommand implements Callable<Integer> {
     IngestSettings settings =
         options.ingest.createSettings(
             requireOption(options.ingest.source, "--source"),
-            requireOption(options.ingest.topic, "--topic"));
+            requireOption(options.ingest.topic, "--topic"),
+            options.getRecordFormat());
     // The port is bound first, so that a node that cannot start does not fence the running one.
     CompletableFuture<KafkaIngester> started = new CompletableFuture<>();
     List<Address> storeAddresses = requireOption(options.storeAddresses, "--stores");

@@ -4,6 +4,7 @@ import dev.genlock.cli.command.ByteSizes;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.launcher.cluster.NodeResources;
 import dev.genlock.launcher.cluster.NodeRole;
@@ -14,6 +15,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -133,9 +135,11 @@ final class ServerOptions {
 
   @Option(
       names = "--format",
+      arity = "0..1",
+      paramLabel = "FORMAT",
       description =
-          "Registry: permit formatting an empty --data-dir, for a new cluster or to replace a lost disk.")
-  boolean format;
+          "Registry: without a value, permit formatting an empty --data-dir, for a new cluster or to replace a lost disk. Ingest: json (default), avro or protobuf.")
+  private @Nullable String format;
 
   @Option(
       names = "--vouch-for-disk",
@@ -188,6 +192,25 @@ final class ServerOptions {
   Address getMetricsAddress() {
     return createAddress(
         "--metrics-port", metricsPort == null ? getAddress().port() + 2 : metricsPort);
+  }
+
+  boolean formatsDirectory() {
+    if (format != null && !format.matches("(?i)|true|false")) {
+      throw GenlockException.invalidArgument(
+          "--format is " + format + ", but takes no value for --role " + role);
+    }
+    return format != null && !format.equalsIgnoreCase("false");
+  }
+
+  RecordFormat getRecordFormat() {
+    try {
+      return format == null
+          ? RecordFormat.JSON
+          : RecordFormat.valueOf(format.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException error) {
+      throw GenlockException.invalidArgument(
+          "--format is '" + format + "'; expected json, avro or protobuf");
+    }
   }
 
   void validate() {

@@ -55,6 +55,10 @@ final class BackfillWaiter {
           bar.stepTo((long) (PROGRESS_STEP_COUNT * progressSum / views.size()));
         }
         if (statuses.stream().allMatch(BackfillWaiter::isReady)) {
+          statuses.stream()
+              .flatMap(view -> view.refusals().stream())
+              .filter(refusal -> refusal.code() == ErrorCode.GENERATION_NOT_READY)
+              .forEach(refusal -> output.printMessage("warning: " + refusal.message()));
           return;
         }
         Thread.sleep(POLL_INTERVAL);

@@ -182,7 +182,8 @@ public final class SourceRoutes {
             body.rejectedRecordCount(),
             body.lastRejection(),
             null,
-            body.sequence()),
+            body.sequence(),
+            null),
         request.getAdminOptions());
   }
 

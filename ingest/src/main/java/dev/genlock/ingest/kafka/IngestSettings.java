@@ -4,6 +4,9 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.EpochUnit;
+import dev.genlock.ingest.format.RecordFormat;
+import java.net.URI;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochUnit the unit of numeric timestamps, or null to reject them
  * @param maxConsecutiveRejections the undecodable records in a row above which the ingester fails
  * @param kafkaProperties the Kafka client's properties, with at least {@code bootstrap.servers}
+ * @param startTime where a writer without a checkpoint starts, or null for the oldest record
  */
 public record IngestSettings(
     GenerationName source,
@@ -24,7 +28,10 @@ public record IngestSettings(
     String topic,
     @Nullable EpochUnit epochUnit,
     long maxConsecutiveRejections,
-    Map<String, String> kafkaProperties) {
+    Map<String, String> kafkaProperties,
+    RecordFormat format,
+    @Nullable URI schemaRegistry,
+    @Nullable Instant startTime) {
   public static final String DEFAULT_WRITER_NAME = "kafka";
   public static final long DEFAULT_MAX_CONSECUTIVE_REJECTIONS = 100;
 
@@ -44,6 +51,16 @@ public record IngestSettings(
     if (maxConsecutiveRejections < 0) {
       throw GenlockException.invalidArgument(
           "maxConsecutiveRejections is " + maxConsecutiveRejections + "; expected 0 or more");
+    }
+    if (format != RecordFormat.JSON && schemaRegistry == null) {
+      throw GenlockException.invalidArgument("--format " + format + " needs --schema-registry");
+    }
+    if (schemaRegistry != null
+        && !(schemaRegistry.toString().matches("https?://[^@?#]+")
+            && schemaRegistry.getHost() != null)) {
+      // The value is not quoted, because it may hold a password.
+      throw GenlockException.invalidArgument(
+          "--schema-registry must be one http or https URL; give a password as basic.auth.user.info in --kafka-properties");
     }
     if (!kafkaProperties.containsKey("bootstrap.servers")) {
       throw GenlockException.invalidArgument(

@@ -6,11 +6,15 @@ import dev.genlock.client.WriterSession;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.ingest.format.SchemaRegistryClient;
+import dev.genlock.ingest.format.SchemaRegistryException;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -42,6 +46,7 @@ public final class KafkaIngester implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaIngester.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration SCHEMA_RETRY_DELAY = Duration.ofSeconds(1);
   private static final long MIN_INTERVAL_MICROS = 100_000;
   private static final long MAX_INTERVAL_MICROS = 5_000_000;
   private static final int MAX_BATCH_BYTES = 16 << 20;
@@ -50,13 +55,16 @@ public final class KafkaIngester implements AutoCloseable {
   private final GenlockClient client;
   private final IngestSettings settings;
   private final TopicReader reader;
+  private final @Nullable SchemaRegistryClient schemaRegistry;
   private final WriterSession session;
   private final RecordDecoder decoder;
   private final WatermarkTracker watermarks;
   private final long intervalNanos;
+  private final boolean feedsOlderGenerations;
   private final Counter savedRows;
   private final Counter supersededRows;
   private final Counter rejectedRecords;
+  private final Counter predatingRecords;
   private final Counter gaps;
   private final TopicReader.Listener listener = new RecordListener();
   private final RowBatch batch;
@@ -69,6 +77,7 @@ public final class KafkaIngester implements AutoCloseable {
   private volatile long lagOffsetCount;
   private volatile boolean brokerReachable;
   private volatile boolean registryReachable = true;
+  private volatile boolean waitingForSchema;
   private volatile boolean stopping;
 
   private KafkaIngester(
@@ -76,14 +85,17 @@ public final class KafkaIngester implements AutoCloseable {
       IngestSettings settings,
       SourceWriter writer,
       TopicReader reader,
+      @Nullable SchemaRegistryClient schemaRegistry,
       MeterRegistry meters) {
     this.client = client;
     this.settings = settings;
     this.reader = reader;
+    this.schemaRegistry = schemaRegistry;
     session = client.openSession(writer, settings.writerName());
     reader.resumeSession(session);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
-    decoder = new RecordDecoder(writer.getSource(), settings.epochUnit());
+    decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry);
+    feedsOlderGenerations = !writer.getSource().projectionIds().isEmpty();
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -95,6 +107,7 @@ public final class KafkaIngester implements AutoCloseable {
     savedRows = meters.counter("genlock.ingest.rows", tags);
     supersededRows = meters.counter("genlock.ingest.superseded.rows", tags);
     rejectedRecords = meters.counter("genlock.ingest.rejected.records", tags);
+    predatingRecords = meters.counter("genlock.ingest.predating.records", tags);
     gaps = meters.counter("genlock.ingest.gaps", tags);
     Gauge.builder("genlock.ingest.lag.offsets", () -> lagOffsetCount).tags(tags).register(meters);
     Gauge.builder("genlock.ingest.broker.reachable", () -> brokerReachable ? 1 : 0)
@@ -109,13 +122,19 @@ public final class KafkaIngester implements AutoCloseable {
         client.openWriter(
             settings.source().name(), settings.source().number(), settings.revision());
     TopicReader reader;
+    SchemaRegistryClient schemaRegistry;
     try {
+      KafkaSecurity.allowConfiguredTokenSources(settings.kafkaProperties());
+      URI url = settings.schemaRegistry();
+      schemaRegistry =
+          url == null ? null : KafkaSecurity.createRegistryClient(url, settings.kafkaProperties());
       reader = new TopicReader(settings);
     } catch (KafkaException error) {
       throw translateException(settings, error);
     }
     try {
-      KafkaIngester ingester = new KafkaIngester(client, settings, writer, reader, meters);
+      KafkaIngester ingester =
+          new KafkaIngester(client, settings, writer, reader, schemaRegistry, meters);
       Thread.ofPlatform().name("genlock-ingest").start(ingester::runUntilStopped);
       return ingester;
     } catch (RuntimeException error) {
@@ -124,9 +143,9 @@ public final class KafkaIngester implements AutoCloseable {
     }
   }
 
-  /** Returns whether the broker and the registry answered the latest requests. */
+  /** Returns whether the broker and both registries answered the latest requests. */
   public boolean isReady() {
-    return brokerReachable && registryReachable && !termination.isDone();
+    return brokerReachable && registryReachable && !waitingForSchema && !termination.isDone();
   }
 
   /** Completes after {@link #close}, or exceptionally if the ingester fails or is fenced. */
@@ -143,7 +162,8 @@ public final class KafkaIngester implements AutoCloseable {
 
   private void runUntilStopped() {
     try {
-      try (reader) {
+      try (reader;
+          schemaRegistry) {
         LOG.info("Reading {}", settings);
         while (!stopping) {
           sampleEndOffsets();
@@ -153,7 +173,7 @@ public final class KafkaIngester implements AutoCloseable {
         }
       }
       termination.complete(null);
-    } catch (KafkaException error) {
+    } catch (KafkaException | SchemaRegistryException error) {
       termination.completeExceptionally(translateException(settings, error));
     } catch (RuntimeException | Error error) {
       termination.completeExceptionally(error);
@@ -266,6 +286,9 @@ public final class KafkaIngester implements AutoCloseable {
     }
     try {
       session.setCreatedTimeBases(bases);
+      if (feedsOlderGenerations) {
+        session.setStartPositions(reader.getStartPositions());
+      }
       session.checkpoint(positions, watermark);
       savedPositions = positions;
       savedWatermark = watermark;
@@ -278,6 +301,28 @@ public final class KafkaIngester implements AutoCloseable {
       LOG.warn("The checkpoint failed and will be repeated: {}", error.getMessage());
     }
     return registryReachable;
+  }
+
+  /** Waits for an unreachable schema registry. The source lags meanwhile. */
+  private Map<String, @Nullable Object> parseRecord(ConsumerRecord<byte[], byte[]> record) {
+    try {
+      while (true) {
+        try {
+          return decoder.parseRecord(record);
+        } catch (SchemaRegistryException error) {
+          if (!error.isRetryable() || stopping) {
+            throw error;
+          }
+          waitingForSchema = true;
+          LOG.warn("Waiting for the schema registry: {}", error.getMessage());
+          LockSupport.parkNanos(SCHEMA_RETRY_DELAY.toNanos());
+        }
+      }
+    } finally {
+      if (waitingForSchema) {
+        waitingForSchema = false;
+      }
+    }
   }
 
   private void rejectRecord(ConsumerRecord<byte[], byte[]> record, GenlockException error) {
@@ -308,10 +353,12 @@ public final class KafkaIngester implements AutoCloseable {
   }
 
   private static GenlockException translateException(
-      IngestSettings settings, KafkaException error) {
+      IngestSettings settings, RuntimeException error) {
     StringBuilder message = new StringBuilder("cannot read topic " + settings.topic());
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      message.append(": ").append(cause.getMessage());
+      if (cause.getMessage() != null && message.indexOf(cause.getMessage()) < 0) {
+        message.append(": ").append(cause.getMessage());
+      }
     }
     return new GenlockException(ErrorCode.INVALID_ARGUMENT, message.toString(), error);
   }
@@ -319,11 +366,27 @@ public final class KafkaIngester implements AutoCloseable {
   private final class RecordListener implements TopicReader.Listener {
     @Override
     public void onRecord(
-        ConsumerRecord<byte[], byte[]> record, long createdMicros, long clusterMicros) {
+        ConsumerRecord<byte[], byte[]> record,
+        PartitionCursor cursor,
+        long createdMicros,
+        long clusterMicros) {
       watermarks.observeRecord(record.timestamp());
       try {
-        decoder.appendRecord(batch, record, createdMicros, clusterMicros);
+        Map<String, @Nullable Object> fields = parseRecord(record);
+        boolean deletes =
+            record.value() == null
+                || Boolean.TRUE.equals(fields.get(SourceRowEncoder.DELETE_FIELD));
+        if (!deletes
+            && decoder.predatesColumns(fields)
+            && cursor.tryMoveStart(record.offset() + 1)) {
+          predatingRecords.increment();
+          return;
+        }
+        decoder.appendRow(batch, fields, createdMicros, clusterMicros);
         consecutiveRejectionCount = 0;
+        if (!deletes) {
+          cursor.markFirstRow();
+        }
       } catch (GenlockException error) {
         rejectRecord(record, error);
       }

@@ -22,6 +22,8 @@ final class PartitionCursor {
   private long nextOffset;
   private long baseMicros;
   private long endOffset;
+  private long startOffset;
+  private boolean beforeFirstRow;
 
   /** {@code name} identifies the partition in checkpoints. */
   PartitionCursor(String name, long nextOffset, List<CreatedTimeBase> savedBases) {
@@ -44,6 +46,28 @@ final class PartitionCursor {
     bases.add(new CreatedTimeBase(name, nextOffset, baseMicros));
     laterBases.forEach((offset, micros) -> bases.add(new CreatedTimeBase(name, offset, micros)));
     return bases;
+  }
+
+  /** Returns the offset from which no record was passed over. */
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  void setStartOffset(long offset) {
+    startOffset = offset;
+    beforeFirstRow = offset >= nextOffset;
+  }
+
+  /** Passes over the records before {@code offset}, unless the first row has been read. */
+  boolean tryMoveStart(long offset) {
+    if (beforeFirstRow) {
+      startOffset = Math.max(startOffset, offset);
+    }
+    return beforeFirstRow;
+  }
+
+  void markFirstRow() {
+    beforeFirstRow = false;
   }
 
   void setEndOffset(long endOffset) {

@@ -9,16 +9,16 @@ import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.TimeLimits;
-import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.format.RecordParser;
+import dev.genlock.ingest.format.SchemaRegistryClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +26,10 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Converts Kafka records with JSON values to source rows. Not thread-safe. */
+/** Converts Kafka records to source rows. Not thread-safe. */
 final class RecordDecoder {
-  private static final Logger LOG = LoggerFactory.getLogger(RecordDecoder.class);
   private static final String REVISION_HEADER = "genlock-revision";
-  private static final int MAX_REPORTED_FIELD_COUNT = 100;
 
   /**
    * Covers the error of this client's cluster time, so that no store node refuses a whole block.
@@ -44,13 +40,14 @@ final class RecordDecoder {
   private final @Nullable EpochUnit epochUnit;
   private final SourceRowEncoder encoder;
   private final List<String> keyFields;
-  private final Set<String> knownFields = new HashSet<>();
   private final List<String> timestampFields = new ArrayList<>();
-  private final Set<String> reportedFields = new HashSet<>();
+  private final RecordParser parser;
 
-  RecordDecoder(SourceGeneration source, @Nullable EpochUnit epochUnit) {
+  RecordDecoder(
+      SourceGeneration source, IngestSettings settings, @Nullable SchemaRegistryClient registry) {
     this.source = source;
-    this.epochUnit = epochUnit;
+    epochUnit = settings.epochUnit();
+    Set<String> knownFields = new HashSet<>();
     SourceDefinition definition = source.definition();
     encoder = new SourceRowEncoder(definition);
     keyFields = KeyCodec.of(definition.entities()).getFields();
@@ -65,17 +62,27 @@ final class RecordDecoder {
     knownFields.addAll(keyFields);
     knownFields.addAll(timestampFields);
     knownFields.add(SourceRowEncoder.DELETE_FIELD);
+    parser = new RecordParser(settings.format(), registry, knownFields);
   }
 
-  /** Appends the record's row, or throws {@link GenlockException} and leaves the batch as it is. */
-  void appendRecord(
+  Map<String, @Nullable Object> parseRecord(ConsumerRecord<byte[], byte[]> record) {
+    checkRevision(record);
+    return record.value() == null ? createTombstone(record) : parser.parseValue(record.value());
+  }
+
+  /** Returns whether the row may be one of an older generation, to which this one adds columns. */
+  boolean predatesColumns(Map<String, @Nullable Object> fields) {
+    return !source.projectionIds().isEmpty()
+        && !source.definition().columns().stream()
+            .allMatch(column -> fields.containsKey(column.name()));
+  }
+
+  /** Appends a row, or throws {@link GenlockException} and leaves the batch as it is. */
+  void appendRow(
       RowBatch batch,
-      ConsumerRecord<byte[], byte[]> record,
+      Map<String, @Nullable Object> fields,
       long createdMicros,
       long clusterMicros) {
-    checkRevision(record);
-    Map<String, @Nullable Object> fields =
-        record.value() == null ? createTombstone(record) : parseObject(record.value());
     for (String name : timestampFields) {
       try {
         Object value = fields.get(name);
@@ -125,35 +132,12 @@ final class RecordDecoder {
     }
   }
 
-  /** Returns the declared fields of a JSON object, and logs each other name once. */
-  private Map<String, @Nullable Object> parseObject(byte[] json) {
-    Map<?, ?> object = JsonCodec.read(json, Map.class);
-    Map<String, @Nullable Object> fields = new HashMap<>();
-    for (Map.Entry<?, ?> entry : object.entrySet()) {
-      String name = String.valueOf(entry.getKey());
-      if (knownFields.contains(name)) {
-        fields.put(name, entry.getValue());
-      } else if (reportedFields.size() < MAX_REPORTED_FIELD_COUNT && reportedFields.add(name)) {
-        LOG.warn("Ignoring field {}, which the source does not declare", formatValue(name));
-      }
-    }
-    return fields;
-  }
-
   /** A record without a value deletes its key at the record's timestamp. */
   private Map<String, @Nullable Object> createTombstone(ConsumerRecord<byte[], byte[]> record) {
     if (record.key() == null || record.timestamp() < 0) {
       throw invalidArgument("a record without a value needs a key and a timestamp");
     }
-    String key = new String(record.key(), StandardCharsets.UTF_8);
-    Map<String, @Nullable Object> fields = new HashMap<>();
-    if (keyFields.size() != 1 || key.startsWith("{")) {
-      fields.putAll(parseObject(record.key()));
-    } else {
-      fields.put(
-          keyFields.getFirst(),
-          key.startsWith("\"") ? JsonCodec.read(record.key(), String.class) : key);
-    }
+    Map<String, @Nullable Object> fields = parser.parseKey(record.key(), keyFields);
     fields.put(source.definition().timestampField(), Instant.ofEpochMilli(record.timestamp()));
     fields.put(SourceRowEncoder.DELETE_FIELD, true);
     return fields;

@@ -51,7 +51,11 @@ final class TopicReader implements AutoCloseable {
 
   /** Receives each record once, in the order of its partition, and each range of lost offsets. */
   interface Listener {
-    void onRecord(ConsumerRecord<byte[], byte[]> record, long createdMicros, long clusterMicros);
+    void onRecord(
+        ConsumerRecord<byte[], byte[]> record,
+        PartitionCursor cursor,
+        long createdMicros,
+        long clusterMicros);
 
     void onLoss(String partition, long fromOffset, long toOffset, String cause);
   }
@@ -68,6 +72,7 @@ final class TopicReader implements AutoCloseable {
   private KafkaConsumer<byte[], byte[]> consumer;
   private Map<String, Long> resumePositions = Map.of();
   private Map<String, List<CreatedTimeBase>> resumeBases = Map.of();
+  private Map<String, Long> resumeStarts = Map.of();
   private long resumeWatermarkMillis;
   private @Nullable String namePrefix;
   private boolean positionsValid;
@@ -88,6 +93,7 @@ final class TopicReader implements AutoCloseable {
 
   void resumeSession(WriterSession session) {
     resumePositions = session.getResumePositions();
+    resumeStarts = session.getResumeStartPositions();
     resumeBases =
         session.getResumeCreatedTimeBases().stream()
             .collect(Collectors.groupingBy(CreatedTimeBase::partition));
@@ -108,6 +114,11 @@ final class TopicReader implements AutoCloseable {
     String prefix = topic.name() + "/" + topic.topicId() + "/";
     Map<TopicPartition, ListOffsetsResultInfo> newestRecords =
         namePrefix == null && lacksBase(prefix) ? fetchNewestRecords(topic) : Map.of();
+    Instant startTime = settings.startTime();
+    Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
+        startTime != null && namePrefix == null && resumePositions.isEmpty()
+            ? fetchOffsets(topic, OffsetSpec.forTimestamp(Math.max(0, startTime.toEpochMilli())))
+            : Map.of();
     if (namePrefix != null && !namePrefix.equals(prefix)) {
       resumePositions = getPositions();
       cursors.clear();
@@ -135,7 +146,20 @@ final class TopicReader implements AutoCloseable {
             // A partition that was added later starts at 0, so that its expired records are
             // noticed.
             long offset = resumePositions.getOrDefault(name, resumed ? 0 : range.startOffset());
+            ListOffsetsResultInfo first = firstRecords.get(partition);
+            if (first != null) {
+              // An offset of -1 means that every record is older.
+              offset =
+                  first.offset() < 0
+                      ? range.endOffset()
+                      : Math.clamp(first.offset(), offset, range.endOffset());
+            }
             cursors.put(partition, new PartitionCursor(name, offset, getResumeBases(name)));
+            getCursor(partition)
+                .setStartOffset(
+                    resumePositions.containsKey(name)
+                        ? resumeStarts.getOrDefault(name, 0L)
+                        : offset);
             positionsValid = false;
           }
           PartitionCursor cursor = getCursor(partition);
@@ -182,14 +206,18 @@ final class TopicReader implements AutoCloseable {
                 record.offset(),
                 record.timestamp(),
                 RecordDecoder.computeMaxTimeMicros(clusterMicros));
-        listener.onRecord(record, createdMicros, clusterMicros);
+        listener.onRecord(record, cursor, createdMicros, clusterMicros);
         cursor.advanceTo(record.offset() + 1);
       }
     }
     // These also pass transaction markers, aborted records and compacted offsets.
     records
         .nextOffsets()
-        .forEach((partition, next) -> getCursor(partition).advanceTo(next.offset()));
+        .forEach(
+            (partition, next) -> {
+              getCursor(partition).advanceTo(next.offset());
+              getCursor(partition).tryMoveStart(next.offset());
+            });
   }
 
   /** Returns the next offset of each partition, by name. */
@@ -197,6 +225,11 @@ final class TopicReader implements AutoCloseable {
     Map<String, Long> positions = new HashMap<>();
     cursors.values().forEach(cursor -> positions.put(cursor.getName(), cursor.getNextOffset()));
     return positions;
+  }
+
+  Map<String, Long> getStartPositions() {
+    return cursors.values().stream()
+        .collect(Collectors.toMap(PartitionCursor::getName, PartitionCursor::getStartOffset));
   }
 
   List<CreatedTimeBase> getCreatedTimeBases() {
@@ -228,6 +261,7 @@ final class TopicReader implements AutoCloseable {
       offset = range.startOffset();
     }
     PartitionCursor cursor = new PartitionCursor(name, offset, bases);
+    cursor.setStartOffset(Math.min(getCursor(partition).getStartOffset(), range.endOffset()));
     cursor.setEndOffset(range.endOffset());
     cursors.put(partition, cursor);
     consumer.seek(partition, offset);

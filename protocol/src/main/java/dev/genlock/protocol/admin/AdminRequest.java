@@ -501,6 +501,8 @@ public sealed interface AdminRequest<R> {
    *     previous ones.
    * @param sequence grows with each checkpoint of the session, so that a delayed copy of an earlier
    *     one is ignored. With null, checkpoints apply in the order of their arrival.
+   * @param startPositions for a writer that has passed over the start of its input: the position
+   *     from which it writes every record of each partition. Null keeps the previous ones.
    */
   record CheckpointWriter(
       String source,
@@ -513,7 +515,8 @@ public sealed interface AdminRequest<R> {
       long rejectedRecordCount,
       @Nullable String lastRejection,
       @Nullable List<CreatedTimeBase> createdTimeBases,
-      @Nullable Long sequence)
+      @Nullable Long sequence,
+      @Nullable Map<String, Long> startPositions)
       implements Change, SourceWrite {
     public CheckpointWriter(
         String source,
@@ -535,6 +538,7 @@ public sealed interface AdminRequest<R> {
           skipped,
           rejectedRecordCount,
           lastRejection,
+          null,
           null,
           null);
     }

@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch that writes must name, so that their shard knows {@code token}
  * @param positions where the previous session's last checkpoint left each partition
  * @param createdTimeBases those of all writers of all generations of the source, or null if none
+ * @param startPositions as in the last checkpoint that had them, or null
  */
 public record WriterReply(
     long epoch,
     long token,
     Map<String, Long> positions,
     @Nullable Instant watermark,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<CreatedTimeBase> createdTimeBases) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<CreatedTimeBase> createdTimeBases,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> startPositions) {
   public WriterReply(
       long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {
-    this(epoch, token, positions, watermark, null);
+    this(epoch, token, positions, watermark, null, null);
   }
 }

@@ -41,7 +41,8 @@ class WriterContinuityTest extends ContinuityFixture {
         Map<String, Long> positions = Map.of("topic-0", base + sequence);
         call(
             new CheckpointWriter(
-                "stats", 1, "kafka", token, positions, null, List.of(), 0, null, null, sequence));
+                "stats", 1, "kafka", token, positions, null, List.of(), 0, null, null, sequence,
+                null));
       }
       assertThat(call(new OpenWriter("stats", 1, "kafka")).positions())
           .isEqualTo(Map.of("topic-0", base + 2));

@@ -73,19 +73,36 @@ public record Continuity(
     List<SourceProgress> newestFirst = new ArrayList<>(feeders.reversed());
     newestFirst.add(progress);
     long takenOverMicros = NONE;
-    for (SourceProgress generation : newestFirst) {
+    for (int index = 0; index < newestFirst.size(); index++) {
+      SourceProgress generation = newestFirst.get(index);
       for (WriterState writer : generation.writers().values()) {
         long startMicros = writer.getLagStartMicros(progress.fullLoadMicros());
-        if (writer.open() && isLate(startMicros) && takenOverMicros <= startMicros) {
+        if (writer.open()
+            && isLate(startMicros)
+            && takenOverMicros <= startMicros
+            && !isRedundant(writer, newestFirst.subList(index + 1, newestFirst.size()))) {
           lags.add(
-              ("source %s is lagging: its open writer session %s has proved no progress since %s,"
+              ("source %s is lagging: its open writer session %s%s has proved no progress since %s,"
                       + " more than max_lag %s ago")
                   .formatted(
-                      getName(), writer.name(), Timestamps.format(startMicros), formatMaxLag()));
+                      getName(),
+                      writer.name(),
+                      index < feeders.size() ? " on a newer generation, which feeds it," : "",
+                      Timestamps.format(startMicros),
+                      formatMaxLag()));
         }
       }
       takenOverMicros = Math.max(takenOverMicros, generation.streamMicros());
     }
+  }
+
+  private boolean isRedundant(WriterState feeder, List<SourceProgress> olderGenerations) {
+    return olderGenerations.stream()
+        .anyMatch(
+            older ->
+                new Handover(older.writers().values(), feeder)
+                    .isFeederRedundant(
+                        writer -> !isLate(writer.getLagStartMicros(progress.fullLoadMicros()))));
   }
 
   private boolean isLate(long progressMicros) {

@@ -108,7 +108,26 @@ public final class ProgressEditor {
     }
   }
 
-  public void addProof(Proof proof) {
+  /** Records a checkpoint of a writer of a newer generation, whose rows also reach this one. */
+  public void inheritProof(WriterState feeder, Proof proof) {
+    Handover handover = new Handover(writers.values(), feeder);
+    WriterState behind = handover.findWriterBeforeStart();
+    if (behind != null && behind.open()) {
+      // That writer has yet to deliver the records that the feeder passed over.
+      return;
+    }
+    if (behind != null && feeder.openedMicros() > snapshotMicros) {
+      long startMicros = Math.min(behind.getLagStartMicros(NONE), feeder.openedMicros());
+      String reason = "writer " + behind.name() + " was closed before the start of its successor";
+      addGap(new Gap(startMicros, feeder.openedMicros(), reason));
+    }
+    boolean redundant =
+        handover.isFeederRedundant(
+            writer -> !isLate(writer.getLagStartMicros(fullLoadMicros), nowMicros));
+    addProof(redundant ? new Proof(proof.interval(), List.of()) : proof);
+  }
+
+  private void addProof(Proof proof) {
     addStreamProgress(List.of(proof.interval()));
     proof.gaps().forEach(this::addGap);
   }

@@ -5,6 +5,7 @@ import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,10 +39,24 @@ public record WriterState(
       long rejectedRecordCount,
       @Nullable String lastRejection,
       @Nullable List<CreatedTimeBase> createdTimeBases,
-      @Nullable Long sequence) {}
+      @Nullable Long sequence,
+      @Nullable Map<String, Long> startPositions) {}
 
   public SortedMap<String, Long> getPositions() {
     return checkpoint == null ? new TreeMap<>() : checkpoint.positions();
+  }
+
+  public Map<String, Long> getStartPositions() {
+    return checkpoint == null || checkpoint.startPositions() == null
+        ? Map.of()
+        : checkpoint.startPositions();
+  }
+
+  /** Only a writer with start positions is known to give its partitions unique names. */
+  boolean hasSameInput(WriterState older) {
+    return name.equals(older.name())
+        || (!getStartPositions().isEmpty()
+            && older.getPositions().keySet().containsAll(getPositions().keySet()));
   }
 
   public List<CreatedTimeBase> getCreatedTimeBases() {
@@ -91,7 +106,10 @@ public record WriterState(
     String lastRejection = request.lastRejection();
     List<CreatedTimeBase> bases = request.createdTimeBases();
     Long sequence = request.sequence();
+    Map<String, Long> starts =
+        request.startPositions() == null ? null : new TreeMap<>(request.startPositions());
     if (checkpoint != null) {
+      starts = starts == null ? checkpoint.startPositions() : starts;
       bases = bases == null ? checkpoint.createdTimeBases() : bases;
       provenMicros = Math.max(provenMicros, checkpoint.provenMicros());
       lastRejection = lastRejection == null ? checkpoint.lastRejection() : lastRejection;
@@ -112,7 +130,8 @@ public record WriterState(
             sessionCount,
             lastRejection,
             bases,
-            sequence);
+            sequence,
+            starts);
     return new WriterState(name, token, open, openedMicros, next, earlierCount);
   }
 }

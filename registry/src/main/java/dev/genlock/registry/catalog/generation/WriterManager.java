@@ -54,7 +54,8 @@ public final class WriterManager {
         token,
         writer.getPositions(),
         checkpoint == null ? null : checkpoint.watermark(),
-        bases.isEmpty() ? null : bases);
+        bases.isEmpty() ? null : bases,
+        checkpoint == null ? null : checkpoint.startPositions());
   }
 
   /** A new writer of a partition must order its rows after those that other writers have saved. */
@@ -83,8 +84,10 @@ public final class WriterManager {
     List<ProgressEditor.Proof> proofs = new ArrayList<>();
     editor.editProgress(
         source.id(), progress -> proofs.add(progress.addCheckpoint(writer, request)));
+    WriterState updated = getWriter(editor, source.id(), writer.name());
     for (int projectionId : source.projectionIds()) {
-      editor.editProgress(projectionId, progress -> progress.addProof(proofs.getFirst()));
+      editor.editProgress(
+          projectionId, progress -> progress.inheritProof(updated, proofs.getFirst()));
     }
     if (!Collections.disjoint(writer.getPositions().keySet(), request.positions().keySet())) {
       RestoreManager.recordResumedWriter(editor, source.id(), writer.name());
@@ -190,6 +193,10 @@ public final class WriterManager {
     List<CreatedTimeBase> bases = Objects.requireNonNullElse(request.createdTimeBases(), List.of());
     if (!bases.stream().allMatch(base -> partitions.contains(base.partition()))) {
       throw invalidArgument("created_time_bases names a partition that has no position");
+    }
+    if (request.startPositions() != null
+        && !partitions.containsAll(request.startPositions().keySet())) {
+      throw invalidArgument("start_positions names a partition that has no position");
     }
     if (bases.size() > MAX_BASE_COUNT) {
       throw limitExceeded(

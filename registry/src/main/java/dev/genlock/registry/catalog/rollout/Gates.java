@@ -7,6 +7,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
@@ -115,6 +116,7 @@ public final class Gates {
           new Refusal(ErrorCode.UNAVAILABLE, editor.getSourceName(view.sourceId()) + reason));
       return;
     }
+    checkFirstRows(view, sources.getFirst(), refusals);
     Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
     List<String> problems = new ArrayList<>(continuity.describeLags());
     String gap = continuity.describeGap(view.definition().maxStaleness());
@@ -126,6 +128,30 @@ public final class Gates {
           new Refusal(
               ErrorCode.GENERATION_NOT_MAINTAINED,
               editor.getViewName(view.id()) + " is not maintained: " + problem));
+    }
+  }
+
+  /** Without an initial load, a source's new generation is READY before its producer has moved. */
+  private void checkFirstRows(
+      ViewGeneration view, SourceGeneration source, List<Refusal> refusals) {
+    SourceProgress progress = editor.getProgress(source.id());
+    if (progress.newestEventMicros() != SourceProgress.NONE
+        || progress.snapshotMicros() != SourceProgress.NONE) {
+      return;
+    }
+    for (int olderId : editor.sources.getUnretiredIds(source.definition().name())) {
+      if (olderId < source.id()
+          && editor.getProgress(olderId).newestEventMicros() != SourceProgress.NONE) {
+        refusals.add(
+            new Refusal(
+                ErrorCode.GENERATION_NOT_READY,
+                "%s is empty: source %s has received no rows, unlike %s; write to it or load it"
+                    .formatted(
+                        editor.getViewName(view.id()),
+                        editor.getSourceName(source.id()),
+                        editor.getSourceName(olderId))));
+        return;
+      }
     }
   }
 

@@ -1,0 +1,129 @@
+package dev.genlock.ingest.format;
+
+import static dev.genlock.core.error.GenlockException.invalidArgument;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.Message;
+import dev.genlock.core.error.GenlockException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the indexes that select a message type of the schema, and then a message of that type. */
+final class ProtobufReader implements PayloadReader {
+  /** Keeps a damaged scale from being expanded to its digits. */
+  private static final int MAX_DECIMAL_SCALE = 1000;
+
+  private final FileDescriptor file;
+  private final Predicate<String> fieldSelector;
+
+  ProtobufReader(RegisteredSchema schema, Predicate<String> fieldSelector) {
+    file = ProtobufDescriptors.buildDescriptor(schema);
+    this.fieldSelector = fieldSelector;
+  }
+
+  @Override
+  public Object readPayload(byte[] bytes, int offset) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+    Descriptor type = readMessageType(input);
+    DynamicMessage message = DynamicMessage.parseFrom(type, input);
+    input.checkLastTagWas(0);
+    Map<String, @Nullable Object> values = new HashMap<>();
+    for (FieldDescriptor field : type.getFields()) {
+      if (fieldSelector.test(field.getName())) {
+        try {
+          values.put(field.getName(), getValue(message, field));
+        } catch (GenlockException error) {
+          throw error.withContext("field " + field.getName());
+        }
+      }
+    }
+    return values;
+  }
+
+  /** An empty list of indexes stands for the file's first message type. */
+  private Descriptor readMessageType(CodedInputStream input) throws IOException {
+    int count = input.readSInt32();
+    Descriptor type = file.getMessageTypes().get(count == 0 ? 0 : input.readSInt32());
+    for (int depth = 1; depth < count; depth++) {
+      type = type.getNestedTypes().get(input.readSInt32());
+    }
+    return type;
+  }
+
+  private static @Nullable Object getValue(Message message, FieldDescriptor field) {
+    if (message.getUnknownFields().hasField(field.getNumber())) {
+      throw invalidArgument("the value does not have the type that its schema declares");
+    } else if (field.hasPresence() && !message.hasField(field)) {
+      return null;
+    }
+    Object value = message.getField(field);
+    return value instanceof List<?> elements
+        ? elements.stream().map(element -> convertValue(field, element)).toList()
+        : convertValue(field, value);
+  }
+
+  private static Object convertValue(FieldDescriptor field, Object value) {
+    return switch (field.getType()) {
+      case UINT32, FIXED32 -> Integer.toUnsignedLong((Integer) value);
+      case UINT64, FIXED64 -> new BigInteger(Long.toUnsignedString((Long) value));
+      case BYTES -> ((ByteString) value).toByteArray();
+      case ENUM -> getEnumName((EnumValueDescriptor) value);
+      case MESSAGE, GROUP -> convertMessage((Message) value);
+      default -> value;
+    };
+  }
+
+  private static String getEnumName(EnumValueDescriptor value) {
+    if (value.getType().findValueByNumber(value.getNumber()) == null) {
+      throw invalidArgument(value.getNumber() + " is no value of " + value.getType().getFullName());
+    }
+    return value.getName();
+  }
+
+  private static Object convertMessage(Message message) {
+    Descriptor type = message.getDescriptorForType();
+    if (type.getFile().getName().equals("google/protobuf/wrappers.proto")) {
+      return convertValue(type.findFieldByNumber(1), getField(message, 1));
+    }
+    return switch (type.getFullName()) {
+      case "google.protobuf.Timestamp" ->
+          Instant.ofEpochSecond((Long) getField(message, 1), (Integer) getField(message, 2));
+      case "google.type.Date" ->
+          LocalDate.of(
+              (Integer) getField(message, 1),
+              (Integer) getField(message, 2),
+              (Integer) getField(message, 3));
+      case "confluent.type.Decimal" ->
+          convertDecimal((ByteString) getField(message, 1), (Integer) getField(message, 3));
+      default ->
+          throw invalidArgument("no column type can hold the Protobuf type " + type.getFullName());
+    };
+  }
+
+  private static BigDecimal convertDecimal(ByteString digits, int scale) {
+    if (Math.abs((long) scale) > MAX_DECIMAL_SCALE) {
+      throw invalidArgument("scale is %d; the limit is %d".formatted(scale, MAX_DECIMAL_SCALE));
+    }
+    return digits.isEmpty()
+        ? BigDecimal.ZERO
+        : new BigDecimal(new BigInteger(digits.toByteArray()), scale);
+  }
+
+  private static Object getField(Message message, int number) {
+    return message.getField(message.getDescriptorForType().findFieldByNumber(number));
+  }
+}

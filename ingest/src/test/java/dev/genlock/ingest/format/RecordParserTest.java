@@ -1,0 +1,293 @@
+package dev.genlock.ingest.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DoubleValue;
+import com.google.protobuf.Timestamp;
+import com.sun.net.httpserver.HttpServer;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.json.JsonCodec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecordParserTest {
+  private static final String AVRO_ENUM =
+      "{'type':'enum','name':'Kind','symbols':['THAI','PIZZA']}";
+  private static final String AVRO_RECORD =
+      """
+      {'type':'record','name':'Stats','fields':[
+        {'name':'tags','type':{'type':'map','values':'string'}},
+        {'name':'id','type':'string'},
+        {'name':'time','type':{'type':'long','logicalType':'timestamp-micros'}},
+        {'name':'day','type':{'type':'int','logicalType':'date'}},
+        {'name':'price','type':{'type':'bytes','logicalType':'decimal','precision':6,'scale':2}},
+        {'name':'absent','type':['null','double']},
+        {'name':'kind','type':'Kind'},
+        {'name':'scores','type':{'type':'array','items':'float'}}]}
+      """;
+  private static final String PROTOBUF_FILE =
+      """
+      syntax = "proto3";
+      package shop;
+      import "google/protobuf/timestamp.proto";
+      import "google/protobuf/wrappers.proto";
+      import "confluent/type/decimal.proto";
+      import "buf/validate/validate.proto";
+      import "kind.proto";
+      enum Unused { UNUSED = 0; }
+      message First { string id = 1; }
+      message Outer {
+        message Stats {
+          string id = 1 [(buf.validate.field).required = true];
+          google.protobuf.Timestamp time = 2;
+          optional double absent = 3;
+          int32 zero = 4;
+          uint64 large = 5;
+          repeated float scores = 6;
+          common.Kind kind = 7;
+          google.protobuf.DoubleValue wrapped = 8;
+          confluent.type.Decimal price = 9;
+          map<string, int32> tags = 10;
+          oneof choice { sint64 chosen = 11; buf.validate.Unknown other = 12; }
+        }
+      }
+      """;
+  private static final Set<String> FIELDS =
+      Set.of("id time day price absent kind scores zero large wrapped chosen".split(" ", -1));
+
+  private final Map<String, Object> replies = new ConcurrentHashMap<>();
+  private HttpServer server;
+  private SchemaRegistryClient registry;
+
+  @BeforeEach
+  void startRegistry() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          Object reply = replies.getOrDefault(exchange.getRequestURI().getPath(), 404);
+          exchange.sendResponseHeaders(reply instanceof Integer status ? status : 200, 0);
+          JsonCodec.getMapper().writeValue(exchange.getResponseBody(), reply);
+          exchange.close();
+        });
+    server.start();
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
+    registry = new SchemaRegistryClient(url, null, Map::of);
+    registerSchema(1, "AVRO", AVRO_RECORD.replace('\'', '"'), "Kind", AVRO_ENUM.replace('\'', '"'));
+    registerSchema(
+        2,
+        "PROTOBUF",
+        PROTOBUF_FILE,
+        "kind.proto",
+        "syntax = \"proto3\"; package common; enum Kind { THAI = 0; PIZZA = 1; }");
+  }
+
+  @AfterEach
+  void stopRegistry() {
+    registry.close();
+    server.stop(0);
+  }
+
+  @Test
+  void avroValuesKeepTheirLogicalTypes() throws IOException {
+    assertThat(createParser(RecordFormat.AVRO).parseValue(encodeAvro()))
+        .hasSize(7)
+        .containsEntry("id", "é7")
+        .containsEntry("time", Instant.parse("1969-12-31T23:59:59.999999Z"))
+        .containsEntry("day", LocalDate.of(1970, 1, 3))
+        .containsEntry("price", new BigDecimal("19.99"))
+        .containsEntry("absent", null)
+        .containsEntry("kind", "PIZZA")
+        .containsEntry("scores", List.of(0.1f, Float.NaN));
+  }
+
+  @Test
+  void protobufFieldIsNullOnlyIfItTracksPresence() throws IOException {
+    assertThat(createParser(RecordFormat.PROTOBUF).parseValue(encodeProtobuf()))
+        .hasSize(10)
+        .containsEntry("id", "é7")
+        .containsEntry("time", Instant.ofEpochSecond(5, 6000))
+        .containsEntry("absent", null)
+        .containsEntry("zero", 0)
+        .containsEntry("large", new BigInteger("18446744073709551615"))
+        .containsEntry("scores", List.of(0.1f))
+        .containsEntry("kind", "PIZZA")
+        .containsEntry("wrapped", 0.0)
+        .containsEntry("price", new BigDecimal("19.99"))
+        .containsEntry("chosen", -3L);
+  }
+
+  @Test
+  void typeThatNoColumnHoldsIsRefusedOnlyIfItIsDeclared() {
+    assertThatThrownBy(
+            () ->
+                new RecordParser(RecordFormat.AVRO, registry, Set.of("tags"))
+                    .parseValue(encodeAvro()))
+        .hasMessageContainingAll("field tags", "map");
+    assertThatThrownBy(
+            () ->
+                new RecordParser(RecordFormat.PROTOBUF, registry, Set.of("tags"))
+                    .parseValue(encodeProtobuf()))
+        .hasMessageContainingAll("field tags", "map");
+  }
+
+  @Test
+  void keyHasASchemaOfAnyFormatOrIsText() {
+    replies.put("/schemas/ids/3", Map.of("schema", "\"long\""));
+    RecordParser parser = createParser(RecordFormat.PROTOBUF);
+    List<String> keyFields = List.of("id");
+
+    assertThat(parser.parseKey(frame(3, new byte[] {14}), keyFields)).isEqualTo(Map.of("id", 7L));
+    assertThat(parser.parseKey(frame(2, new byte[] {0, 10, 1, '7'}), keyFields))
+        .isEqualTo(Map.of("id", "7"));
+    assertThat(parser.parseKey("7".getBytes(UTF_8), keyFields)).isEqualTo(Map.of("id", "7"));
+  }
+
+  @Test
+  void faultOfTheRegistryIsNoFaultOfTheRecord() throws IOException {
+    RecordParser parser = createParser(RecordFormat.AVRO);
+    byte[] value = frame(9, new byte[0]);
+    for (int status : List.of(404, 401, 503)) {
+      replies.put("/schemas/ids/9", status);
+      assertThatThrownBy(() -> parser.parseValue(value))
+          .isInstanceOfSatisfying(
+              SchemaRegistryException.class,
+              error -> assertThat(error.isRetryable()).isEqualTo(status == 503));
+    }
+
+    parser.parseValue(encodeAvro());
+    replies.remove("/schemas/ids/9");
+    assertThatThrownBy(() -> parser.parseValue(value))
+        .isInstanceOf(GenlockException.class)
+        .hasMessageContaining("no schema with id 9");
+  }
+
+  @Test
+  void wrongFormatIsNamed() {
+    assertThatThrownBy(() -> createParser(RecordFormat.AVRO).parseValue(encodeProtobuf()))
+        .hasMessage("schema 2 is protobuf, but --format is avro");
+    assertThatThrownBy(
+            () -> new RecordParser(RecordFormat.JSON, null, FIELDS).parseValue(encodeAvro()))
+        .hasMessageContaining("--schema-registry");
+  }
+
+  @Test
+  void damagedPayloadIsReadOrRejectedAndATruncatedAvroValueIsRejected() throws IOException {
+    Random random = new Random(20270108);
+    for (RecordFormat format : List.of(RecordFormat.AVRO, RecordFormat.PROTOBUF)) {
+      RecordParser parser = createParser(format);
+      byte[] intact = format == RecordFormat.AVRO ? encodeAvro() : encodeProtobuf();
+      for (int round = 0; round < 5000; round++) {
+        byte[] value = intact.clone();
+        int start = random.nextInt(5, value.length);
+        Arrays.fill(
+            value,
+            start,
+            Math.min(value.length, start + random.nextInt(1, 6)),
+            (byte) random.nextInt());
+        Throwable error = catchThrowable(() -> parser.parseValue(value));
+        assertThat(error == null || error instanceof GenlockException).as("%s", error).isTrue();
+      }
+    }
+    RecordParser parser = createParser(RecordFormat.AVRO);
+    byte[] intact = encodeAvro();
+    for (int length = 0; length < intact.length; length++) {
+      byte[] prefix = Arrays.copyOf(intact, length);
+      assertThatThrownBy(() -> parser.parseValue(prefix)).isInstanceOf(GenlockException.class);
+    }
+  }
+
+  private RecordParser createParser(RecordFormat format) {
+    return new RecordParser(format, registry, FIELDS);
+  }
+
+  private void registerSchema(
+      int id, String type, String text, String referenceName, String reference) {
+    replies.put("/subjects/a " + type + "/versions/4", Map.of("schema", reference));
+    replies.put(
+        "/schemas/ids/" + id,
+        Map.of(
+            "schemaType",
+            type,
+            "schema",
+            text,
+            "references",
+            List.of(Map.of("name", referenceName, "subject", "a " + type, "version", 4))));
+  }
+
+  private static byte[] encodeAvro() throws IOException {
+    Schema.Parser parser = new Schema.Parser();
+    Schema kind = parser.parse(AVRO_ENUM.replace('\'', '"'));
+    Schema schema = parser.parse(AVRO_RECORD.replace('\'', '"'));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Encoder encoder = EncoderFactory.get().directBinaryEncoder(bytes, null);
+    new GenericDatumWriter<>(schema)
+        .write(
+            new GenericRecordBuilder(schema)
+                .set("tags", Map.of("a", "b"))
+                .set("id", "é7")
+                .set("time", -1L)
+                .set("day", 2)
+                .set("price", ByteBuffer.wrap(BigInteger.valueOf(1999).toByteArray()))
+                .set("absent", null)
+                .set("kind", new GenericData.EnumSymbol(kind, "PIZZA"))
+                .set("scores", List.of(0.1f, Float.NaN))
+                .build(),
+            encoder);
+    return frame(1, bytes.toByteArray());
+  }
+
+  private static byte[] encodeProtobuf() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    for (int countOrIndex : List.of(2, 1, 0)) {
+      output.writeSInt32NoTag(countOrIndex);
+    }
+    output.writeString(1, "é7");
+    output.writeMessage(2, Timestamp.newBuilder().setSeconds(5).setNanos(6000).build());
+    output.writeUInt64(5, -1);
+    output.writeFloat(6, 0.1f);
+    output.writeEnum(7, 1);
+    output.writeMessage(8, DoubleValue.of(0));
+    output.writeByteArray(9, new byte[] {10, 2, 0x07, (byte) 0xcf, 16, 4, 24, 2});
+    output.writeByteArray(10, new byte[] {10, 1, 'a', 16, 1});
+    output.writeSInt64(11, -3);
+    output.flush();
+    return frame(2, bytes.toByteArray());
+  }
+
+  private static byte[] frame(int schemaId, byte[] payload) {
+    return ByteBuffer.allocate(5 + payload.length)
+        .put((byte) 0)
+        .putInt(schemaId)
+        .put(payload)
+        .array();
+  }
+}
