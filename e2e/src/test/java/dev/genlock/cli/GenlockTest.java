@@ -95,6 +95,24 @@ class GenlockTest {
   }
 
   @Test
+  void planSendsEachDefinitionFileOfADirectoryOnce() throws IOException {
+    Path root = directory.resolve("features");
+    for (String name : List.of("b.yaml", "team/a.YML", "README.md", ".github/ci.yaml", ".b.yaml")) {
+      Files.createDirectories(root.resolve(name).getParent());
+      Files.writeString(root.resolve(name), "views: []");
+    }
+    replyBody =
+        Output.MAPPER.writeValueAsString(new DefinitionsReply(7, List.of(), List.of(), 0, 0));
+
+    runCommand("plan", root, root.resolve("b.yaml"), urlOption).assertSuccess();
+
+    assertThat(Output.MAPPER.readTree(requests.getFirst().body()).findValuesAsString("name"))
+        .containsExactly(root + "/b.yaml", root + "/team/a.YML");
+    runCommand("plan", Files.createDirectory(root.resolve("empty")), urlOption)
+        .assertFailure(1, "has no .yaml");
+  }
+
+  @Test
   void planAndApplyWarnWhenAnOwnerChanges() throws IOException {
     Path file = Files.writeString(directory.resolve("features.yaml"), "views: []");
     replyBody =
@@ -103,7 +121,13 @@ class GenlockTest {
                 7,
                 List.of(
                     new DefinitionsReply.Source(
-                        "stats", 1, "", true, createOwnerChange("data", null), List.of())),
+                        "stats",
+                        1,
+                        "",
+                        true,
+                        createOwnerChange("data", null),
+                        List.of(),
+                        List.of())),
                 List.of(createViewReply("taken", "pricing"), createViewReply("adopted", null)),
                 0,
                 0));

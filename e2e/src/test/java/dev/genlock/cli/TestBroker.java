@@ -47,6 +47,9 @@ final class TestBroker implements AutoCloseable {
         "PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://%s"
             .formatted(address, secureAddress, controllerAddress));
     configureSecurity(directory);
+    properties.put(
+        "listener.security.protocol.map",
+        "PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT");
     properties.put("controller.listener.names", "CONTROLLER");
     properties.put("controller.quorum.voters", "1@" + controllerAddress);
     properties.put("log.dirs", directory.resolve("kafka").toString());

@@ -23,6 +23,16 @@ final class DefinitionsReport {
         newCount++;
         appendNames(text, "writers that must move to it", source.affectedWriters());
       }
+      for (DefinitionsReply.DependentView view : source.dependentViews()) {
+        text.append(
+            "    dependent view %s@%d%s reads %s%s\n"
+                .formatted(
+                    view.name(),
+                    view.generation(),
+                    view.owner() == null ? "" : " (owner " + view.owner() + ")",
+                    view.source(),
+                    view.fed() ? ", and stays current" : ", and lags once the producer moves"));
+      }
     }
     for (DefinitionsReply.View view : reply.views()) {
       appendHeading(text, "view", view.name(), view.generation(), view.created(), view.changes());

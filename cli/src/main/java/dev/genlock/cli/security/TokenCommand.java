@@ -5,6 +5,7 @@ import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.launcher.credentials.Authority;
 import dev.genlock.protocol.security.NodeCredentials;
+import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.security.Token;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,9 +53,7 @@ public final class TokenCommand {
         names = "--role",
         required = true,
         paramLabel = "ROLE",
-        description =
-            "admin, monitor, reader:DEPLOYMENT, reader:DEPLOYMENT/MANIFEST_ID, writer:SOURCE or"
-                + " writer:SOURCE@N. A deployment or source of * matches all. Repeatable.")
+        description = Principal.ROLE_HELP + ". A name of * matches all. Repeatable.")
     List<String> roles;
 
     @Option(

@@ -320,6 +320,8 @@ class SecureClusterTest {
                 "{\"before\": \"2020-01-01T00:00:00Z\"}"),
             new Call("monitor", "/v1/erasures", null),
             new Call("monitor", "/v1/status", null),
+            new Call("planner", "/v1/status", null),
+            new Call("planner", "/v1/plans", DEFINITIONS),
             new Call("monitor", "/metrics", null));
     ClientCredentials unrelated = issueCredentials("reader:fraud", "writer:other");
     for (Call call : calls) {
@@ -329,6 +331,63 @@ class SecureClusterTest {
       assertThat(getStatus(issueCredentials(call.role), url, call.body))
           .as(call.path)
           .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void ownerChangesOnlyItsOwnNamesOnEveryPort() {
+    String view =
+        "  - {name: %s, source: own, max_staleness: 1d, features: [{name: text, type: string}]}\n";
+    String ownChange = DEFINITIONS + view.formatted("team_a");
+    ClientCredentials owner = issueCredentials("owner:team_*");
+    URI url = cluster.getUrl().resolve("/v1/definitions");
+    assertThat(getStatus(owner, url, ownChange)).isEqualTo(200);
+    assertThat(getStatus(issueCredentials("planner", "deployer:*"), url, ownChange)).isEqualTo(403);
+
+    try (GenlockClient client = connectClient(owner)) {
+      for (String foreignChange :
+          List.of(
+              DEFINITIONS + view.formatted("teams"),
+              DEFINITIONS.replace("max_lag: 1h", "max_lag: 2h"),
+              DEFINITIONS.replace("name: labels,", "name: labels, owner: team,"),
+              "entities: [{name: item, key: other_id, type: int64}]")) {
+        assertThat(getStatus(owner, url, foreignChange)).as(foreignChange).isEqualTo(403);
+        var files = List.of(new AdminRequest.DefinitionFile("test", foreignChange));
+        client.callAdmin(new AdminRequest.Plan(files));
+        AdminOptions claimed = new AdminOptions(null, "admin", false, null, List.of("*"));
+        assertThatThrownBy(() -> client.callAdmin(new AdminRequest.Apply(files), claimed))
+            .hasMessageContaining("owner only of [team_*]");
+      }
+      assertThatThrownBy(() -> client.callAdmin(new AdminRequest.RetireView("spare", 1, false)))
+          .hasMessageContaining("owner:spare");
+      assertThatThrownBy(() -> client.callAdmin(new AdminRequest.RetireView("team_a", 1, true)))
+          .hasMessageContaining("admin");
+      client.callAdmin(new AdminRequest.RetireView("team_a", 1, false));
+    }
+  }
+
+  @Test
+  void deployerChangesOnlyTheDeploymentsThatItNames() {
+    try (GenlockClient client = connectClient(issueCredentials("deployer:search_*"))) {
+      String id =
+          client.callAdmin(new AdminRequest.CreateManifest(List.of("labels@1:*"), false)).id();
+      long epoch =
+          client
+              .callAdmin(new AdminRequest.PromoteDeployments(Map.of("search_a", id), null))
+              .epoch();
+
+      for (AdminRequest<?> request :
+          List.<AdminRequest<?>>of(
+              new AdminRequest.PromoteDeployments(Map.of("search_a", id, "eta", id), null),
+              new AdminRequest.Admit(Map.of("eta", id), null),
+              new AdminRequest.PromoteView("labels", 1, null, null),
+              new AdminRequest.Rollback(null, epoch, null, false),
+              new AdminRequest.RevokeManifest(id, null, true),
+              new AdminRequest.DeleteDeployment("eta", true))) {
+        assertThatThrownBy(() -> client.callAdmin(request))
+            .hasMessageContaining("needs the role \"deployer:");
+      }
+      client.callAdmin(new AdminRequest.DeleteDeployment("search_a", true));
     }
   }
 

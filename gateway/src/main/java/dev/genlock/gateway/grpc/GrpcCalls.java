@@ -10,6 +10,7 @@ import dev.genlock.gateway.http.GrpcErrors;
 import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.PreparedRead;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.security.Principal;
 import io.grpc.Status;
@@ -43,8 +44,7 @@ public final class GrpcCalls {
   public record Call(Principal principal, MemoryBudget.Reservation memory, long arrivalNanos) {
     /** Returns the options that name the caller in the history. */
     AdminOptions createAdminOptions() {
-      return AdminOptions.DEFAULT.withCaller(
-          principal.resolveCaller(AdminOptions.DEFAULT.caller()));
+      return AccessPolicy.restrictOptions(principal, AdminOptions.DEFAULT);
     }
 
     /** An empty {@code idempotencyKey} is an unset field. */

@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.json.JsonCodec;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.security.Principal;
 import java.net.URLDecoder;
@@ -99,11 +100,13 @@ public final class ApiRequest {
     if (!dryRun.equalsIgnoreCase("true") && !dryRun.equalsIgnoreCase("false")) {
       throw invalidArgument("dry_run is " + formatValue(dryRun) + "; expected true or false");
     }
-    return new AdminOptions(
-        findHeader("Idempotency-Key"),
-        getPrincipal().resolveCaller(getCaller()),
-        Boolean.parseBoolean(dryRun),
-        findInteger("expect_epoch", Long.MAX_VALUE));
+    return AccessPolicy.restrictOptions(
+        getPrincipal(),
+        new AdminOptions(
+            findHeader("Idempotency-Key"),
+            getCaller(),
+            Boolean.parseBoolean(dryRun),
+            findInteger("expect_epoch", Long.MAX_VALUE)));
   }
 
   /** Reserves heap for the parsed body and {@code replyBytes} more, or throws OVERLOADED. */

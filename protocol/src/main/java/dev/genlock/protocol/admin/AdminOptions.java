@@ -2,6 +2,7 @@ package dev.genlock.protocol.admin;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,26 +13,40 @@ import org.jspecify.annotations.Nullable;
  * @param caller the name that the history records
  * @param dryRun true to run every check and change nothing
  * @param expectedEpoch the change is refused with CONFLICT unless the registry is at this epoch
+ * @param ownedNames the patterns of the names that an apply may change, or null for all. The node
+ *     that authenticates the caller sets it.
  */
 public record AdminOptions(
-    @Nullable String idempotencyKey, String caller, boolean dryRun, @Nullable Long expectedEpoch) {
+    @Nullable String idempotencyKey,
+    String caller,
+    boolean dryRun,
+    @Nullable Long expectedEpoch,
+    @Nullable List<String> ownedNames) {
 
   public static final AdminOptions DEFAULT = new AdminOptions(null, "anonymous", false, null);
 
+  public AdminOptions(
+      @Nullable String idempotencyKey,
+      String caller,
+      boolean dryRun,
+      @Nullable Long expectedEpoch) {
+    this(idempotencyKey, caller, dryRun, expectedEpoch, null);
+  }
+
   public AdminOptions withIdempotencyKey(@Nullable String newIdempotencyKey) {
-    return new AdminOptions(newIdempotencyKey, caller, dryRun, expectedEpoch);
+    return new AdminOptions(newIdempotencyKey, caller, dryRun, expectedEpoch, ownedNames);
   }
 
   public AdminOptions withCaller(String newCaller) {
-    return new AdminOptions(idempotencyKey, newCaller, dryRun, expectedEpoch);
+    return new AdminOptions(idempotencyKey, newCaller, dryRun, expectedEpoch, ownedNames);
   }
 
   public AdminOptions withDryRun(boolean newDryRun) {
-    return new AdminOptions(idempotencyKey, caller, newDryRun, expectedEpoch);
+    return new AdminOptions(idempotencyKey, caller, newDryRun, expectedEpoch, ownedNames);
   }
 
   public AdminOptions withExpectedEpoch(@Nullable Long newExpectedEpoch) {
-    return new AdminOptions(idempotencyKey, caller, dryRun, newExpectedEpoch);
+    return new AdminOptions(idempotencyKey, caller, dryRun, newExpectedEpoch, ownedNames);
   }
 
   /** Throws CONFLICT if {@code expectedEpoch} is set and differs from {@code epoch}. */

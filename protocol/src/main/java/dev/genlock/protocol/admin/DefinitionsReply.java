@@ -20,6 +20,7 @@ public record DefinitionsReply(
    * @param created false if the definition matches an existing generation
    * @param changes the differences from the previous generation
    * @param affectedWriters the writer sessions of older generations, which must move to this one
+   * @param dependentViews empty unless the source is new or changed
    */
   public record Source(
       String name,
@@ -27,7 +28,22 @@ public record DefinitionsReply(
       String fingerprint,
       boolean created,
       List<DefinitionChange> changes,
-      List<String> affectedWriters) {}
+      List<String> affectedWriters,
+      List<DependentView> dependentViews) {
+    /** A reply that release 0.1.0 saved has no {@code dependentViews}. */
+    public Source {
+      dependentViews = dependentViews == null ? List.of() : dependentViews;
+    }
+  }
+
+  /**
+   * A view generation that reads a changed source, and that the files do not declare.
+   *
+   * @param source the generation that it reads, as {@code name@N}
+   * @param fed whether writes to the files' generation reach it
+   */
+  public record DependentView(
+      String name, int generation, @Nullable String owner, String source, boolean fed) {}
 
   /**
    * A view generation.

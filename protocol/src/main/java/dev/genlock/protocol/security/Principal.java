@@ -16,20 +16,24 @@ import org.jspecify.annotations.Nullable;
  * An authenticated caller, and the rules that decide what its roles permit. Each check throws
  * PERMISSION_DENIED. Immutable.
  *
- * <p>The roles are {@code admin}, {@code monitor}, {@code reader:DEPLOYMENT}, {@code
- * reader:DEPLOYMENT/MANIFEST_ID}, {@code writer:SOURCE} and {@code writer:SOURCE@N}. A deployment
- * or source of {@code *} matches all.
+ * <p>{@link #ROLE_HELP} lists the roles. Owners and deployers may plan, and planners may monitor.
  */
 public final class Principal {
   public static final String ADMIN = "admin";
   public static final String MONITOR = "monitor";
+  public static final String ROLE_HELP =
+      "admin, monitor, planner, owner:NAME, owner:PREFIX*, deployer:DEPLOYMENT, deployer:PREFIX*,"
+          + " reader:DEPLOYMENT, reader:DEPLOYMENT/MANIFEST_ID, writer:SOURCE or writer:SOURCE@N";
+  private static final String PLANNER = "planner";
+  private static final String OWNER = "owner:";
+  private static final String DEPLOYER = "deployer:";
   private static final String READER = "reader:";
   private static final String WRITER = "writer:";
   private static final String NAME = "[A-Za-z][\\w-]{0,127}";
   private static final Pattern ROLE_SYNTAX =
       Pattern.compile(
-          "admin|monitor|reader:(\\*|%s(/[\\w-]{1,128})?)|writer:(\\*|%s(@[1-9]\\d{0,8})?)"
-              .formatted(NAME, NAME));
+          "admin|monitor|planner|(owner|deployer):(\\*|%s\\*?)|reader:(\\*|%s(/[\\w-]{1,128})?)|writer:(\\*|%s(@[1-9]\\d{0,8})?)"
+              .formatted(NAME, NAME, NAME));
 
   /** A node, or any caller of a cluster without credentials. It states its own name. */
   public static final Principal TRUSTED = new Principal("", List.of(ADMIN));
@@ -38,21 +42,22 @@ public final class Principal {
   private final Set<String> roles;
   private final boolean admin;
   private final boolean readsAll;
+  private final List<String> ownedNames;
+  private final List<String> deployedNames;
 
   public Principal(String name, Collection<String> roles) {
     for (String role : roles) {
       if (!ROLE_SYNTAX.matcher(role).matches()) {
         throw GenlockException.invalidArgument(
-            "role "
-                + GenlockException.formatValue(role)
-                + " is invalid; expected admin, monitor, reader:DEPLOYMENT,"
-                + " reader:DEPLOYMENT/MANIFEST_ID, writer:SOURCE or writer:SOURCE@N");
+            "role " + GenlockException.formatValue(role) + " is invalid; expected " + ROLE_HELP);
       }
     }
     this.name = name;
     this.roles = Collections.unmodifiableSet(new LinkedHashSet<>(roles));
     admin = roles.contains(ADMIN);
     readsAll = admin || roles.contains(READER + "*");
+    ownedNames = listScopes(OWNER);
+    deployedNames = listScopes(DEPLOYER);
   }
 
   /** The two roles that name one route, computed ahead so that a check does not allocate. */
@@ -102,12 +107,59 @@ public final class Principal {
 
   /** Permits a look at the definition of a source generation. */
   public void checkDescribeSource(String source, int generation) {
-    require(roles.contains(MONITOR) || mayWrite(source, generation), WRITER + source);
+    require(mayMonitor() || mayWrite(source, generation), WRITER + source);
   }
 
   /** Permits metrics and the queries of the registry, but no rows. */
   public void checkMonitor() {
-    require(admin || roles.contains(MONITOR), MONITOR);
+    require(mayMonitor(), MONITOR);
+  }
+
+  public void checkPlan() {
+    require(mayPlan(), PLANNER);
+  }
+
+  /** Returns the patterns of its {@code owner} roles, for {@link #matchesName}. */
+  public List<String> getOwnedNames() {
+    return ownedNames;
+  }
+
+  /** A pattern is a name, or a prefix and {@code *}. */
+  public static boolean matchesName(List<String> patterns, String name) {
+    return patterns.stream()
+        .anyMatch(
+            pattern ->
+                pattern.endsWith("*")
+                    ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
+                    : name.equals(pattern));
+  }
+
+  public void checkOwn(String name) {
+    require(admin || matchesName(ownedNames, name), OWNER + name);
+  }
+
+  public void checkOwnsAny() {
+    require(admin || !ownedNames.isEmpty(), OWNER + "PREFIX*");
+  }
+
+  public void checkRegisterManifest() {
+    require(admin || !ownedNames.isEmpty() || !deployedNames.isEmpty(), DEPLOYER + "DEPLOYMENT");
+  }
+
+  /** {@code deployments} is null for a change that may reach any. */
+  public void checkDeploy(@Nullable List<String> deployments) {
+    if (admin || deployedNames.contains("*")) {
+      return;
+    }
+    if (deployments == null || deployments.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.PERMISSION_DENIED,
+          "a request that names no deployments needs the role \"deployer:*\", but the token of %s has %s"
+              .formatted(name, roles));
+    }
+    for (String deployment : deployments) {
+      require(deployment != null && matchesName(deployedNames, deployment), DEPLOYER + deployment);
+    }
   }
 
   public void checkAdmin() {
@@ -115,7 +167,7 @@ public final class Principal {
   }
 
   public void checkDescribeManifest(String manifestId) {
-    require(admin || roles.contains(MONITOR) || mayUseManifest(manifestId), READER + "DEPLOYMENT");
+    require(mayMonitor() || mayUseManifest(manifestId), READER + "DEPLOYMENT");
   }
 
   /** Returns the route of a caller that has exactly one role with a manifest, or else null. */
@@ -140,6 +192,21 @@ public final class Principal {
             .filter(role -> role.startsWith(prefix) && role.indexOf(separator) > 0)
             .toList();
     return matches.size() == 1 ? matches.get(0).substring(prefix.length()) : null;
+  }
+
+  private List<String> listScopes(String prefix) {
+    return roles.stream()
+        .filter(role -> role.startsWith(prefix))
+        .map(role -> role.substring(prefix.length()))
+        .toList();
+  }
+
+  private boolean mayPlan() {
+    return admin || roles.contains(PLANNER) || !ownedNames.isEmpty() || !deployedNames.isEmpty();
+  }
+
+  private boolean mayMonitor() {
+    return mayPlan() || roles.contains(MONITOR);
   }
 
   private boolean mayUseManifest(String manifestId) {

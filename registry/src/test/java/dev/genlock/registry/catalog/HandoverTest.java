@@ -1,7 +1,10 @@
 package dev.genlock.registry.catalog;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.AdminRequest.CloseWriter;
+import dev.genlock.protocol.admin.DefinitionsReply.DependentView;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +67,22 @@ class HandoverTest extends ContinuityFixture {
     load(1, getNow(), getNow(), true);
     checkpointFrom("kafka", token, 20);
     assertCanRollBack();
+  }
+
+  @Test
+  void changeOfASourceListsTheViewsThatItsFilesDoNotDeclare() {
+    String settings = "initial_load: none, max_lag: 10m";
+
+    assertThat(apply(formatSource(settings, "added")).sources().getFirst().dependentViews())
+        .isEmpty();
+    assertThat(apply(formatSource(settings, "other")).sources().getFirst().dependentViews())
+        .containsExactly(
+            new DependentView("prep", 1, null, "stats@1", true),
+            new DependentView("prep", 2, null, "stats@1", true));
+    assertThat(
+            apply(formatSource(settings + ", revision: b")).sources().getFirst().dependentViews())
+        .extracting(DependentView::fed)
+        .containsExactly(false, false);
   }
 
   private void checkpointFrom(String writer, long token, long start) {

@@ -27,7 +27,8 @@ final class AccessRules {
     AdminEnvelope call = AdminCodec.decodeRequest(admin.request());
     AccessPolicy.checkRequest(principal, call.request());
     return new ClientRequest.Admin(
-        AdminCodec.encodeRequest(call.request(), call.options().withCaller(principal.getName())));
+        AdminCodec.encodeRequest(
+            call.request(), AccessPolicy.restrictOptions(principal, call.options())));
   }
 
   /** Checks a request against the image with which it is about to be executed. */

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -394,22 +395,11 @@ public final class Coordinator {
           true,
           true,
           List.of(),
-          findDeploymentNames(request));
+          AccessPolicy.findDeploymentNames(request));
     } catch (GenlockException e) {
       // The state machine refuses it too, unless its idempotency key has a reply already.
       return new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(), null);
     }
-  }
-
-  /** Returns null if the state machine selects the deployments. */
-  private static @Nullable List<String> findDeploymentNames(AdminRequest.Rollout request) {
-    return switch (request) {
-      case AdminRequest.Admit admit -> List.copyOf(admit.deployments().keySet());
-      case AdminRequest.PromoteDeployments promote -> List.copyOf(promote.deployments().keySet());
-      case AdminRequest.PromoteView promote -> promote.deployments();
-      case AdminRequest.Rollback rollback -> rollback.deployments();
-      case AdminRequest.RevokeManifest revoke -> revoke.deployments();
-    };
   }
 
   /** The placement planner's command carries a reshard, so it does not pass through the catalog. */

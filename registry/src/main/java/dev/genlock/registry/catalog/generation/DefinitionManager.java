@@ -34,6 +34,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Registers definitions: it numbers new generations, and reuses those whose fingerprints match. */
 public final class DefinitionManager {
@@ -46,6 +47,7 @@ public final class DefinitionManager {
   private final Map<String, Set<String>> deploymentsByView = new HashMap<>();
   private final Map<List<Integer>, List<DefinitionChange>> changesBySourceIds = new HashMap<>();
   private final List<String> changedNames = new ArrayList<>();
+  private @Nullable Map<String, List<ViewGeneration>> undeclaredViews;
 
   /**
    * Prepares one apply.
@@ -63,7 +65,7 @@ public final class DefinitionManager {
     definitions.entities().forEach(e -> editor.entities = editor.entities.plus(e.name(), e));
     indexDeployments(definitions);
     List<DefinitionsReply.Source> sources = new ArrayList<>();
-    definitions.sources().forEach(source -> sources.add(applySource(source)));
+    definitions.sources().forEach(source -> sources.add(applySource(definitions, source)));
     List<DefinitionsReply.View> views = new ArrayList<>();
     long changeCount = 0;
     for (CheckedDefinitions.View view : definitions.views()) {
@@ -86,7 +88,8 @@ public final class DefinitionManager {
         editor.getEpoch(), sources, views, memory.getRequiredBytes(), memory.getAvailableBytes());
   }
 
-  private DefinitionsReply.Source applySource(SourceDefinition definition) {
+  private DefinitionsReply.Source applySource(
+      CheckedDefinitions definitions, SourceDefinition definition) {
     String name = definition.name();
     String fingerprint = Fingerprints.compute(definition);
     Integer existingId = editor.sources.unretiredIdsByFingerprint().get(fingerprint);
@@ -126,7 +129,33 @@ public final class DefinitionManager {
     }
     editor.sources = editor.sources.withCurrent(source.id());
     return new DefinitionsReply.Source(
-        name, source.number(), fingerprint, existingId == null, changes, affectedWriters);
+        name,
+        source.number(),
+        fingerprint,
+        existingId == null,
+        changes,
+        affectedWriters,
+        existingId == null || !changes.isEmpty()
+            ? listDependentViews(definitions, source)
+            : List.of());
+  }
+
+  private List<DefinitionsReply.DependentView> listDependentViews(
+      CheckedDefinitions definitions, SourceGeneration source) {
+    if (undeclaredViews == null) {
+      undeclaredViews = Ownership.findUndeclaredViews(editor, definitions);
+    }
+    return undeclaredViews.getOrDefault(source.definition().name(), List.of()).stream()
+        .map(
+            view ->
+                new DefinitionsReply.DependentView(
+                    view.definition().name(),
+                    view.number(),
+                    view.definition().owner(),
+                    editor.getSourceName(view.sourceId()),
+                    view.sourceId() == source.id()
+                        || source.projectionIds().contains(view.sourceId())))
+        .toList();
   }
 
   private void putSource(SourceGeneration source, boolean mayHaveViews) {

@@ -22,6 +22,7 @@ import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
 import dev.genlock.registry.catalog.generation.LayoutPins;
 import dev.genlock.registry.catalog.generation.ManifestManager;
+import dev.genlock.registry.catalog.generation.Ownership;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
@@ -188,6 +189,7 @@ public final class CatalogStateMachine {
         return executeRequest(execute.request(), editor, command.evidence(), caller);
       }
       case Command.Define define -> {
+        Ownership.checkDefinitions(editor, define.definitions(), command.options().ownedNames());
         return new DefinitionManager(
                 editor, define.memory(), id -> host.createShards(editor.image, id))
             .applyDefinitions(define.definitions(), define.checkMemory());
