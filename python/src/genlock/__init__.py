@@ -1,4 +1,4 @@
-"""The Python client of Genlock: reads under a pinned manifest, writes, and training sets."""
+"""The Python client of Genlock: reads under a manifest, writes, rollouts and training sets."""
 
 from genlock._async_client import AsyncClient, AsyncFeatureReader, connect_async
 from genlock._batch import FeatureBatch, FeatureStatus
@@ -7,6 +7,7 @@ from genlock._data_versions import DataVersion, SourceRollback
 from genlock._erasure import Erasure
 from genlock._errors import GenlockError
 from genlock._manifest import Manifest
+from genlock._rollouts import DefinitionsResult, Rollout
 from genlock._training import build_training_set
 from genlock._writes import WriteResult
 
@@ -15,12 +16,14 @@ __all__ = [
     "AsyncFeatureReader",
     "Client",
     "DataVersion",
+    "DefinitionsResult",
     "Erasure",
     "FeatureBatch",
     "FeatureReader",
     "FeatureStatus",
     "GenlockError",
     "Manifest",
+    "Rollout",
     "SourceRollback",
     "WriteResult",
     "build_training_set",

@@ -7,8 +7,8 @@ from typing import Self
 
 import pandas as pd
 
+from genlock import _rollouts
 from genlock._batch import BatchLayout, FeatureBatch
-from genlock._columns import pack_column
 from genlock._connection import Connection
 from genlock._data_versions import (
     DEFAULT_ROLLBACK_TIMEOUT,
@@ -19,9 +19,17 @@ from genlock._data_versions import (
 )
 from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity, erase_keys
 from genlock._errors import GenlockError, create_argument_error
-from genlock._inputs import Columns, convert_columns
+from genlock._inputs import Columns
+from genlock._keys import KeyEncoder
 from genlock._manifest import Manifest
 from genlock._proto import feature_service_pb2 as messages
+from genlock._rollouts import (
+    DEFAULT_APPLY_TIMEOUT,
+    ChangeOptions,
+    Definitions,
+    DefinitionsResult,
+    Rollout,
+)
 from genlock._writes import WriteResult, write_rows
 
 DEFAULT_READ_TIMEOUT = 5.0
@@ -42,22 +50,25 @@ class AsyncFeatureReader:
         self._layout = BatchLayout(description)
         self.feature_names = self._layout.names
         self.key_names = tuple(key.name for key in description.keys)
+        self._key_encoder = KeyEncoder(reader_id, self.key_names)
+        self._serves_http_reads = description.serves_http_reads
 
     async def get_vectors(
         self, entities: Columns, *, timeout: float = DEFAULT_READ_TIMEOUT
     ) -> FeatureBatch:
         deadline = time.monotonic() + timeout
-        request = messages.GetVectorsRequest(reader=self._reader_id)
+        request = self._key_encoder.encode_request(entities)
         index = entities.index if isinstance(entities, pd.DataFrame) else None
-        # A manifest whose views are all global has no keys.
-        vector_count = 1 if index is None else len(index)
-        for name, array in convert_columns(entities, self.key_names).items():
-            pack_column(name, array, request.keys.add())
-            vector_count = len(array)
-        request.vector_count = vector_count
+        may_use_http = self._serves_http_reads
         while (send_time := time.monotonic()) < deadline:
-            response = await self._connection.call("GetVectors", request, deadline - send_time)
-            batch = FeatureBatch(self._layout, response, vector_count, index)
+            if may_use_http:
+                response = self._connection.try_http_read(request, deadline - send_time)
+                if response is None:
+                    may_use_http = False
+                    continue
+            else:
+                response = await self._connection.call("GetVectors", request, deadline - send_time)
+            batch = FeatureBatch(self._layout, response, request.vector_count, index)
             # After its lease, a response may be from a route that has been revoked.
             if time.monotonic() - send_time < response.lease_micros / 1e6:
                 return batch
@@ -137,6 +148,101 @@ class AsyncClient:
         return await roll_back_source(
             self._connection, source, to, dry_run, idempotency_key, timeout
         )
+
+    async def plan_definitions(
+        self, definitions: Definitions, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> DefinitionsResult:
+        return await _rollouts.plan_definitions(self._connection, definitions, timeout)
+
+    async def apply_definitions(
+        self,
+        definitions: Definitions,
+        *,
+        wait: bool = False,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_APPLY_TIMEOUT,
+    ) -> DefinitionsResult:
+        options = ChangeOptions(dry_run, idempotency_key, timeout)
+        return await _rollouts.apply_definitions(self._connection, definitions, wait, options)
+
+    async def create_manifest(
+        self,
+        features: Sequence[str],
+        *,
+        allow_differences: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Manifest:
+        return await _rollouts.create_manifest(
+            self._connection, features, allow_differences, timeout
+        )
+
+    async def admit_manifest(
+        self,
+        deployment: str,
+        manifest: Manifest,
+        *,
+        min_coverage: float | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        options = ChangeOptions(dry_run, idempotency_key, timeout)
+        return await _rollouts.route_manifest(
+            self._connection, "/v1/admissions", deployment, manifest, min_coverage, options
+        )
+
+    async def promote_manifest(
+        self,
+        deployment: str,
+        manifest: Manifest,
+        *,
+        min_coverage: float | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        options = ChangeOptions(dry_run, idempotency_key, timeout)
+        return await _rollouts.route_manifest(
+            self._connection, "/v1/promotions", deployment, manifest, min_coverage, options
+        )
+
+    async def promote_view(
+        self,
+        view: str,
+        *,
+        deployments: Sequence[str] | None = None,
+        min_coverage: float | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        options = ChangeOptions(dry_run, idempotency_key, timeout)
+        name, _, number = view.partition("@")
+        if not (number.isascii() and number.isdigit()):
+            raise create_argument_error(f"view is {view!r:.80}; expected name@generation")
+        body = {
+            "view": name,
+            "generation": int(number),
+            "deployments": deployments,
+            "min_coverage": min_coverage,
+        }
+        return await _rollouts.change_routes(self._connection, "/v1/promotions", body, options)
+
+    async def roll_back_deployment(
+        self,
+        deployment: str,
+        *,
+        to: Manifest | str | int | None = None,
+        revoke: bool = False,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        options = ChangeOptions(dry_run, idempotency_key, timeout)
+        target = None if to is None else to.id if isinstance(to, Manifest) else str(to)
+        body = {"deployments": [deployment], "to": target, "revoke": revoke}
+        return await _rollouts.change_routes(self._connection, "/v1/rollbacks", body, options)
 
     async def cancel_reshard(self, keyspace_id: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
         if not isinstance(keyspace_id, int) or not 0 <= keyspace_id < 2**31:

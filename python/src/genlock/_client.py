@@ -16,6 +16,7 @@ from genlock._data_versions import DEFAULT_ROLLBACK_TIMEOUT, DataVersion, Source
 from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity
 from genlock._inputs import Columns
 from genlock._manifest import Manifest
+from genlock._rollouts import DEFAULT_APPLY_TIMEOUT, Definitions, DefinitionsResult, Rollout
 from genlock._writes import WriteResult
 
 _Result = TypeVar("_Result")
@@ -163,6 +164,147 @@ class Client:
         return _run_coroutine(
             self._client.roll_back_source(
                 source, to=to, dry_run=dry_run, idempotency_key=idempotency_key, timeout=timeout
+            )
+        )
+
+    def plan_definitions(
+        self, definitions: Definitions, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> DefinitionsResult:
+        """Returns what ``apply_definitions`` would do."""
+        return _run_coroutine(self._client.plan_definitions(definitions, timeout=timeout))
+
+    def apply_definitions(
+        self,
+        definitions: Definitions,
+        *,
+        wait: bool = False,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_APPLY_TIMEOUT,
+    ) -> DefinitionsResult:
+        """Registers definitions, and starts the backfills of new views.
+
+        Args:
+            definitions: A file or directory, a list of them, or a mapping with a file's content.
+            wait: Returns only when every view is READY.
+            dry_run: Runs every check and changes nothing, here and in the methods below.
+            idempotency_key: A repeated call with the same key takes effect once. Default: random.
+            timeout: In seconds. A backfill finishes without its caller.
+        """
+        return _run_coroutine(
+            self._client.apply_definitions(
+                definitions,
+                wait=wait,
+                dry_run=dry_run,
+                idempotency_key=idempotency_key,
+                timeout=timeout,
+            )
+        )
+
+    def create_manifest(
+        self,
+        features: Sequence[str],
+        *,
+        allow_differences: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Manifest:
+        """Registers a manifest of features such as ``view@2:name`` or ``view@2:*``."""
+        return _run_coroutine(
+            self._client.create_manifest(
+                features, allow_differences=allow_differences, timeout=timeout
+            )
+        )
+
+    def admit_manifest(
+        self,
+        deployment: str,
+        manifest: Manifest,
+        *,
+        min_coverage: float | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        """Lets a canary read under ``manifest`` without making it active."""
+        return _run_coroutine(
+            self._client.admit_manifest(
+                deployment,
+                manifest,
+                min_coverage=min_coverage,
+                dry_run=dry_run,
+                idempotency_key=idempotency_key,
+                timeout=timeout,
+            )
+        )
+
+    def promote_manifest(
+        self,
+        deployment: str,
+        manifest: Manifest,
+        *,
+        min_coverage: float | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        """Makes ``manifest`` active. Processes with the previous one keep their generations."""
+        return _run_coroutine(
+            self._client.promote_manifest(
+                deployment,
+                manifest,
+                min_coverage=min_coverage,
+                dry_run=dry_run,
+                idempotency_key=idempotency_key,
+                timeout=timeout,
+            )
+        )
+
+    def promote_view(
+        self,
+        view: str,
+        *,
+        deployments: Sequence[str] | None = None,
+        min_coverage: float | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        """Moves the routes whose manifests accept ``view``, as in ``prep@2``, by default all."""
+        return _run_coroutine(
+            self._client.promote_view(
+                view,
+                deployments=deployments,
+                min_coverage=min_coverage,
+                dry_run=dry_run,
+                idempotency_key=idempotency_key,
+                timeout=timeout,
+            )
+        )
+
+    def roll_back_deployment(
+        self,
+        deployment: str,
+        *,
+        to: Manifest | str | int | None = None,
+        revoke: bool = False,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Rollout:
+        """Undoes the deployment's last promotion.
+
+        Args:
+            to: Goes back to this manifest, manifest id or epoch instead.
+            revoke: Also refuses the reads of the abandoned manifests, within 5 s.
+        """
+        return _run_coroutine(
+            self._client.roll_back_deployment(
+                deployment,
+                to=to,
+                revoke=revoke,
+                dry_run=dry_run,
+                idempotency_key=idempotency_key,
+                timeout=timeout,
             )
         )
 

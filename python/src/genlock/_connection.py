@@ -1,18 +1,26 @@
 """The address and credentials of a gateway, and the channels to it."""
 
+import asyncio
+import http.client
+import json
 import os
+import ssl
+import time
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 import grpc
 
-from genlock._errors import convert_rpc_error, create_argument_error
+from genlock._errors import GenlockError, convert_rpc_error, create_argument_error, parse_http_error
 from genlock._proto import feature_service_pb2 as messages
+from genlock._read_sockets import ReadSockets
 
 _DEFAULT_URL = "http://127.0.0.1:7700"
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 _LOOPBACK_HOSTS = {"localhost", "127.0.0.1", "::1"}
+# For so long after a failed HTTP read, reads use gRPC, which a proxy may be alone in passing.
+_HTTP_READ_PAUSE_SECONDS = 10.0
 _CHANNEL_OPTIONS = [
     # The gateway limits the size of its responses.
     ("grpc.max_receive_message_length", -1),
@@ -25,7 +33,7 @@ _CHANNEL_OPTIONS = [
 
 
 class Connection:
-    """A gRPC channel. If ``is_blocking``, its coroutines block instead of suspending."""
+    """A gRPC channel and HTTP connections. If ``is_blocking``, its coroutines never suspend."""
 
     def __init__(
         self,
@@ -40,7 +48,8 @@ class Connection:
         is_tls, host, port = _parse_url(self._url)
         self._explicit_token = token
         self._may_send_token = is_tls or host in _LOOPBACK_HOSTS
-        self._metadata = self._create_metadata()
+        self._address = (host, port)
+        self._tls: ssl.SSLContext | None = None
         if ca_file and not is_tls:
             raise create_argument_error(f"ca_file is given, but url {self._url} is not https")
         target = f"dns:///[{host}]:{port}" if ":" in host else f"dns:///{host}:{port}"
@@ -48,10 +57,15 @@ class Connection:
         if is_tls:
             ca_file = ca_file or os.environ.get("GENLOCK_CA_FILE")
             certificates = _read_file("ca_file", ca_file) if ca_file else None
+            self._tls = _create_tls_context(certificates)
             credentials = grpc.ssl_channel_credentials(certificates)
             self._channel = api.secure_channel(target, credentials, _CHANNEL_OPTIONS)
         else:
             self._channel = api.insecure_channel(target, _CHANNEL_OPTIONS)
+        self._read_sockets = ReadSockets(host, port, self._tls)
+        self._http_read_resume_time = 0.0
+        self._metadata: tuple[tuple[str, str], ...] = ()
+        self._load_token()
         self._methods = {
             name: self._channel.unary_unary(
                 f"/genlock.v1.FeatureService/{name}",
@@ -69,11 +83,86 @@ class Connection:
             )
         }
 
-    def _create_metadata(self) -> tuple[tuple[str, str], ...]:
+    def _load_token(self) -> None:
         token = _find_token(self._explicit_token)
         if token and not self._may_send_token:
             raise create_argument_error(f"url {self._url} would expose the token; use https")
-        return (("authorization", f"Bearer {token}"),) if token else ()
+        self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
+        self._read_sockets.set_headers(dict(self._metadata))
+
+    def _is_token_replaced(self, failure: GenlockError, sent: object) -> bool:
+        """A refused method did not run, so its call is repeated if the token file was replaced."""
+        if failure.code == "UNAUTHENTICATED":
+            self._load_token()
+            return self._metadata != sent
+        return False
+
+    def try_http_read(self, request: Any, timeout: float) -> Any:
+        """Returns the response, or None if the read should go through ``call`` instead."""
+        now = time.monotonic()
+        if not self._is_blocking or now < self._http_read_resume_time:
+            return None
+        try:
+            status, body = self._read_sockets.post(request.SerializeToString(), now + timeout)
+            if status == 200:
+                return messages.GetVectorsResponse.FromString(body)
+            failure = parse_http_error(body)
+        except OSError:
+            failure = None
+        if failure is None:
+            self._http_read_resume_time = time.monotonic() + _HTTP_READ_PAUSE_SECONDS
+        elif failure.code != "UNAUTHENTICATED":
+            raise failure
+        return None
+
+    async def call_http(
+        self, path: str, body: Any, timeout: float, *, idempotency_key: str | None = None
+    ) -> Any:
+        """Sends JSON in a POST, or without a body a GET, and returns the parsed reply."""
+        try:
+            text = None if body is None else json.dumps(body).encode()
+        except (TypeError, ValueError) as error:
+            raise create_argument_error(f"an argument is not valid JSON: {error}") from error
+        arguments = (path, text, timeout, idempotency_key)
+        if self._is_blocking:
+            return self._send_json(*arguments)
+        return await asyncio.to_thread(self._send_json, *arguments)
+
+    def _send_json(self, path: str, text: bytes | None, timeout: float, key: str | None) -> Any:
+        metadata = self._metadata
+        headers = dict(metadata) | ({"Idempotency-Key": key} if key else {})
+        connection = (
+            http.client.HTTPSConnection(*self._address, timeout=timeout, context=self._tls)
+            if self._tls
+            else http.client.HTTPConnection(*self._address, timeout=timeout)
+        )
+        code = "UNAVAILABLE"
+        try:
+            connection.connect()
+            code = "OUTCOME_UNKNOWN" if key else code
+            connection.request("GET" if text is None else "POST", path, text, headers)
+            response = connection.getresponse()
+            reply = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise GenlockError(code, f"gateway {self._url}: {error}") from error
+        except ValueError as error:
+            raise create_argument_error(str(error)) from error
+        finally:
+            connection.close()
+        if response.status == 200:
+            return json.loads(reply)
+        failure = parse_http_error(reply)
+        if failure is None:
+            raise GenlockError(code, f"gateway {self._url}: HTTP status {response.status}")
+        if self._is_token_replaced(failure, metadata):
+            return self._send_json(path, text, timeout, key)
+        raise failure
+
+    async def sleep(self, seconds: float) -> None:
+        if self._is_blocking:
+            time.sleep(seconds)
+        else:
+            await asyncio.sleep(seconds)
 
     async def call(
         self, method: str, request: Any, timeout: float, *, is_change: bool = False
@@ -86,17 +175,26 @@ class Connection:
                 return result if self._is_blocking else await result
             except grpc.RpcError as error:
                 failure = convert_rpc_error(error, self._url, is_change=is_change)
-            if failure.code != "UNAUTHENTICATED":
-                raise failure
-            # The method did not run, so the call is repeated if the token file was replaced.
-            self._metadata = self._create_metadata()
-            if self._metadata == metadata:
+            if not self._is_token_replaced(failure, metadata):
                 raise failure
 
     async def close(self) -> None:
+        self._read_sockets.close()
         result = self._channel.close()
         if not self._is_blocking:
             await result
+
+
+def _create_tls_context(certificates: bytes | None) -> ssl.SSLContext:
+    try:
+        context = ssl.create_default_context(
+            cadata=certificates.decode("ascii", "ignore") if certificates else None
+        )
+    except ssl.SSLError as error:
+        raise create_argument_error(f"ca_file has no PEM certificate: {error}") from error
+    # Python 3.13 would refuse certificates that gRPC accepts.
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    return context
 
 
 def _parse_url(url: str) -> tuple[bool, str, int]:

@@ -1,5 +1,6 @@
-"""The exception of this package, and its conversion from gRPC failures."""
+"""The exception of this package, and its conversion from gRPC and HTTP failures."""
 
+import json
 from typing import Any
 
 _RETRYABLE_CODES = {"UNAVAILABLE", "OVERLOADED", "TIMEOUT", "OUTCOME_UNKNOWN", "LEASE_EXPIRED"}
@@ -34,6 +35,15 @@ class GenlockError(Exception):
 
 def create_argument_error(message: str) -> GenlockError:
     return GenlockError("INVALID_ARGUMENT", message)
+
+
+def parse_http_error(body: bytes) -> GenlockError | None:
+    """Returns None if ``body`` does not come from a gateway."""
+    try:
+        error = json.loads(body)["error"]
+        return GenlockError(error["code"], error["message"])
+    except (ValueError, KeyError, TypeError):
+        return None
 
 
 def convert_rpc_error(error: Any, url: str, *, is_change: bool) -> GenlockError:

@@ -62,7 +62,7 @@ class DescribeReaderRequest(_message.Message):
     def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., manifest_json: _Optional[str] = ...) -> None: ...
 
 class DescribeReaderResponse(_message.Message):
-    __slots__ = ("keys", "features", "active_manifest_id")
+    __slots__ = ("keys", "features", "active_manifest_id", "serves_http_reads")
     class Key(_message.Message):
         __slots__ = ("name", "type")
         NAME_FIELD_NUMBER: _ClassVar[int]
@@ -82,10 +82,12 @@ class DescribeReaderResponse(_message.Message):
     KEYS_FIELD_NUMBER: _ClassVar[int]
     FEATURES_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_MANIFEST_ID_FIELD_NUMBER: _ClassVar[int]
+    SERVES_HTTP_READS_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedCompositeFieldContainer[DescribeReaderResponse.Key]
     features: _containers.RepeatedCompositeFieldContainer[DescribeReaderResponse.Feature]
     active_manifest_id: str
-    def __init__(self, keys: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., features: _Optional[_Iterable[_Union[DescribeReaderResponse.Feature, _Mapping]]] = ..., active_manifest_id: _Optional[str] = ...) -> None: ...
+    serves_http_reads: bool
+    def __init__(self, keys: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., features: _Optional[_Iterable[_Union[DescribeReaderResponse.Feature, _Mapping]]] = ..., active_manifest_id: _Optional[str] = ..., serves_http_reads: bool = ...) -> None: ...
 
 class GetVectorsRequest(_message.Message):
     __slots__ = ("reader", "vector_count", "keys")

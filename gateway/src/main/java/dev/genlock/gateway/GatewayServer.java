@@ -145,10 +145,12 @@ public final class GatewayServer implements AutoCloseable {
     new FeastReadRoutes(feastReaders).register(router);
     new FeastWriteRoutes(client).register(router);
     GrpcCalls calls = new GrpcCalls(router);
+    FeatureService featureService = new FeatureService(client, readers, calls);
+    featureService.register(router);
     builder.service(
         GrpcService.builder()
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-            .addService(new FeatureService(client, readers, calls))
+            .addService(featureService)
             .addService(new FeastServingService(feastReaders, calls))
             .build(),
         service -> service.decorate(new GrpcMemoryLimit(budget)));

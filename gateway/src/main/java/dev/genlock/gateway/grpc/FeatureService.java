@@ -6,6 +6,8 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.linecorp.armeria.common.MediaType;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.KeyBatch;
@@ -19,6 +21,8 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.gateway.http.ApiRequest;
+import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.gateway.v1.CancelReshardRequest;
@@ -49,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Implements {@code genlock.v1.FeatureService} by converting columns for the Java client. */
 public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplBase {
+  private static final String HTTP_READ_PATH = "/v1/packed-vectors";
   private static final int MAX_READ_VALUE_COUNT = 8_000_000;
   private static final int MAX_WRITE_VALUE_COUNT = 1_000_000;
 
@@ -68,6 +73,26 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     this.client = client;
     this.readers = readers;
     this.calls = calls;
+  }
+
+  /** Serves GetVectors over plain HTTP too, which costs Python far less than gRPC. */
+  public void register(Router router) {
+    router
+        .allowAnyRole()
+        .addRead(HTTP_READ_PATH, List.of(), MediaType.PROTOBUF, this::prepareHttpRead);
+  }
+
+  private @Nullable PreparedRead<byte[]> prepareHttpRead(ApiRequest request, boolean mayBlock) {
+    GetVectorsRequest message;
+    try {
+      message = GetVectorsRequest.parseFrom(request.getBody());
+    } catch (InvalidProtocolBufferException e) {
+      throw invalidArgument("the body is not a GetVectorsRequest: " + e.getMessage());
+    }
+    GrpcCalls.Call call =
+        new GrpcCalls.Call(request.getPrincipal(), request.getMemory(), System.nanoTime());
+    PreparedRead<GetVectorsResponse> read = prepareRead(call, message, mayBlock);
+    return read == null ? null : read.convertReply(GetVectorsResponse::toByteArray);
   }
 
   @Override
@@ -137,6 +162,7 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     DescribeReaderResponse.Builder response =
         DescribeReaderResponse.newBuilder()
             .addAllFeatures(packers.get(reader).getDescriptions())
+            .setServesHttpReads(true)
             .setActiveManifestId(Objects.requireNonNullElse(reader.getActiveManifestId(), ""));
     for (KeyColumn key : reader.getKeyColumns()) {
       response.addKeysBuilder().setName(key.name()).setType(key.type().getTypeName());

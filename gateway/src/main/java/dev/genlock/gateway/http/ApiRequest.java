@@ -119,6 +119,10 @@ public final class ApiRequest {
     reservation.addBytes(byteCount);
   }
 
+  public MemoryBudget.Reservation getMemory() {
+    return reservation;
+  }
+
   public String getUserAgent() {
     return request.headers().get("User-Agent", "");
   }

@@ -104,6 +104,12 @@ public final class Router {
 
   /** Adds a POST route that reads vectors. A small read needs no virtual thread. */
   public void addRead(String path, List<String> parameters, ReadHandler handler) {
+    addRead(path, parameters, MediaType.JSON, handler);
+  }
+
+  /** Adds a read whose successful replies have {@code replyType}. */
+  public void addRead(
+      String path, List<String> parameters, MediaType replyType, ReadHandler handler) {
     AsyncHandler asyncHandler =
         (request, eventLoop) ->
             PreparedRead.start(
@@ -111,7 +117,7 @@ public final class Router {
                 mayBlock -> handler.prepare(request, mayBlock),
                 eventLoop,
                 executor);
-    builder.route().post(path).build(new RouteService(path, parameters, asyncHandler));
+    builder.route().post(path).build(new RouteService(path, parameters, replyType, asyncHandler));
   }
 
   /** Adds a POST route that accepts the parameters of {@link ApiRequest#getAdminOptions}. */
@@ -140,7 +146,7 @@ public final class Router {
         .route()
         .methods(method)
         .path(path)
-        .build(new RouteService(path, parameters, asyncHandler));
+        .build(new RouteService(path, parameters, MediaType.JSON, asyncHandler));
   }
 
   private static byte[] encodeReply(Object reply) {
@@ -150,10 +156,12 @@ public final class Router {
   private final class RouteService implements HttpService {
     private final String path;
     private final List<String> parameters;
+    private final MediaType replyType;
     private final AsyncHandler handler;
     private final Map<Integer, Timer> timersByStatus = new ConcurrentHashMap<>();
 
-    RouteService(String path, List<String> parameters, AsyncHandler handler) {
+    RouteService(String path, List<String> parameters, MediaType replyType, AsyncHandler handler) {
+      this.replyType = replyType;
       this.path = path;
       this.parameters = parameters;
       this.handler = handler;
@@ -197,7 +205,7 @@ public final class Router {
 
     private AggregatedHttpResponse createReply(byte[] json, @Nullable Throwable error) {
       if (error == null) {
-        return AggregatedHttpResponse.of(HttpStatus.OK, MediaType.JSON, json);
+        return AggregatedHttpResponse.of(HttpStatus.OK, replyType, json);
       }
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
       if (cause instanceof GenlockException known) {

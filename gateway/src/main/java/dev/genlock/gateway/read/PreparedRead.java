@@ -51,6 +51,11 @@ public record PreparedRead<R>(
             () -> Objects.requireNonNull(preparer.prepare(true)).execute(), blockingExecutor);
   }
 
+  /** Returns the same read, whose reply then passes through {@code converter}. */
+  public <T> PreparedRead<T> convertReply(Function<R, T> converter) {
+    return new PreparedRead<>(reader, keys, addMemory, encoder.andThen(converter));
+  }
+
   /** Waits for the result, and returns the reply. */
   public R execute() {
     return encoder.apply(reader.getVectors(keys, addMemory));

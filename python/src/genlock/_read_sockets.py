@@ -1,0 +1,115 @@
+"""Blocking reads over HTTP/1.1. grpcio and http.client each cost more than the read itself."""
+
+import random
+import re
+import socket
+import ssl
+import time
+
+_PATH = "/v1/packed-vectors"
+_RECEIVE_BYTES = 1 << 16
+_MAX_IDLE_COUNT = 64
+_MAX_CONNECT_SECONDS = 1.0
+_CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)\r\n", re.IGNORECASE)
+
+
+class ReadSockets:
+    """A pool of connections to a gateway, each with one request at a time. Thread-safe."""
+
+    def __init__(self, host: str, port: int, tls: ssl.SSLContext | None) -> None:
+        self._host = host
+        self._port = port
+        self._tls = tls
+        self._idle: list[socket.socket] = []
+        self._head = b""
+        self._is_closed = False
+
+    def set_headers(self, headers: dict[str, str]) -> None:
+        host = f"[{self._host}]" if ":" in self._host else self._host.encode("idna").decode()
+        lines = [f"POST {_PATH} HTTP/1.1", f"host: {host}:{self._port}"]
+        lines += [f"{name}: {value}" for name, value in headers.items()]
+        self._head = "\r\n".join([*lines, "content-length: "]).encode()
+
+    def post(self, body: bytes, deadline: float) -> tuple[int, bytes]:
+        """Returns the status and body of the reply, or raises ``OSError``."""
+        request = b"%b%d\r\n\r\n%b" % (self._head, len(body), body)
+        while True:
+            try:
+                connection = self._idle.pop()
+            except IndexError:
+                return self._exchange(self._connect(deadline), request, deadline)
+            try:
+                return self._exchange(connection, request, deadline)
+            except (ConnectionError, ssl.SSLError):
+                # The gateway has closed this idle connection.
+                continue
+
+    def close(self) -> None:
+        self._is_closed = True
+        idle, self._idle = self._idle, []
+        for connection in idle:
+            connection.close()
+
+    def _connect(self, deadline: float) -> socket.socket:
+        if self._is_closed:
+            raise ConnectionError("the client is closed")
+        addresses = socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
+        random.shuffle(addresses)
+        for index, (family, kind, protocol, _, address) in enumerate(addresses):
+            connection = socket.socket(family, kind, protocol)
+            try:
+                connection.settimeout(min(_MAX_CONNECT_SECONDS, _get_timeout(deadline) / 2))
+                connection.connect(address)
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                if self._tls is None:
+                    return connection
+                return self._tls.wrap_socket(connection, server_hostname=self._host)
+            except OSError:
+                connection.close()
+                if index == len(addresses) - 1:
+                    raise
+        raise ConnectionError(f"{self._host} has no address")
+
+    def _exchange(
+        self, connection: socket.socket, request: bytes, deadline: float
+    ) -> tuple[int, bytes]:
+        try:
+            connection.settimeout(_get_timeout(deadline))
+            connection.sendall(request)
+            data = _receive(connection, _RECEIVE_BYTES)
+            while (head_end := data.find(b"\r\n\r\n")) < 0 and len(data) < _RECEIVE_BYTES:
+                connection.settimeout(_get_timeout(deadline))
+                data += _receive(connection, _RECEIVE_BYTES)
+            length = _CONTENT_LENGTH.search(data, 0, head_end + 2)
+            if length is None or not data.startswith(b"HTTP/1.1 ") or not data[9:12].isdigit():
+                raise OSError("the reply is not HTTP/1.1 with a Content-Length")
+            parts = [data[head_end + 4 :]]
+            missing_count = int(length[1]) - len(parts[0])
+            while missing_count > 0:
+                connection.settimeout(_get_timeout(deadline))
+                parts.append(_receive(connection, min(missing_count, 1 << 20)))
+                missing_count -= len(parts[-1])
+        except BaseException:
+            # The reply may still arrive, and must not answer the next request.
+            connection.close()
+            raise
+        status = int(data[9:12])
+        if status == 200 and missing_count == 0 and len(self._idle) < _MAX_IDLE_COUNT:
+            self._idle.append(connection)
+        else:
+            connection.close()
+        return status, b"".join(parts)
+
+
+def _get_timeout(deadline: float) -> float:
+    seconds = deadline - time.monotonic()
+    if seconds <= 0:
+        raise TimeoutError("the deadline has passed")
+    return seconds
+
+
+def _receive(connection: socket.socket, max_byte_count: int) -> bytes:
+    data = connection.recv(max_byte_count)
+    if not data:
+        raise ConnectionError("the gateway closed the connection")
+    return data

@@ -1,0 +1,202 @@
+"""Applies definitions and changes routes, through the gateway's HTTP API."""
+
+import json
+import os
+import time
+import uuid
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeAlias
+
+from genlock._connection import Connection
+from genlock._errors import GenlockError, create_argument_error
+from genlock._manifest import Manifest
+
+DEFAULT_APPLY_TIMEOUT = 900.0
+_POLL_SECONDS = 0.2
+_SUFFIXES = {".yaml", ".yml", ".json"}
+
+_Path: TypeAlias = str | os.PathLike[str]
+Definitions: TypeAlias = _Path | Sequence[_Path] | Mapping[str, Any]
+
+
+@dataclass(frozen=True)
+class DefinitionsResult:
+    """The generations that definitions resolve to.
+
+    Attributes:
+        sources: ``name@N`` for each source name.
+        views: ``name@N`` for each view name.
+        created: Those of them that are new.
+        details: The reply of ``POST /v1/definitions``, with the changes and dependent views.
+    """
+
+    epoch: int
+    sources: dict[str, str]
+    views: dict[str, str]
+    created: list[str]
+    details: dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Rollout:
+    """A change of routes.
+
+    Attributes:
+        active_manifest_ids: For each deployment that changed; None if it has no active manifest.
+    """
+
+    epoch: int
+    active_manifest_ids: dict[str, str | None]
+
+
+@dataclass(frozen=True)
+class ChangeOptions:
+    dry_run: bool
+    idempotency_key: str | None
+    timeout: float
+
+
+async def plan_definitions(
+    connection: Connection, definitions: Definitions, timeout: float
+) -> DefinitionsResult:
+    body = {"files": _read_files(definitions)}
+    return _create_result(await connection.call_http("/v1/plans", body, timeout))
+
+
+async def apply_definitions(
+    connection: Connection, definitions: Definitions, wait: bool, options: ChangeOptions
+) -> DefinitionsResult:
+    deadline = time.monotonic() + options.timeout
+    body = {"files": _read_files(definitions)}
+    reply = await _send_change(connection, "/v1/definitions", body, options)
+    if wait and not options.dry_run:
+        for view in reply["views"]:
+            while view["state"] != "READY":
+                view["state"] = await _poll_state(connection, view, deadline)
+    return _create_result(reply)
+
+
+async def create_manifest(
+    connection: Connection, features: Sequence[str], allow_differences: bool, timeout: float
+) -> Manifest:
+    names = [features] if isinstance(features, str) else list(features)
+    body = {"features": names, "allow_differences": allow_differences}
+    reply = await connection.call_http("/v1/manifests", body, timeout)
+    return Manifest.from_json(json.dumps(reply, indent=2) + "\n")
+
+
+async def route_manifest(
+    connection: Connection,
+    path: str,
+    deployment: str,
+    manifest: Manifest,
+    min_coverage: float | None,
+    options: ChangeOptions,
+) -> Rollout:
+    """Registers the manifest first, because it may come from another cluster."""
+    if not isinstance(manifest, Manifest):
+        raise create_argument_error(f"manifest is {manifest!r:.80}; expected a Manifest")
+    body: dict[str, Any] = {"manifest": json.loads(manifest.json_text)}
+    registered = await connection.call_http("/v1/manifests", body, options.timeout)
+    body = {"deployments": {deployment: registered["id"]}, "min_coverage": min_coverage}
+    return await change_routes(connection, path, body, options)
+
+
+async def change_routes(
+    connection: Connection, path: str, body: dict[str, Any], options: ChangeOptions
+) -> Rollout:
+    reply = await _send_change(connection, path, body, options)
+    manifest_ids = {entry["name"]: entry["active_manifest"] for entry in reply["deployments"]}
+    return Rollout(reply["epoch"], manifest_ids)
+
+
+async def _send_change(
+    connection: Connection, path: str, body: dict[str, Any], options: ChangeOptions
+) -> Any:
+    key = options.idempotency_key or str(uuid.uuid4())
+    try:
+        path += "?dry_run=true" if options.dry_run else ""
+        return await connection.call_http(path, body, options.timeout, idempotency_key=key)
+    except GenlockError as error:
+        if options.dry_run or not error.is_retryable:
+            raise
+        advice = f". The change may have been applied; retry with idempotency_key={key!r}"
+        raise GenlockError(error.code, error.message + advice) from None
+
+
+async def _poll_state(connection: Connection, view: dict[str, Any], deadline: float) -> str:
+    """Raises if the view cannot become READY by itself. A backfill outlasts an outage."""
+    name = _format_generation(view)
+    if time.monotonic() + _POLL_SECONDS >= deadline:
+        raise GenlockError("TIMEOUT", f"{name} is registered, and its backfill is still running")
+    await connection.sleep(_POLL_SECONDS)
+    path = f"/v1/views/{view['name']}/generations/{view['generation']}"
+    try:
+        current = await connection.call_http(path, None, deadline - time.monotonic())
+    except GenlockError as error:
+        if error.is_retryable:
+            return "BACKFILLING"
+        raise
+    if current["state"] == "BACKFILLING" and current["needed_load"]:
+        message = f"{name} is registered, and needs: genlock load {current['needed_load']} FILE..."
+        raise GenlockError("GENERATION_NOT_READY", message)
+    if current["state"] not in ("BACKFILLING", "READY"):
+        message = f"{name} is {current['state']}; 'genlock status' shows the cause"
+        raise GenlockError("GENERATION_NOT_MAINTAINED", message)
+    return str(current["state"])
+
+
+def _format_generation(entry: dict[str, Any]) -> str:
+    return f"{entry['name']}@{entry['generation']}"
+
+
+def _create_result(reply: dict[str, Any]) -> DefinitionsResult:
+    sources, views = reply["sources"], reply["views"]
+    return DefinitionsResult(
+        reply["epoch"],
+        {source["name"]: _format_generation(source) for source in sources},
+        {view["name"]: _format_generation(view) for view in views},
+        [_format_generation(entry) for entry in sources + views if entry["created"]],
+        reply,
+    )
+
+
+def _read_files(definitions: Definitions) -> list[dict[str, str]]:
+    try:
+        if isinstance(definitions, Mapping):
+            return [{"name": "definitions", "text": json.dumps(dict(definitions))}]
+        paths = [definitions] if isinstance(definitions, str | os.PathLike) else definitions
+        files = {file.resolve(): file for path in paths for file in _find_files(Path(path))}
+    except (OSError, TypeError) as error:
+        raise create_argument_error(f"cannot read definitions: {error}") from error
+    return [{"name": str(file), "text": _read_text(file)} for file in files.values()]
+
+
+def _read_text(file: Path) -> str:
+    try:
+        return file.read_text(encoding="utf-8-sig")
+    except (OSError, UnicodeError) as error:
+        raise create_argument_error(f"cannot read {file}: {error}") from error
+
+
+def _find_files(path: Path) -> list[Path]:
+    if not path.is_dir():
+        return [path]
+    files = _search_directory(path)
+    if not files:
+        raise create_argument_error(f"directory {path} has no .yaml, .yml or .json file")
+    return files
+
+
+def _search_directory(directory: Path) -> list[Path]:
+    files = []
+    for entry in sorted(directory.iterdir()):
+        if entry.name.startswith("."):
+            continue
+        if entry.is_dir():
+            files += _search_directory(entry)
+        elif entry.suffix.lower() in _SUFFIXES:
+            files.append(entry)
+    return files
