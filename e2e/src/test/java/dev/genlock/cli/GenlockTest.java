@@ -244,7 +244,7 @@ class GenlockTest {
     runCommand("promote", "eta", rows, urlOption).assertFailure(1, "rows.jsonl");
     runCommand("apply", directory.resolve("absent.yaml"), urlOption)
         .assertFailure(1, "absent.yaml");
-    runCommand("apply", directory, urlOption).assertFailure(1, "is a directory");
+    runCommand("apply", directory, urlOption).assertFailure(1, "has no .yaml");
 
     assertThat(requests).isEmpty();
   }

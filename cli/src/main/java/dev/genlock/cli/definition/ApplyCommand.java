@@ -37,7 +37,7 @@ public final class ApplyCommand extends ChangeCommand {
     new BackfillWaiter(getGateway(), output)
         .waitUntilReady(
             reply.views().stream()
-                .filter(view -> view.state() != GenerationState.READY)
+                .filter(view -> view.created() || view.state() != GenerationState.READY)
                 .map(view -> new GenerationName(view.name(), view.generation()))
                 .toList());
     json.path("views")

@@ -40,7 +40,7 @@ public final class LatencyHistory {
 
   private final MeterRegistry meters;
   private final Series reads =
-      new Series(".*/(vectors|get-online-features|GetVectors|GetOnlineFeatures)");
+      new Series(".*/(vectors|packed-vectors|get-online-features|GetVectors|GetOnlineFeatures)");
   private final Series writes = new Series(".*/(rows|push|write-to-online-store|WriteRows)");
 
   public LatencyHistory(MeterRegistry meters) {

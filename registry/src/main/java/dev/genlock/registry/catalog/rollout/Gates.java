@@ -140,8 +140,7 @@ public final class Gates {
       return;
     }
     for (int olderId : editor.sources.getUnretiredIds(source.definition().name())) {
-      if (olderId < source.id()
-          && editor.getProgress(olderId).newestEventMicros() != SourceProgress.NONE) {
+      if (olderId < source.id() && editor.getProgress(olderId).getLastProgressMicros() != SourceProgress.NONE) {
         refusals.add(
             new Refusal(
                 ErrorCode.GENERATION_NOT_READY,
