@@ -40,7 +40,9 @@ public enum BenchFault {
   /** All packets to and from the nodes of one zone are dropped for 20 s. */
   CUT_OFF_ZONE,
   /** See {@link DataReplacement}. */
-  REPLACE;
+  REPLACE,
+  /** See {@link DataErasure}. */
+  ERASE;
 
   /** The share of the capacity at which faults are measured. */
   static final double CAPACITY_FRACTION = 0.6;
@@ -52,6 +54,7 @@ public enum BenchFault {
   /** Returns whether the run lasts until the change has ended. */
   boolean extendsRun() {
     return this == REPLACE
+        || this == ERASE
         || this == RESTART_ALL
         || this == NEW_SERVER
         || this == OUTAGE

@@ -116,6 +116,7 @@ final class FaultInjector implements AutoCloseable {
       case OUTAGE -> events.runStep("the outage", () -> OutageRun.measure(cluster));
       case DOUBLE_STORES -> events.runStep("the doubling", changes::doubleStores);
       case REPLACE -> target.createDataReplacement().run();
+      case ERASE -> events.runStep("the erasure", target::eraseKeys);
       case DRAIN -> events.runStep("the drain", changes::drainLastStore);
       case ROLLING_RESTART -> events.runStep("the rolling restart", changes::restartAllNodes);
       case CUT_OFF_ZONE ->

@@ -81,6 +81,10 @@ final class GenlockTarget implements Target {
     return new DataReplacement(workload, adminClient, events);
   }
 
+  String eraseKeys() {
+    return DataErasure.eraseKeys(workload, adminClient.getErasureClient());
+  }
+
   RolloutDriver createRolloutDriver() {
     return new RolloutDriver(
         workload, new AdminCalls(adminClient), manifests, events, () -> afterMassRollback.run());
