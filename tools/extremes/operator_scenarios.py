@@ -14,7 +14,6 @@ MAX_ERASED_KEYS = 100_000
 
 
 def erase_many_keys(episode: Episode) -> None:
-    # Precedes the apply, which is refused while earlier erasures fill the catalog.
     if episode.random.random() < 0.7:
         episode.gateway.try_post("/v1/erasures/drop", {"before": format_now()})
     source, view, row_count = create_filled_source(episode)

@@ -64,6 +64,25 @@ class CatalogLimitTest extends CatalogFixture {
   }
 
   @Test
+  void erasuresAndDefinitionsDoNotBlockEachOther() {
+    host.storeHeapBytes = 1 << 20;
+    int viewCount = 0;
+    while (catchThrowable(applyView(viewCount)) == null) {
+      viewCount++;
+    }
+
+    call(createErasure(1300));
+    assertRefused(LIMIT_EXCEEDED, createErasure(100)).contains("erasures drop");
+    call(new AdminRequest.RetireView("prep", 1, true));
+    assertThat(catchThrowable(applyView(viewCount))).isNull();
+  }
+
+  private static AdminRequest.Erase createErasure(int keyCount) {
+    return new AdminRequest.Erase(
+        Map.of("restaurant", IntStream.range(0, keyCount).mapToObj(String::valueOf).toList()));
+  }
+
+  @Test
   void compiledExpressionsCount() {
     host.storeHeapBytes = 8 << 20;
     apply(formatViews("short", 20, "seconds"));

@@ -136,11 +136,11 @@ class ErasureTest extends CatalogFixture {
 
   @Test
   void totalIsLimitedAndOnlyPurgedErasuresAreDropped() {
-    host.storeHeapBytes = 24 << 20;
+    host.storeHeapBytes = 96 << 20;
     long epoch = call(createRangeErase(0, 100_000)).epoch();
     assertThat(host.getImage().erasures()).hasSize(25);
     assertRefused(ErrorCode.LIMIT_EXCEEDED, createRangeErase(100_000, 140_000))
-        .contains("drop old erasures");
+        .contains("erasures drop");
     AdminRequest.DropErasures dropAll = new AdminRequest.DropErasures(getNow().plus(HOUR));
     assertThat(call(dropAll).keyCount()).isZero();
 

@@ -26,6 +26,11 @@ final class CatalogQuota {
   /** A registry node also holds the encoded copies of snapshots and image transfers. */
   private static final int REGISTRY_HEAP_DIVISOR = 8;
 
+  /**
+   * Erasures have a share of their own, so that they and the definitions never block each other.
+   */
+  private static final int ERASURE_HEAP_DIVISOR = 24;
+
   /** Keeps an encoded snapshot or image, each one array, far below 2 GiB. */
   private static final long MAX_REGISTRY_BYTES = 512L << 20;
 
@@ -132,6 +137,12 @@ final class CatalogQuota {
       return describeExcess(store.getKey(), total.storeBytes(), growth.storeBytes(), storeLimit);
     }
     Map.Entry<String, Long> registry = findSmallestHeap(leader.host.listRegistryCapabilities());
+    Map.Entry<String, Long> smallest = store.getValue() <= registry.getValue() ? store : registry;
+    long erasureLimit = smallest.getValue() / ERASURE_HEAP_DIVISOR;
+    if (growth.erasureBytes() > 0 && total.erasureBytes() > erasureLimit) {
+      return "all erasures would take %d bytes of the heap of %s; the limit is %d. Run 'genlock erasures drop', or raise that node's --memory"
+          .formatted(total.erasureBytes(), smallest.getKey(), erasureLimit);
+    }
     long registryLimit =
         Math.min(MAX_REGISTRY_BYTES, registry.getValue() / REGISTRY_HEAP_DIVISOR)
             / 100
@@ -145,7 +156,7 @@ final class CatalogQuota {
   private static String describeExcess(String node, long totalBytes, long addedBytes, long limit) {
     return ("the change adds %d bytes to the catalog, which would then take %d bytes of the heap of"
             + " %s; the limit is %d. Retire unused generations and deployments, run 'genlock gc',"
-            + " drop old erasures, or raise that node's --memory")
+            + " or raise that node's --memory")
         .formatted(addedBytes, totalBytes, node, limit);
   }
 

@@ -20,8 +20,10 @@ import java.util.Objects;
 /**
  * The heap that the catalog takes on one store node and on one registry node. The constants are
  * measured sizes of what a store node derives from the image; see journal/catalog-size.md.
+ *
+ * @param erasureBytes the erasures on a store node, which the other two sizes exclude
  */
-record CatalogSize(long storeBytes, long registryBytes) {
+record CatalogSize(long storeBytes, long registryBytes, long erasureBytes) {
   static final CatalogSize ZERO = new CatalogSize(0, 0);
 
   private static final int GENERATION_BYTES = 2048;
@@ -37,11 +39,15 @@ record CatalogSize(long storeBytes, long registryBytes) {
   private static final int ROUTE_BYTES = 512;
   private static final int ROUTED_VIEW_BYTES = 64;
 
+  CatalogSize(long storeBytes, long registryBytes) {
+    this(storeBytes, registryBytes, 0);
+  }
+
   /** Takes time linear in the catalog, so it must not run on the event loop. */
   static CatalogSize measure(CatalogState state, ClusterImage image) {
     ImageDelta wholeImage = image.computeDeltaFrom(ClusterImage.EMPTY);
-    long imageBytes = measureBytes(wholeImage);
-    long derivedBytes = ErasureManager.countEncodedBytes(image.erasures().values());
+    long imageBytes = measureBytes(wholeImage) - measureBytes(wholeImage.erasures());
+    long derivedBytes = 0;
     for (SourceGeneration source : image.sources().values()) {
       derivedBytes +=
           estimateGenerationBytes(image, source.keyspaceId())
@@ -62,7 +68,8 @@ record CatalogSize(long storeBytes, long registryBytes) {
         derivedBytes += estimateRouteBytes(route.viewIds().size());
       }
     }
-    return new CatalogSize(imageBytes + derivedBytes, imageBytes + measureBytes(state));
+    return new CatalogSize(imageBytes + derivedBytes, imageBytes + measureBytes(state))
+        .plus(estimateErasures(image.erasures().values()));
   }
 
   /** Returns an upper bound for one more route and its step in the deployment's history. */
@@ -81,8 +88,7 @@ record CatalogSize(long storeBytes, long registryBytes) {
 
   /** A store node's index of erasures is about as large as the records. */
   static CatalogSize estimateErasures(Collection<Erasure> records) {
-    long byteCount = ErasureManager.countEncodedBytes(records);
-    return new CatalogSize(2 * byteCount, byteCount);
+    return new CatalogSize(0, 0, 2 * ErasureManager.countEncodedBytes(records));
   }
 
   /** Returns the size of {@code byteCount} in the image, which every node holds. */
@@ -91,14 +97,18 @@ record CatalogSize(long storeBytes, long registryBytes) {
   }
 
   CatalogSize plus(CatalogSize other) {
-    return new CatalogSize(storeBytes + other.storeBytes, registryBytes + other.registryBytes);
+    return new CatalogSize(
+        storeBytes + other.storeBytes,
+        registryBytes + other.registryBytes,
+        erasureBytes + other.erasureBytes);
   }
 
   /** Returns by how much this size exceeds {@code other}, or 0, on each kind of node. */
   CatalogSize minus(CatalogSize other) {
     return new CatalogSize(
         Math.max(0, storeBytes - other.storeBytes),
-        Math.max(0, registryBytes - other.registryBytes));
+        Math.max(0, registryBytes - other.registryBytes),
+        Math.max(0, erasureBytes - other.erasureBytes));
   }
 
   private static long estimateGenerationBytes(ClusterImage image, int keyspaceId) {
