@@ -10,8 +10,6 @@ import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.PeerMessage.Ack;
-import dev.genlock.store.replication.PeerMessage.Forward;
-import dev.genlock.store.replication.PeerMessage.Forwarded;
 import dev.genlock.store.round.FrameBudget;
 import dev.genlock.store.round.RoundPlan;
 import io.micrometer.core.instrument.Counter;
@@ -19,7 +17,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges messages with other store nodes. The waiting messages of all shards for one node share
@@ -66,7 +63,9 @@ public final class PeerLinks {
     plan = new RoundPlan(ClusterImage.EMPTY, "", budget);
     connections = new PeerConnections(loop, network, session, this::receiveFrame);
     sender = new FrameSender(loop, budget, () -> plan.getFrameGapNanos(), this::writeFrames);
-    router = new RelayRouter(loop, sender, this::getRoundPlan, this::encodeFrame, meters);
+    router =
+        new RelayRouter(
+            loop, sender, this::getRoundPlan, this::encodeFrame, listener::onMessage, meters);
     roundTrips = new RoundTripMeter(loop.getNanoTime(), listener::onRoundTrip);
     sentFrames = meters.counter("genlock.store.peer.frames");
     sentBytes = meters.counter("genlock.store.peer.bytes");
@@ -170,19 +169,9 @@ public final class PeerLinks {
 
   private void receiveMessage(Roster.Reader peer, PeerMessage message) {
     switch (message) {
-      case Forward forward -> router.forwardFrame(forward);
-      case Forwarded forwarded -> {
-        PeerFrames.Frame frame = PeerFrames.decode(forwarded.frame(), 0, forwarded.frame().length);
-        frame.messages().forEach(inner -> deliverMessage(frame.sender(), peer.nodeId(), inner));
-      }
       case PeerMessage.Ping _ -> sender.send(peer.nodeId(), new PeerMessage.Pong());
       case PeerMessage.Pong _ -> {}
-      default -> deliverMessage(peer, null, message);
+      default -> router.receive(peer, message);
     }
-  }
-
-  private void deliverMessage(Roster.Reader origin, @Nullable String relayId, PeerMessage message) {
-    router.recordArrival(origin, relayId, message);
-    listener.onMessage(origin, message);
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ final class RelayRouter {
   private final FrameSender sender;
   private final Supplier<RoundPlan> currentPlan;
   private final Function<PeerMessage, byte[]> encoder;
+  private final BiConsumer<Roster.Reader, PeerMessage> receiver;
   private final Counter forwardedMessages;
   private final Counter bypasses;
 
@@ -83,11 +85,13 @@ final class RelayRouter {
       FrameSender sender,
       Supplier<RoundPlan> currentPlan,
       Function<PeerMessage, byte[]> encoder,
+      BiConsumer<Roster.Reader, PeerMessage> receiver,
       MeterRegistry meters) {
     this.loop = loop;
     this.sender = sender;
     this.currentPlan = currentPlan;
     this.encoder = encoder;
+    this.receiver = receiver;
     forwardedMessages = meters.counter("genlock.store.relay.forwarded.messages");
     bypasses = meters.counter("genlock.store.relay.bypasses");
   }
@@ -121,8 +125,19 @@ final class RelayRouter {
     }
   }
 
-  /** Does the work of a relay. */
-  void forwardFrame(Forward forward) {
+  /** Handles a message that arrived in a frame of {@code peer}. */
+  void receive(Roster.Reader peer, PeerMessage message) {
+    switch (message) {
+      case Forward forward -> forwardFrame(forward);
+      case Forwarded forwarded -> {
+        PeerFrames.Frame frame = PeerFrames.decode(forwarded.frame(), 0, forwarded.frame().length);
+        frame.messages().forEach(inner -> deliverMessage(frame.sender(), peer, inner));
+      }
+      default -> deliverMessage(peer, peer, message);
+    }
+  }
+
+  private void forwardFrame(Forward forward) {
     RoundPlan plan = currentPlan.get();
     long lingerNanos = forward.isAck() ? plan.getAckLingerNanos() : plan.getRelayLingerNanos();
     Forwarded forwarded = new Forwarded(forward.frame());
@@ -130,17 +145,18 @@ final class RelayRouter {
     forwardedMessages.increment(forward.destinationIds().size());
   }
 
-  /** Notes a message of {@code origin}. {@code relayId} is null if it arrived directly. */
-  void recordArrival(Roster.Reader origin, @Nullable String relayId, PeerMessage message) {
+  private void deliverMessage(Roster.Reader origin, Roster.Reader peer, PeerMessage message) {
     if (message instanceof Ack && !unacknowledged.isEmpty()) {
       unacknowledged.remove(new Member(message.shardId(), origin.nodeId()));
     } else if (needsAck(message)) {
-      if (relayId == null || relayId.equals(origin.nodeId())) {
+      if (peer.equals(origin)) {
         returnRoutesByShardId.remove(message.shardId());
       } else {
-        returnRoutesByShardId.put(message.shardId(), new ReturnRoute(origin.nodeId(), relayId));
+        returnRoutesByShardId.put(
+            message.shardId(), new ReturnRoute(origin.nodeId(), peer.nodeId()));
       }
     }
+    receiver.accept(origin, message);
   }
 
   private void sendMulticasts() {
