@@ -41,9 +41,9 @@ MUTATIONS = [
         [
             (
                 "RelayRouter",
-                "deliverMessage(frame.sender(), peer, inner)",
+                "deliverMessage(relayed.origin(), peer, inner)",
                 "deliverMessage("
-                "new Roster.Reader(frame.sender().nodeId(), peer.incarnation()), peer, inner)",
+                "new Roster.Reader(relayed.origin().nodeId(), peer.incarnation()), peer, inner)",
             )
         ],
         "store",

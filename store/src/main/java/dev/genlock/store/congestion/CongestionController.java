@@ -108,7 +108,7 @@ public final class CongestionController {
     long nowNanos = loop.getNanoTime();
     updateRates(nowNanos);
     DelayProbe.Delays delays = probe.takeDelays();
-    if (delays.maxNanos() != DelayProbe.NO_SAMPLE) {
+    if (delays.entryNanos() != DelayProbe.NO_SAMPLE) {
       sampleNanos = nowNanos;
     }
     applyLimits(

@@ -55,10 +55,10 @@ public final class DelayProbe {
    * The round trips of one interval. Without one, the first two delays are {@link #NO_SAMPLE}.
    *
    * @param commonNanos of the first answer to the newest frames, so no single peer causes it
-   * @param maxNanos the longest on the way to a peer, which is the part that entries cause
+   * @param entryNanos the part that entries can cause
    * @param unansweredNanos a lower bound for the common delay of the oldest unanswered frame
    */
-  record Delays(long commonNanos, long maxNanos, long unansweredNanos) {}
+  record Delays(long commonNanos, long entryNanos, long unansweredNanos) {}
 
   DelayProbe(EventLoop loop, PeerLinks links) {
     this.loop = loop;
@@ -118,7 +118,10 @@ public final class DelayProbe {
     for (String nodeId : probedIds) {
       unansweredNanos = discountProcessDelay(nodeId, unansweredNanos);
     }
-    Delays delays = new Delays(commonDelayNanos, maxDelayNanos, unansweredNanos);
+    // Among many nodes, one slow path is that peer's fault, and must not slow a shard's writes.
+    long entryDelayNanos =
+        links.getRoundPlan().hasRelayedShards() ? commonDelayNanos : maxDelayNanos;
+    Delays delays = new Delays(commonDelayNanos, entryDelayNanos, unansweredNanos);
     commonDelayNanos = NO_SAMPLE;
     maxDelayNanos = NO_SAMPLE;
     return delays;

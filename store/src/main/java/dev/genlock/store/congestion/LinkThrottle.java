@@ -91,10 +91,10 @@ final class LinkThrottle {
   private LinkThrottle() {}
 
   static EntryLimit computeEntryLimit(EntryLimit limit, Sample sample) {
-    if (sample.delays.maxNanos() == NO_SAMPLE && sample.sampleAgeNanos <= SAMPLE_TIMEOUT_NANOS) {
+    if (sample.delays.entryNanos() == NO_SAMPLE && sample.sampleAgeNanos <= SAMPLE_TIMEOUT_NANOS) {
       return limit;
     }
-    long delayNanos = Math.max(0, sample.delays.maxNanos());
+    long delayNanos = Math.max(0, sample.delays.entryNanos());
     long sinceReductionNanos = sample.nowNanos - limit.reductionNanos;
     if (delayNanos > THRESHOLD_NANOS && sample.isReplicationAboveShare()) {
       double factor =

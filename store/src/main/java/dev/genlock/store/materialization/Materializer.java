@@ -13,6 +13,7 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.congestion.EntryBudget;
+import dev.genlock.store.lease.ReferenceInterval;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.Primary;
@@ -92,6 +93,7 @@ public final class Materializer {
             loop,
             limits.writeBytes(),
             links::getRoundPlan,
+            this::getSharedTimeNanos,
             links::takeDirectPeerCount,
             this::runRound);
     nextReportNanos = loop.getNanoTime();
@@ -321,6 +323,17 @@ public final class Materializer {
       rounds.requestImmediateRound();
     }
     writer.announceCommit();
+  }
+
+  /** Relays wait only a few milliseconds, and wall clocks may differ by more. */
+  private long getSharedTimeNanos() {
+    ReferenceInterval reference =
+        links.getRoundPlan().leadsRelayedShard()
+            ? session.getReferenceClocks().chooseReference()
+            : null;
+    return reference == null
+        ? loop.getWallTimeMicros() * 1000
+        : reference.getLatestNanos(loop.getNanoTime());
   }
 
   /** Long rounds need larger entries for the same rate of rows. */

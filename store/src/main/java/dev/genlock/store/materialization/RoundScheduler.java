@@ -6,21 +6,23 @@ import dev.genlock.store.round.RoundPlan;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the node builds its next entries, and holds the writes that arrive until then.
  *
- * <p>Rounds start on a grid in wall time, whose interval comes from the {@link RoundPlan}. The
- * rounds of different nodes thus coincide, and share the disk syncs of voters and the frames of
- * relays. A wrong wall clock costs only that sharing. An idle node starts a round at once, unless
- * it leads a relayed shard. See journal/relay-groups.md.
+ * <p>Rounds start on a grid in a clock that the nodes share, and the {@link RoundPlan} gives its
+ * interval. The rounds of different nodes thus coincide, and share the disk syncs of voters and the
+ * frames of relays. A wrong clock costs only that sharing. An idle node starts a round at once,
+ * unless it leads a relayed shard. See journal/relay-groups.md.
  */
 final class RoundScheduler {
   private final EventLoop loop;
   private final int maxArrivalBytes;
   private final Supplier<RoundPlan> currentPlan;
+  private final LongSupplier sharedClock;
   private final IntSupplier takePeerCount;
   private final IntSupplier round;
   private final ConcurrentLinkedQueue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
@@ -49,11 +51,13 @@ final class RoundScheduler {
       EventLoop loop,
       int maxArrivalBytes,
       Supplier<RoundPlan> currentPlan,
+      LongSupplier sharedClock,
       IntSupplier takePeerCount,
       IntSupplier round) {
     this.loop = loop;
     this.maxArrivalBytes = maxArrivalBytes;
     this.currentPlan = currentPlan;
+    this.sharedClock = sharedClock;
     this.takePeerCount = takePeerCount;
     this.round = round;
     intervalEndNanos = loop.getNanoTime();
@@ -109,7 +113,7 @@ final class RoundScheduler {
       return Math.max(0, delayNanos);
     }
     return Math.floorMod(
-        plan.getRelayPhaseNanos() - loop.getWallTimeMicros() * 1000, plan.getRelayRoundNanos());
+        plan.getRelayPhaseNanos() - sharedClock.getAsLong(), plan.getRelayRoundNanos());
   }
 
   private void startTimer() {
@@ -129,7 +133,7 @@ final class RoundScheduler {
       return;
     }
     long startNanos = loop.getNanoTime();
-    long startWallNanos = loop.getWallTimeMicros() * 1000;
+    long startSharedNanos = sharedClock.getAsLong();
     boolean isRegular = !skipsInterval;
     isRunning = true;
     int byteCount = 0;
@@ -143,7 +147,7 @@ final class RoundScheduler {
     if (plan.leadsRelayedShard()) {
       beginInterval(
           startNanos,
-          startWallNanos - plan.getRelayPhaseNanos(),
+          startSharedNanos - plan.getRelayPhaseNanos(),
           plan.getRelayRoundNanos(),
           isRegular);
     }
@@ -153,7 +157,7 @@ final class RoundScheduler {
     if (!plan.leadsRelayedShard()) {
       beginInterval(
           startNanos,
-          startWallNanos,
+          startSharedNanos,
           plan.computeDirectRoundNanos(entryCount, peerCount),
           isRegular);
     }
@@ -164,7 +168,7 @@ final class RoundScheduler {
 
   private void beginInterval(long startNanos, long gridNanos, long lengthNanos, boolean isRegular) {
     long remainingNanos = lengthNanos - Math.floorMod(gridNanos, lengthNanos);
-    // The two clocks drift apart, so a regular round may start just before its wall time.
+    // The two clocks drift apart, so a regular round may start just before its shared time.
     boolean isEarly = isRegular && remainingNanos < lengthNanos / 32;
     intervalNanos = lengthNanos;
     intervalEndNanos = startNanos + remainingNanos + (isEarly ? lengthNanos : 0);

@@ -22,6 +22,7 @@ import dev.genlock.store.replication.PeerMessage.LogReply;
 import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.PeerMessage.Pong;
 import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.replication.PeerMessage.Relayed;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
@@ -189,6 +190,7 @@ public final class PeerFrames {
         putHeader(FORWARDED, message);
         putBytes(forwarded.frame());
       }
+      case Relayed _ -> throw new IllegalArgumentException("a Relayed message is never sent");
       case LogQuery _ -> putHeader(LOG_QUERY, message);
       case LogReply reply -> {
         putHeader(LOG_REPLY, message).putLong(reply.lastTerm()).putLong(reply.lastIndex());
@@ -286,7 +288,7 @@ public final class PeerFrames {
       case PING -> new Ping();
       case PONG -> new Pong();
       case FORWARD -> new Forward(getTexts(input), input.get() != 0, getBytes(input));
-      case FORWARDED -> new Forwarded(getBytes(input));
+      case FORWARDED -> getRelayed(input);
       case LOG_QUERY -> new LogQuery(shardId, term);
       case LOG_REPLY ->
           new LogReply(shardId, term, input.getLong(), input.getLong(), getText(input));
@@ -312,6 +314,19 @@ public final class PeerFrames {
       entries.add(new LogEntry(getBytes(input)));
     }
     return entries;
+  }
+
+  static Relayed decodeRelayed(byte[] buffer, int offset, int length) {
+    Frame frame = decode(buffer, offset, length);
+    return new Relayed(frame.sender(), frame.messages());
+  }
+
+  private static Relayed getRelayed(ByteBuffer input) {
+    int length = input.getInt();
+    Objects.checkFromIndexSize(0, length, input.remaining());
+    int offset = input.position();
+    input.position(offset + length);
+    return decodeRelayed(input.array(), offset, length);
   }
 
   private static List<String> getTexts(ByteBuffer input) {

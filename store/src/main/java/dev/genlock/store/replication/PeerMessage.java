@@ -1,5 +1,6 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.Roster;
 import dev.genlock.store.state.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +75,10 @@ public sealed interface PeerMessage {
 
   /** The frame of a {@link Forward}, unchanged. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Forwarded(byte[] frame) implements PeerMessage {
-    @Override
-    public String toString() {
-      return "Forwarded: " + PeerFrames.formatFrame(frame);
-    }
-  }
+  record Forwarded(byte[] frame) implements PeerMessage {}
+
+  /** A {@link Forwarded} as its receiver decodes it, which saves a copy of the frame. */
+  record Relayed(Roster.Reader origin, List<PeerMessage> messages) implements PeerMessage {}
 
   /** A reader with pending rows asks for the commit index. */
   record CommitQuery(int shardId, long term, long queryId) implements PeerMessage {}

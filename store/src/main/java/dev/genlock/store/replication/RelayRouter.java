@@ -6,6 +6,7 @@ import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.Forward;
 import dev.genlock.store.replication.PeerMessage.Forwarded;
+import dev.genlock.store.replication.PeerMessage.Relayed;
 import dev.genlock.store.round.RelayGroups;
 import dev.genlock.store.round.RoundPlan;
 import io.micrometer.core.instrument.Counter;
@@ -129,10 +130,10 @@ final class RelayRouter {
   void receive(Roster.Reader peer, PeerMessage message) {
     switch (message) {
       case Forward forward -> forwardFrame(forward);
-      case Forwarded forwarded -> {
-        PeerFrames.Frame frame = PeerFrames.decode(forwarded.frame(), 0, forwarded.frame().length);
-        frame.messages().forEach(inner -> deliverMessage(frame.sender(), peer, inner));
-      }
+      case Forwarded own ->
+          receive(peer, PeerFrames.decodeRelayed(own.frame(), 0, own.frame().length));
+      case Relayed relayed ->
+          relayed.messages().forEach(inner -> deliverMessage(relayed.origin(), peer, inner));
       default -> deliverMessage(peer, peer, message);
     }
   }

@@ -106,6 +106,10 @@ public final class RoundPlan {
         budget.getRoundFramesPerSecond() * (relayedRosters.isEmpty() ? 1 : DIRECT_SHARE);
   }
 
+  public boolean hasRelayedShards() {
+    return !relayedRosters.isEmpty();
+  }
+
   public boolean isRelayed(int shardId) {
     return relayedRosters.containsKey(shardId);
   }
