@@ -1,6 +1,5 @@
 package dev.genlock.benchmarks;
 
-import java.util.Arrays;
 import dev.genlock.core.row.DerivedColumnWriter;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
@@ -19,6 +18,7 @@ import dev.genlock.transform.TransformEvaluator;
 import dev.genlock.transform.ViewProjector;
 import dev.genlock.transform.ViewTransform;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -64,7 +64,8 @@ public final class ProjectionBenchmark {
 
   private void runStages() {
     workload.getViews().forEach(this::loadView);
-    System.out.printf("%d rows of %.1f bytes%n", rowCount, memory.getUsedBytes() / (double) rowCount);
+    System.out.printf(
+        "%d rows of %.1f bytes%n", rowCount, memory.getUsedBytes() / (double) rowCount);
     sampleLookups();
     long[][] nanos = new long[Stage.values().length][ROUND_COUNT];
     long[] byteCounts = new long[nanos.length];

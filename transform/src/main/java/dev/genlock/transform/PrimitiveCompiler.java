@@ -211,8 +211,11 @@ final class PrimitiveCompiler {
 
   private void compileBinary(
       CelExpr expr, Consumer<CelExpr> compileOperand, int opcode, int acceptedOrders) {
-    compileOperand.accept(getArgument(expr, 0));
-    CelExpr right = getArgument(expr, 1);
+    boolean swapsOperands =
+        (opcode == ADD_DOUBLE || opcode == MULTIPLY_DOUBLE)
+            && getArgument(expr, 0).getKind() == Kind.CONSTANT;
+    compileOperand.accept(getArgument(expr, swapsOperands ? 1 : 0));
+    CelExpr right = getArgument(expr, swapsOperands ? 0 : 1);
     if (right.getKind() == Kind.CONSTANT) {
       int loadIndex = code.size();
       compileOperand.accept(right);

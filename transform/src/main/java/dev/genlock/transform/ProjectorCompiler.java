@@ -2,10 +2,12 @@ package dev.genlock.transform;
 
 import static dev.genlock.transform.ViewProjector.encodeStep;
 
+import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.RowLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class ProjectorCompiler {
   static final long STORED_INPUT = 0;
   static final int UNSELECTED_SLOT = 0;
+  static final int LINEAR_FORM_LENGTH = 5;
 
   /** An unaligned load of 8 bytes holds at least this many bits of a bitmap. */
   private static final int MAX_NULL_MOVE_BITS = 56;
+
+  private static final List<Map.Entry<ValueType, Integer>> LOAD_OPCODES =
+      List.of(
+          Map.entry(ValueType.FLOAT32, PrimitiveMachine.LOAD_FLOAT32),
+          Map.entry(ValueType.FLOAT64, PrimitiveMachine.LOAD_64),
+          Map.entry(ValueType.INT32, PrimitiveMachine.LOAD_INT32),
+          Map.entry(ValueType.INT64, PrimitiveMachine.LONG_TO_DOUBLE));
 
   private final RowLayout source;
   private final RowLayout whole;
@@ -26,6 +36,8 @@ final class ProjectorCompiler {
 
   /** The feature of each column of the result. */
   private final int[] features;
+
+  private final @Nullable LinearForm[] linearForms;
 
   private long[] steps = new long[32];
   private int stepCount;
@@ -43,29 +55,38 @@ final class ProjectorCompiler {
     this.storedColumns = storedColumns;
     selected = whole.selectColumns(selectedFeatures);
     features = selectedFeatures.stream().toArray();
+    linearForms = new LinearForm[features.length];
+    for (int column = 0; column < features.length; column++) {
+      if (storedColumns[features[column]] == null
+          && programs.get(features[column]) instanceof FeatureProgram.Primitive primitive) {
+        linearForms[column] = LinearForm.match(primitive);
+      }
+    }
   }
 
   ViewProjector compile() {
-    int[] sectionEnds = new int[5];
+    int[] sectionEnds = new int[6];
     addNullMoves();
     sectionEnds[0] = stepCount;
     addSlotMoves();
     sectionEnds[1] = stepCount;
+    addLinearForms();
+    sectionEnds[2] = stepCount;
     int[] computedColumns = IntStream.range(0, features.length).filter(this::isComputed).toArray();
     for (int column : computedColumns) {
       addStep(encodeResultStep(column, 0));
     }
-    sectionEnds[2] = stepCount;
+    sectionEnds[3] = stepCount;
     int[] valueFeatures = listValueFeatures();
     long[] columnIds = listColumnIds(valueFeatures);
     Arrays.stream(columnIds).forEach(this::addStep);
-    sectionEnds[3] = stepCount;
+    sectionEnds[4] = stepCount;
     for (int feature : valueFeatures) {
       addValueSteps(feature, columnIds);
     }
-    sectionEnds[4] = stepCount;
+    sectionEnds[5] = stepCount;
     for (int i = 0; i < computedColumns.length; i++) {
-      steps[sectionEnds[1] + i] |= encodeStep(0, 0, 0, stepCount);
+      steps[sectionEnds[2] + i] |= encodeStep(0, 0, 0, stepCount);
       FeatureProgram program = programs.get(features[computedColumns[i]]);
       Arrays.stream(((FeatureProgram.Primitive) program).code()).forEach(this::addStep);
     }
@@ -74,7 +95,8 @@ final class ProjectorCompiler {
 
   /**
    * A move copies {@code slot} bits, from the bit offset in its argument, into one 64-bit word of
-   * the bitmap. Each word has a move for its first bit. Moves run across features that are no copy.
+   * the bitmap. Each word has a move for its first bit. Moves run across features that set their
+   * own bit.
    */
   private void addNullMoves() {
     for (int first = 0; first < features.length; ) {
@@ -83,7 +105,8 @@ final class ProjectorCompiler {
       int end = first;
       int next = first;
       for (; next < limit; next++) {
-        int sourceColumn = findCopiedColumn(next);
+        LinearForm form = linearForms[next];
+        int sourceColumn = form != null ? form.column() : findCopiedColumn(next);
         if (sourceColumn >= 0) {
           int firstBit = source.getNullBitOffset(sourceColumn) - (next - first);
           if (sourceBit >= 0 && firstBit != sourceBit) {
@@ -115,6 +138,26 @@ final class ProjectorCompiler {
         addStep(encodeStep(start, 0, 0, start + columnShift));
         shift = columnShift;
         coveredEnd = start + Long.BYTES;
+      }
+    }
+  }
+
+  /**
+   * A form's argument is the slot of its column. The next step holds the opcode that loads the
+   * column and the offset of its null bit, and three more hold the constants. Forms of one type are
+   * adjacent, which helps branch prediction.
+   */
+  private void addLinearForms() {
+    for (Map.Entry<ValueType, Integer> load : LOAD_OPCODES) {
+      for (int column = 0; column < features.length; column++) {
+        LinearForm form = linearForms[column];
+        if (form != null && source.getType(form.column()) == load.getKey()) {
+          addStep(encodeResultStep(column, source.getSlotOffset(form.column())));
+          addStep(encodeStep(load.getValue(), 0, 0, source.getNullBitOffset(form.column())));
+          addStep(Double.doubleToRawLongBits(form.factor()));
+          addStep(Double.doubleToRawLongBits(form.divisor()));
+          addStep(Double.doubleToRawLongBits(form.addend()));
+        }
       }
     }
   }
@@ -176,7 +219,9 @@ final class ProjectorCompiler {
   }
 
   private boolean isComputed(int column) {
-    return storedColumns[features[column]] == null && findCopiedColumn(column) < 0;
+    return storedColumns[features[column]] == null
+        && linearForms[column] == null
+        && findCopiedColumn(column) < 0;
   }
 
   /** Returns the source column that a column of the result copies, or -1. */

@@ -31,6 +31,7 @@ public final class ViewProjector {
   private final long[] steps;
   private final int nullMovesEnd;
   private final int slotMovesEnd;
+  private final int linearFormsEnd;
   private final int expressionsEnd;
   private final int columnIdsEnd;
   private final int valuesEnd;
@@ -46,9 +47,10 @@ public final class ViewProjector {
     this.steps = steps;
     nullMovesEnd = sectionEnds[0];
     slotMovesEnd = sectionEnds[1];
-    expressionsEnd = sectionEnds[2];
-    columnIdsEnd = sectionEnds[3];
-    valuesEnd = sectionEnds[4];
+    linearFormsEnd = sectionEnds[2];
+    expressionsEnd = sectionEnds[3];
+    columnIdsEnd = sectionEnds[4];
+    valuesEnd = sectionEnds[5];
     sourceTag = source.getTag();
     tag = selected.getTag();
     fixedSize = selected.getFixedSize();
@@ -89,7 +91,8 @@ public final class ViewProjector {
       return RowHeader.GENERATION_HEADER_SIZE;
     }
     copyColumns(row, offset, output, outputOffset);
-    for (int i = slotMovesEnd; i < expressionsEnd; i++) {
+    computeLinearForms(row, offset, output, outputOffset);
+    for (int i = linearFormsEnd; i < expressionsEnd; i++) {
       long step = steps[i];
       int status = PrimitiveMachine.evaluate(steps, getArgument(step), row, offset, scratch);
       putSlot(step, status, scratch[0], output, outputOffset);
@@ -123,6 +126,35 @@ public final class ViewProjector {
           output,
           outputOffset + getSlot(moves[i]),
           LittleEndian.getLong(row, offset + getArgument(moves[i])));
+    }
+  }
+
+  /** The null moves have already copied each form's null bit from its column. */
+  private void computeLinearForms(byte[] row, int offset, byte[] output, int outputOffset) {
+    long[] forms = steps;
+    for (int i = slotMovesEnd; i < linearFormsEnd; i += ProjectorCompiler.LINEAR_FORM_LENGTH) {
+      long step = forms[i];
+      long input = forms[i + 1];
+      long bits = LittleEndian.getLong(row, offset + getArgument(step));
+      double value =
+          switch ((int) input) {
+            case PrimitiveMachine.LOAD_FLOAT32 -> Float.intBitsToFloat((int) bits);
+            case PrimitiveMachine.LOAD_64 -> Double.longBitsToDouble(bits);
+            case PrimitiveMachine.LOAD_INT32 -> (int) bits;
+            default -> (double) bits;
+          };
+      double result =
+          value * Double.longBitsToDouble(forms[i + 2]) / Double.longBitsToDouble(forms[i + 3])
+              + Double.longBitsToDouble(forms[i + 4]);
+      int presenceMask = PrimitiveMachine.getNullBit(row, offset, getArgument(input)) - 1;
+      int index = outputOffset + getSlot(step);
+      if (getWidth(step) == Long.BYTES) {
+        LittleEndian.putLong(output, index, Double.doubleToLongBits(result) & presenceMask);
+      } else if (Float.isInfinite((float) result) && Double.isFinite(result) && presenceMask != 0) {
+        putSlot(step, PrimitiveMachine.STATUS_ERROR, 0, output, outputOffset);
+      } else {
+        LittleEndian.putInt(output, index, Float.floatToIntBits((float) result) & presenceMask);
+      }
     }
   }
 

@@ -36,6 +36,21 @@ final class ExpressionGenerator {
     return random.nextBoolean() ? text : "%s ? %s : null".formatted(generateBoolean(1), text);
   }
 
+  /** Returns an expression that is a {@link LinearForm}, or nearly one. */
+  String generateLinearForm() {
+    String text = choose(List.of("x_float32", "x_float64", "double(x_int32)", "double(x_int64)"));
+    for (String operators : List.of("* * /", "/", "+ -")) {
+      String constant = choose(List.of("0.0", "-0.0", "0.1", "-3.0", "1e39", "1e-320"));
+      text =
+          switch (random.nextInt(5)) {
+            case 0, 1 -> text;
+            case 2 -> formatBinary(constant, operators, text);
+            default -> formatBinary(text, operators, constant);
+          };
+    }
+    return text;
+  }
+
   @Nullable Object generateValue(ValueType type) {
     return random.nextInt(8) == 0 ? null : choose(COLUMN_VALUES.get(TYPES.indexOf(type)));
   }

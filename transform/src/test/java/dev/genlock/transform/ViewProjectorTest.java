@@ -231,8 +231,13 @@ class ViewProjectorTest {
       ColumnDefinition copied = source.columns().get(column % source.columns().size());
       ValueType type = copied.type();
       FeatureDefinition feature =
-          switch (random.nextInt(8)) {
+          switch (random.nextInt(12)) {
             case 0 -> generator.choose(COSTLY_FEATURES);
+            case 3, 4 ->
+                FeatureDefinition.of(
+                    "f",
+                    random.nextBoolean() ? ValueType.FLOAT32 : ValueType.FLOAT64,
+                    generator.generateLinearForm());
             case 1, 2 ->
                 FeatureDefinition.of(
                     "f",

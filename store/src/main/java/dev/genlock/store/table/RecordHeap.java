@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordHeap {
   private static final int MIN_BLOCK_ORDER = 9;
-  private static final int MAX_BLOCK_ORDER = 18;
+
+  /** Blocks of this size fill the quarters that index segments leave. */
+  private static final int MAX_BLOCK_ORDER = 14;
+
   private static final int MAX_EXACT_SIZE = 256;
   private static final long[] EMPTY = {};
   private static final long[][] NO_STACKS = {};
@@ -124,10 +127,10 @@ final class RecordHeap {
   }
 
   private void addBlock(int recordSize) {
-    // A 32nd of the heap bounds the unused space; 32 records bound the unusable remainder.
+    // A 32nd of the heap bounds the unused space; 16 records bound the unusable remainder.
     int growthOrder = Math.clamp(floorLog2(blockBytes / 32), MIN_BLOCK_ORDER, MAX_BLOCK_ORDER);
     int packingOrder =
-        Math.min(floorLog2(Math.min(blockBytes, 32L * recordSize)), AddressSpace.PAGE_ORDER);
+        Math.min(floorLog2(Math.min(blockBytes, 16L * recordSize)), AddressSpace.PAGE_ORDER);
     int order = Math.max(Math.max(growthOrder, packingOrder), floorLog2(recordSize - 1) + 1);
     nextOffset = memory.allocateBlock(order);
     endOffset = nextOffset + (1L << order);

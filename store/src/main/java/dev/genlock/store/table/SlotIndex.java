@@ -16,9 +16,10 @@ import java.util.stream.IntStream;
  * <p>A key has a 28-bit <em>position</em>, derived from its hash. The position's top bits select a
  * segment through the directory, and the following bits the home slot, so slots are nearly sorted
  * by position. A slot is 0 or holds the position (28 bits) and the record's offset divided by 8 (36
- * bits); growth therefore reads no record. A segment doubles up to 64 KiB, and then splits in two.
- * Either step builds new segments and publishes them before the next write, so a reader that is
- * still in the old segment sees a state that was current during its call.
+ * bits); growth therefore reads no record. A segment grows by a half and a third in turn, up to 64
+ * KiB, and then splits in two. Either step builds new segments and publishes them before the next
+ * write, so a reader that is still in the old segment sees a state that was current during its
+ * call.
  *
  * <p>A slot never moves within its segment, because a reader could miss it. A removal therefore
  * leaves a marker that probes pass over and that an insertion reuses. Markers count towards a
@@ -26,9 +27,9 @@ import java.util.stream.IntStream;
  * or halve, also by rebuilding.
  *
  * <p>A segment is described by one long: its offset, the number of position bits that select it
- * (depth), and the logarithm of its slot count. The <em>root</em> of an index is 0 if it is empty,
- * or else its only segment or its directory, which is described like a segment with a logarithm of
- * 0.
+ * (depth), and the logarithm of its slot count, which a flag can reduce by a quarter. The
+ * <em>root</em> of an index is 0 if it is empty, or else its only segment or its directory, which
+ * is described like a segment with a logarithm of 0.
  */
 final class SlotIndex {
   static final int POSITION_BITS = 28;
@@ -39,6 +40,8 @@ final class SlotIndex {
 
   private static final int RECORD_BITS = Long.SIZE - POSITION_BITS;
   private static final int MIN_CAPACITY_BITS = BlockAllocator.MIN_ORDER - 3;
+  private static final int THREE_QUARTERS_SHIFT = 7;
+  private static final int THREE_QUARTERS = 1 << THREE_QUARTERS_SHIFT;
   private static final int WINDOW_BITS = 7;
   private static final int MAX_DEPTH = AddressSpace.PAGE_ORDER - 3;
 
@@ -244,10 +247,11 @@ final class SlotIndex {
 
   /** Returns the slot of a uniformly chosen key of {@code segments}, which must hold one. */
   static long pickSlot(long[] segments, RandomGenerator random) {
-    // Once there are several segments, all have the same capacity.
+    // Once there are several segments, all have the same logarithm.
     while (true) {
       long segment = segments[random.nextInt(segments.length)];
-      long slot = readSlot(segment, random.nextInt(getCapacity(segment)));
+      int index = random.nextInt(1 << getCapacityBits(segment));
+      long slot = index < getCapacity(segment) ? readSlot(segment, index) : 0;
       if (getRecord(slot) != 0) {
         return slot;
       }
@@ -280,7 +284,8 @@ final class SlotIndex {
     int keyCount = keyCounts[getFirstIndex(segment, position)];
     boolean needsMoreSlots = keyCount >= getCapacity(segment) * 12 / 16;
     if (!needsMoreSlots || getCapacity(segment) < MAX_SEGMENT_SLOT_COUNT) {
-      long rebuilt = allocateSegment(depth, getCapacityBits(segment) + (needsMoreSlots ? 1 : 0));
+      long rebuilt =
+          allocateSegment(depth, needsMoreSlots ? getNextSizeCode(segment) : getSizeCode(segment));
       copySlots(segment, rebuilt, rebuilt, Integer.MAX_VALUE);
       publishSegment(rebuilt, position, keyCount);
     } else {
@@ -290,14 +295,33 @@ final class SlotIndex {
       if (depth == getDepth(root)) {
         doubleDirectory();
       }
-      long lower = allocateSegment(depth + 1, getCapacityBits(segment));
-      long upper = allocateSegment(depth + 1, getCapacityBits(segment));
-      int upperCount = copySlots(segment, lower, upper, Integer.MAX_VALUE);
+      int upperCount = countUpperKeys(segment);
+      long lower = allocateSegment(depth + 1, getSplitSizeCode(segment, keyCount - upperCount));
+      long upper = allocateSegment(depth + 1, getSplitSizeCode(segment, upperCount));
+      copySlots(segment, lower, upper, Integer.MAX_VALUE);
       int upperBit = POSITION_LIMIT >> (depth + 1);
       publishSegment(lower, position & ~upperBit, keyCount - upperCount);
       publishSegment(upper, position | upperBit, upperCount);
     }
     retireSegment(segment);
+  }
+
+  private static int countUpperKeys(long segment) {
+    int upperCount = 0;
+    for (int index = 0; index < getCapacity(segment); index++) {
+      long slot = readSlot(segment, index);
+      upperCount += getRecord(slot) != 0 && isUpper(segment, slot) ? 1 : 0;
+    }
+    return upperCount;
+  }
+
+  private static boolean isUpper(long segment, long slot) {
+    return (slot << getDepth(segment)) < 0;
+  }
+
+  /** A half gets three quarters of the slots, unless most of the keys fall into it. */
+  private static int getSplitSizeCode(long segment, int keyCount) {
+    return getSizeCode(segment) | (keyCount < getCapacity(segment) / 2 ? THREE_QUARTERS : 0);
   }
 
   /** Merges a sparse segment with its sparse sibling, or halves the only one, if it can. */
@@ -336,7 +360,7 @@ final class SlotIndex {
    */
   private boolean replaceSegments(long target, int position, int keyCount, long... sources) {
     for (long source : sources) {
-      if (copySlots(source, target, target, MAX_PROBE_LENGTH_AFTER_SHRINKING) < 0) {
+      if (!copySlots(source, target, target, MAX_PROBE_LENGTH_AFTER_SHRINKING)) {
         retireSegment(target);
         return false;
       }
@@ -410,39 +434,56 @@ final class SlotIndex {
   }
 
   /**
-   * Distributes the keys by their next position bit, and returns how many went to upper, or -1 as
-   * soon as one needs more than {@code maxProbeLength} probes.
+   * Distributes the keys by their next position bit. Returns false as soon as one needs more than
+   * {@code maxProbeLength} probes.
    */
-  private static int copySlots(long source, long lower, long upper, int maxProbeLength) {
-    int upperCount = 0;
+  private static boolean copySlots(long source, long lower, long upper, int maxProbeLength) {
     for (int sourceIndex = 0; sourceIndex < getCapacity(source); sourceIndex++) {
       long slot = readSlot(source, sourceIndex);
       if (getRecord(slot) != 0) {
-        boolean isUpper = (slot << getDepth(source)) < 0;
-        long target = isUpper ? upper : lower;
+        long target = isUpper(source, slot) ? upper : lower;
         int homeIndex = getHomeIndex(target, getPosition(slot));
         int index = homeIndex;
         while (readSlot(target, index) != 0) {
           index++;
         }
         if (index - homeIndex >= maxProbeLength) {
-          return -1;
+          return false;
         }
         writeSlot(target, index, slot);
-        upperCount += isUpper ? 1 : 0;
       }
     }
-    return upperCount;
+    return true;
   }
 
-  private long allocateSegment(int depth, int capacityBits) {
-    long offset = memory.allocateBlock(capacityBits + 3);
-    MEMORY.asSlice(offset, 8L << capacityBits).fill((byte) 0);
-    return offset << 16 | depth << 8 | capacityBits;
+  /** {@code sizeCode} is the logarithm of the slot count, with its flag. */
+  private long allocateSegment(int depth, int sizeCode) {
+    int order = getCapacityBits(sizeCode) + 3;
+    long offset = memory.allocateBlock(order);
+    if ((sizeCode & THREE_QUARTERS) != 0) {
+      memory.freeBlock(offset + (3L << (order - 2)), order - 2);
+    }
+    MEMORY.asSlice(offset, 8L * getCapacity(sizeCode)).fill((byte) 0);
+    return offset << 16 | depth << 8 | sizeCode;
   }
 
   private void retireSegment(long segment) {
-    memory.retireBlock(segment >>> 16, getCapacityBits(segment) + 3);
+    int order = getCapacityBits(segment) + 3;
+    if ((segment & THREE_QUARTERS) == 0) {
+      memory.retireBlock(segment >>> 16, order);
+    } else {
+      memory.retireBlock(segment >>> 16, order - 1);
+      memory.retireBlock((segment >>> 16) + (1L << (order - 1)), order - 2);
+    }
+  }
+
+  private static int getNextSizeCode(long segment) {
+    int bits = getCapacityBits(segment);
+    if ((segment & THREE_QUARTERS) != 0) {
+      return bits;
+    }
+    // A quarter of the smallest segments is less than a block.
+    return bits > MIN_CAPACITY_BITS ? (bits + 1) | THREE_QUARTERS : bits + 1;
   }
 
   /** Returns the segment that covers {@code position}, or 0 if the index is empty. Any thread. */
@@ -468,21 +509,28 @@ final class SlotIndex {
     return (int) segment >>> 8 & 0xff;
   }
 
-  private static int getCapacityBits(long segment) {
+  private static int getSizeCode(long segment) {
     return (int) segment & 0xff;
   }
 
+  private static int getCapacityBits(long segment) {
+    return (int) segment & (THREE_QUARTERS - 1);
+  }
+
   private static int getCapacity(long segment) {
-    return 1 << getCapacityBits(segment);
+    return (4 - (getSizeCode(segment) >>> THREE_QUARTERS_SHIFT)) << getCapacityBits(segment) >>> 2;
   }
 
   static int getHomeIndex(long segment, int position) {
-    return (int)
-        ((long) position << (RECORD_BITS + getDepth(segment)) >>> -getCapacityBits(segment));
+    long fraction = (long) position << (RECORD_BITS + getDepth(segment)) >>> Integer.SIZE;
+    return (int) (fraction * getCapacity(segment) >>> Integer.SIZE);
   }
 
+  /** {@code index} wraps around once, in either direction. */
   static long getSlotOffset(long segment, int index) {
-    return (segment >>> 16) + 8L * (index & (getCapacity(segment) - 1));
+    int capacity = getCapacity(segment);
+    int wrapped = index < 0 ? index + capacity : index < capacity ? index : index - capacity;
+    return (segment >>> 16) + 8L * wrapped;
   }
 
   private static long readSlot(long segment, int index) {

@@ -129,6 +129,13 @@ public final class TableMemory implements TableFactory, AutoCloseable {
     return offset;
   }
 
+  /** Frees a part of a block that no reader has seen. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner thread writes.
+  void freeBlock(long offset, int order) {
+    BlockAllocator.INSTANCE.freeBlock(offset, order);
+    usedBytes -= 1L << order;
+  }
+
   void retireBlock(long offset, int order) {
     if (openBatch.addItem(null, offset, 1 << order)) {
       sealBatch();

@@ -77,9 +77,8 @@ class RecordLayoutTest {
     assertThat(memory.getUsedBytes()).isLessThan(5L * RowTable.MAX_ROW_LENGTH);
   }
 
-  /** The index is at its emptiest with 220,000 rows, and at its fullest with 400,000. */
   @Test
-  void fortyEightBytesOfKeyAndValuesTakeAtMostNinetySix() {
+  void fortyEightBytesOfKeyAndValuesTakeAtMostEightySix() {
     byte[] key = new byte[Long.BYTES];
     for (int rowCount = 1; rowCount <= 400_000; rowCount++) {
       LittleEndian.putLong(key, 0, random.nextLong());
@@ -87,7 +86,7 @@ class RecordLayoutTest {
       table.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
       memory.reclaim();
       if (rowCount % 20_000 == 0) {
-        assertThat(memory.getUsedBytes() / rowCount).isLessThanOrEqualTo(88);
+        assertThat(memory.getUsedBytes() / rowCount).isLessThanOrEqualTo(86);
       }
     }
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +89,18 @@ class RowTableTest {
     RowBlockWriter block = new RowBlockWriter();
     assertThat(table.scan(0, 1, 1, block)).isEqualTo(RowTable.SCAN_END);
     assertThat(block.getRowCount()).isEqualTo(100);
+  }
+
+  @Test
+  void segmentSplitsWhenAllOfItsKeysFallIntoOneHalf() {
+    List<byte[]> keys =
+        LongStream.iterate(0, id -> id + 1)
+            .mapToObj(RowTableTest::encodeKey)
+            .filter(key -> table.computePosition(computeHash(key)) < SlotIndex.POSITION_LIMIT / 2)
+            .limit(7000)
+            .toList();
+    keys.forEach(key -> putRow(key, key));
+    assertThat(keys).allMatch(key -> Arrays.equals(getRow(key), key));
   }
 
   @Test
