@@ -10,6 +10,7 @@ import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.launcher.cluster.NodeResources;
 import dev.genlock.launcher.cluster.NodeRole;
+import dev.genlock.launcher.cluster.SoftHeapLimit;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.server.RegistrySettings;
@@ -102,6 +103,7 @@ public final class ServerCommand implements Callable<Integer> {
   }
 
   private RunningNode startStore() {
+    SoftHeapLimit.followUsedHeap();
     NodeResources resources = options.getResources();
     StoreSettings settings =
         new StoreSettings(

@@ -75,7 +75,8 @@ final class ServerOptions {
       names = "--memory",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
-      description = "The memory for the whole process, such as 4g. Default: 80%% of the machine's.")
+      description =
+          "The memory for the whole process, such as 4g. Default: 80%% of the machine's, or up to 94%% for a store node.")
   @Nullable Long memoryBytes;
 
   @Option(
@@ -168,7 +169,10 @@ final class ServerOptions {
   @Nullable Long parentPid;
 
   NodeResources getResources() {
-    long bytes = memoryBytes == null ? NodeResources.getUsableMemoryBytes() : memoryBytes;
+    long bytes =
+        memoryBytes == null
+            ? NodeResources.computeDefaultMemoryBytes(role, NodeResources.getMachineMemoryBytes())
+            : memoryBytes;
     return new NodeResources(role, bytes, Runtime.getRuntime().availableProcessors());
   }
 

@@ -8,9 +8,8 @@ import java.util.List;
 /**
  * The memory and processors that one node may use, and the JVM options that follow from them.
  *
- * <p>A store node gives a quarter of its memory to the heap, or from 8 GiB on the greater of 2 GiB
- * and an eighth. As much again covers network buffers and the JVM itself, and the off-heap tables
- * get the remainder.
+ * <p>A store node gives two ninths of its memory to the heap, or from 9 GiB on the greater of 2 GiB
+ * and an eighth. The off-heap tables get what the heap, network buffers and the JVM itself leave.
  */
 public record NodeResources(NodeRole role, long memoryBytes, int processorCount) {
   private static final long MIB = 1 << 20;
@@ -26,7 +25,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
       List.of(
           "dev.genlock.core.image.*::*",
           "dev.genlock.protocol.codec.MessageCodec::*",
-          "dev.genlock.protocol.transport.NullCheck::*",
+          "dev.genlock.protocol.codec.NullCheck::*",
           "dev.genlock.store.disk.LogWriter*::*",
           "dev.genlock.store.disk.RecordFileWriter::*",
           "dev.genlock.store.lease.Registry*::*",
@@ -53,6 +52,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
           "dev.genlock.store.serving.Subscriptions*::*",
           "dev.genlock.store.serving.TopologyUpdates::*",
           "dev.genlock.store.*::tick",
+          "dev.genlock.transform.ProjectorCompiler*::*",
           "com.google.common.collect.*::*",
           "dev.cel.checker.*::*",
           "dev.cel.common.navigation.*::*",
@@ -67,10 +67,21 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   public static final long MIN_MEMORY_BYTES = 256 * MIB;
 
   /** Returns 80% of the machine's memory, or of the container's limit. */
-  public static long getUsableMemoryBytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-        / 5
-        * 4;
+  static long getUsableMemoryBytes() {
+    return getMachineMemoryBytes() / 5 * 4;
+  }
+
+  /** Returns the machine's memory, or the container's limit. */
+  public static long getMachineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /**
+   * Returns 80% of the machine or, for a store node, all that the operating system does not need.
+   */
+  public static long computeDefaultMemoryBytes(NodeRole role, long machineBytes) {
+    long storeBytes = machineBytes - Math.max(256 * MIB, machineBytes / 16);
+    return Math.max(machineBytes / 5 * 4, role == NodeRole.STORE ? storeBytes : 0);
   }
 
   /**
@@ -99,13 +110,15 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   public long getHeapBytes() {
     long share =
         role == NodeRole.STORE
-            ? Math.clamp(2 * GIB, memoryBytes / 8, memoryBytes / 4)
+            ? Math.clamp(2 * GIB, memoryBytes / 8, memoryBytes / 9 * 2)
             : memoryBytes / 5 * 3;
     return Math.clamp(share, 128 * MIB, 8 * GIB);
   }
 
   public long getTableMemoryBytes() {
-    return Math.max(memoryBytes / 2, memoryBytes - 2 * getHeapBytes());
+    // Classes, compiled code and prepared pages take about 160 MiB; buffers follow the heap.
+    long overheadBytes = Math.max(256 * MIB, 160 * MIB + getHeapBytes() / 6);
+    return Math.max(memoryBytes / 2, memoryBytes - getHeapBytes() - overheadBytes);
   }
 
   /** Returns the options that precede the user's {@code overrides} on the command line. */
@@ -139,7 +152,11 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
         options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ",1000");
       }
     }
-    if (options.contains(ZGC_OPTION)) {
+    if (options.contains(ZGC_OPTION) && role == NodeRole.STORE) {
+      options.add("-XX:SoftMaxHeapSize=" + SoftHeapLimit.MIN_BYTES / MIB + "m");
+      // The heap that a load needed returns to the operating system soon after it.
+      options.add("-XX:ZUncommitDelay=10");
+    } else if (options.contains(ZGC_OPTION)) {
       // ZGC otherwise spreads over the whole heap, and each first touch of a page is a fault.
       options.add("-XX:SoftMaxHeapSize=" + Math.max(GIB, getHeapBytes() / 3) / MIB + "m");
     }

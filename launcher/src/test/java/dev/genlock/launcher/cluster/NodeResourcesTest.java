@@ -38,6 +38,17 @@ class NodeResourcesTest {
         .isLessThanOrEqualTo(store.memoryBytes() - GIB / 4);
   }
 
+  @ParameterizedTest
+  // The kernel of a machine with 4 GiB leaves about 3,930 MiB.
+  @CsvSource({"3930", "4096", "8192", "9830", "65536", "524288"})
+  void tablesMayUseSixtyFivePercentOfAMachine(long machineMib) {
+    long memoryBytes = NodeResources.computeDefaultMemoryBytes(NodeRole.STORE, machineMib << 20);
+    NodeResources store = new NodeResources(NodeRole.STORE, memoryBytes, 1);
+
+    assertThat(store.getTableMemoryBytes() >> 20).isGreaterThanOrEqualTo(machineMib * 65 / 100);
+    assertThat(store.getHeapBytes() >> 20).isGreaterThanOrEqualTo(Math.min(2048, machineMib / 5));
+  }
+
   @Test
   void overridingTheMaximumHeapDropsTheSizesDerivedFromIt() {
     for (int processorCount : new int[] {1, 8}) {

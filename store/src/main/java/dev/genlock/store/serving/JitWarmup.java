@@ -69,13 +69,14 @@ public final class JitWarmup implements FrameHandler {
   }
 
   private JitWarmup(
-      EventLoop loop, TableMemory memory, long deadlineNanos, CompletableFuture<Integer> result) {
+      EventLoop loop, TableMemory memory, Duration timeLimit, CompletableFuture<Integer> result) {
     this.loop = loop;
     this.memory = memory;
-    this.deadlineNanos = deadlineNanos;
     this.result = result;
     data = new WarmupData(memory);
     requests = Stream.generate(data::createRequest).limit(DISTINCT_REQUEST_COUNT).toList();
+    // The data has loaded the expression compiler, which a node needs in any case.
+    deadlineNanos = loop.getNanoTime() + timeLimit.toNanos();
   }
 
   /**
@@ -90,7 +91,7 @@ public final class JitWarmup implements FrameHandler {
         NettyNetwork network = new NettyNetwork(credentials)) {
       network.setUncaughtExceptionHandler((_, error) -> result.completeExceptionally(error));
       EventLoop loop = network.createLoop("genlock-warmup");
-      JitWarmup warmup = new JitWarmup(loop, memory, startNanos + timeLimit.toNanos(), result);
+      JitWarmup warmup = new JitWarmup(loop, memory, timeLimit, result);
       ClientService service =
           CompletableFuture.supplyAsync(
                   () -> factory.createService(loop, network, memory), loop::execute)

@@ -8,7 +8,6 @@ import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableDirectory;
 import dev.genlock.store.table.TableFactory;
-import dev.genlock.store.table.ViewTable;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.Collection;
@@ -245,9 +244,9 @@ public final class ShardState {
     return table != null || views.containsKey(tableId) ? table : getOrCreateSource(tableId);
   }
 
-  ViewTable getOrCreateStagedRows(ShardTable table) {
+  SourceTable getOrCreateStagedRows(ShardTable table) {
     if (table.stagedRows == null) {
-      table.stagedRows = memory.createViewTable(random.nextLong());
+      table.stagedRows = memory.createSourceTable(random.nextLong());
     }
     return table.stagedRows;
   }
@@ -319,7 +318,7 @@ public final class ShardState {
   private ShardTable getOrCreateSource(int sourceId) {
     ShardTable source = findTable(sourceId);
     if (source == null) {
-      source = new ShardTable(sourceId, memory.createViewTable(random.nextLong()));
+      source = new ShardTable(sourceId, memory.createSourceTable(random.nextLong()));
       sources.put(sourceId, source);
       tablesById.put(sourceId, source);
     }

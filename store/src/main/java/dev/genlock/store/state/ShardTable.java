@@ -1,8 +1,8 @@
 package dev.genlock.store.state;
 
 import dev.genlock.protocol.control.NodeStatus.Interval;
+import dev.genlock.store.table.SourceTable;
 import dev.genlock.store.table.Table;
-import dev.genlock.store.table.ViewTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -19,15 +19,15 @@ public final class ShardTable {
   final List<ShardView> views = new ArrayList<>();
   final TreeMap<Long, ColumnState> columns = new TreeMap<>();
   final List<Interval> activity = new ArrayList<>();
-  ViewTable rows;
-  @Nullable ViewTable stagedRows;
+  SourceTable rows;
+  @Nullable SourceTable stagedRows;
   NewestRow newestRow = new NewestRow();
   NewestRow newestStagedRow = new NewestRow();
   int versionId;
   int stagedVersionId;
   private final int id;
 
-  ShardTable(int id, ViewTable rows) {
+  ShardTable(int id, SourceTable rows) {
     this.id = id;
     this.rows = rows;
     versionId = id;

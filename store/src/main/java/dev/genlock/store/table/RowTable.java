@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * between {@link TableFactory.Reader#enter} and {@link TableFactory.Reader#exit}. The rest is for
  * the owner thread.
  */
-public final class RowTable implements ViewTable {
+public final class RowTable implements SourceTable {
   public static final int MAX_ROW_LENGTH = DerivedColumns.MAX_RECORD_SIZE;
 
   private static final int VISIT_BYTES_PER_ROW = 4;

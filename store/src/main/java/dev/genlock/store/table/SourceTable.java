@@ -1,6 +1,9 @@
 package dev.genlock.store.table;
 
-/** A table with the operations that its owner needs. Only the protocol loop uses one. */
+/**
+ * A table with the operations that its owner needs. Read loops read it through a {@link
+ * LookupBatch} while it changes.
+ */
 public interface SourceTable extends Table {
   /** Inserts or replaces the key's row. */
   void put(
@@ -24,6 +27,9 @@ public interface SourceTable extends Table {
 
   /** Removes the key's row, and returns whether there was one. */
   boolean remove(long hash, byte[] key, int keyOffset, int keyLength);
+
+  /** See {@link TableDirectory#publish}. */
+  void publishTo(TableDirectory directory, int tableId, long version);
 
   /** Empties the table for good. Its memory returns in later {@link TableFactory#reclaim} calls. */
   void drop();

@@ -8,9 +8,6 @@ public interface TableFactory {
   /** Creates an empty table. {@code seed} determines its scan order, and should be random. */
   SourceTable createSourceTable(long seed);
 
-  /** As {@link #createSourceTable}. */
-  ViewTable createViewTable(long seed);
-
   KeyPrefetcher createPrefetcher();
 
   /** Returns a handle for one read thread. The protocol loop reads without one. */

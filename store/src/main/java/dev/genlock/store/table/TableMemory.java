@@ -64,11 +64,6 @@ public final class TableMemory implements TableFactory, AutoCloseable {
   }
 
   @Override
-  public ViewTable createViewTable(long seed) {
-    return createTable(seed);
-  }
-
-  @Override
   public KeyPrefetcher createPrefetcher() {
     return new RowPrefetcher();
   }
