@@ -271,12 +271,35 @@ final class Records {
     return value << 1 ^ value >> (Long.SIZE - 1);
   }
 
-  // The overloads for arrays make a native call when uncommon traps are disabled.
+  /**
+   * Copies words, of which the last two may overlap. {@code MemorySegment.copy} would allocate a
+   * segment for the array or, when uncommon traps are disabled, make a native call.
+   */
   private static void copyBytes(long offset, byte[] output, int outputOffset, int length) {
-    MemorySegment.copy(MEMORY, offset, MemorySegment.ofArray(output), outputOffset, length);
+    int lastWord = length - Long.BYTES;
+    if (lastWord < 0) {
+      for (int index = 0; index < length; index++) {
+        output[outputOffset + index] = MEMORY.get(JAVA_BYTE, offset + index);
+      }
+      return;
+    }
+    for (int index = 0; index < lastWord; index += Long.BYTES) {
+      LittleEndian.putLong(output, outputOffset + index, MEMORY.get(WORD, offset + index));
+    }
+    LittleEndian.putLong(output, outputOffset + lastWord, MEMORY.get(WORD, offset + lastWord));
   }
 
   private static void writeBytes(byte[] input, int inputOffset, long offset, int length) {
-    MemorySegment.copy(MemorySegment.ofArray(input), inputOffset, MEMORY, offset, length);
+    int lastWord = length - Long.BYTES;
+    if (lastWord < 0) {
+      for (int index = 0; index < length; index++) {
+        MEMORY.set(JAVA_BYTE, offset + index, input[inputOffset + index]);
+      }
+      return;
+    }
+    for (int index = 0; index < lastWord; index += Long.BYTES) {
+      MEMORY.set(WORD, offset + index, LittleEndian.getLong(input, inputOffset + index));
+    }
+    MEMORY.set(WORD, offset + lastWord, LittleEndian.getLong(input, inputOffset + lastWord));
   }
 }
