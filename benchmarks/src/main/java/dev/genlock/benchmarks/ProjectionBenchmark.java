@@ -9,6 +9,7 @@ import dev.genlock.harness.workload.Oracle;
 import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadFile;
 import dev.genlock.harness.workload.WorkloadView;
+import dev.genlock.store.serving.RowProjection;
 import dev.genlock.store.table.LookupBatch;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.TableDirectory;
@@ -28,9 +29,10 @@ import java.util.SplittableRandom;
  * features, without a network. The arguments are overrides of {@code dense.yaml}.
  */
 public final class ProjectionBenchmark {
-  /** Each stage includes the earlier ones. */
+  /** The later stages include the first. */
   private enum Stage {
     FIND,
+    /** Copies whole rows, as a table of precomputed features would. */
     COPY,
     PROJECT
   }
@@ -47,7 +49,7 @@ public final class ProjectionBenchmark {
   private final int[] viewIndexes = new int[LOOKUP_COUNT];
   private final byte[] keys = new byte[LOOKUP_COUNT * Long.BYTES];
   private final LookupBatch lookups = new LookupBatch();
-  private final long[] scratch = ViewProjector.createScratch();
+  private final RowProjection projection = new RowProjection(lookups);
   private final byte[] sourceRow = new byte[1 << 20];
   private final byte[] output = new byte[1 << 20];
   private long rowCount;
@@ -152,11 +154,12 @@ public final class ProjectionBenchmark {
     lookups.findRecords(0, LookupBatch.WINDOW_SIZE);
     int byteCount = 0;
     for (int i = 0; i < LookupBatch.WINDOW_SIZE && lastStage != Stage.FIND; i++) {
-      int length = lookups.copyRow(i, keys, (first + i) * Long.BYTES, Long.BYTES, sourceRow, 0);
-      if (length >= 0 && lastStage == Stage.PROJECT) {
-        length =
-            projectors[viewIndexes[first + i]].project(
-                sourceRow, 0, length, output, byteCount, scratch);
+      int length = lookups.findRow(i, keys, (first + i) * Long.BYTES, Long.BYTES);
+      if (length >= 0 && lastStage == Stage.COPY) {
+        lookups.copyRange(i, 0, length, sourceRow);
+      } else if (length >= 0) {
+        ViewProjector projector = projectors[viewIndexes[first + i]];
+        length = projection.projectRow(i, length, projector, output, byteCount);
         if (length < 0) {
           throw new IllegalStateException("project returned " + length);
         }

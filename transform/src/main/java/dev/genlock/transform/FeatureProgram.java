@@ -1,6 +1,7 @@
 package dev.genlock.transform;
 
 import dev.cel.runtime.CelRuntime;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,6 +10,21 @@ import java.util.Map;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and iterated for every row.
 sealed interface FeatureProgram {
+  default List<Integer> listSourceColumns() {
+    return switch (this) {
+      case Copy copy -> List.of(copy.column());
+      case Primitive primitive -> listColumns(primitive.variables());
+      case Interpreted interpreted -> listColumns(interpreted.variables());
+    };
+  }
+
+  private static List<Integer> listColumns(Map<String, Variable> variables) {
+    return variables.values().stream()
+        .filter(variable -> variable.kind() != Variable.Kind.EVENT_TIME)
+        .map(Variable::column)
+        .toList();
+  }
+
   default int getPrimitiveNodeCount() {
     return this instanceof Primitive primitive ? primitive.nodeCount() : 0;
   }

@@ -21,6 +21,7 @@ final class ProjectorCompiler {
   /** An unaligned load of 8 bytes holds at least this many bits of a bitmap. */
   private static final int MAX_NULL_MOVE_BITS = 56;
 
+  private static final int MAX_COPIED_GAP_BYTES = 32;
   private static final List<Map.Entry<ValueType, Integer>> LOAD_OPCODES =
       List.of(
           Map.entry(ValueType.FLOAT32, PrimitiveMachine.LOAD_FLOAT32),
@@ -65,7 +66,7 @@ final class ProjectorCompiler {
   }
 
   ViewProjector compile() {
-    int[] sectionEnds = new int[6];
+    int[] sectionEnds = new int[7];
     addNullMoves();
     sectionEnds[0] = stepCount;
     addSlotMoves();
@@ -85,6 +86,8 @@ final class ProjectorCompiler {
       addValueSteps(feature, columnIds);
     }
     sectionEnds[5] = stepCount;
+    addInputRanges(valueFeatures);
+    sectionEnds[6] = stepCount;
     for (int i = 0; i < computedColumns.length; i++) {
       steps[sectionEnds[2] + i] |= encodeStep(0, 0, 0, stepCount);
       FeatureProgram program = programs.get(features[computedColumns[i]]);
@@ -211,6 +214,36 @@ final class ProjectorCompiler {
             ? encodeStep(UNSELECTED_SLOT, 0, 0, argument)
             : encodeResultStep(column, argument));
     addStep(input);
+  }
+
+  /** A range of the source row runs from a step's slot to its argument. */
+  private void addInputRanges(int[] valueFeatures) {
+    BitSet bytes = new BitSet();
+    bytes.set(0, source.getSlotOffset(0));
+    for (int feature :
+        IntStream.concat(Arrays.stream(features), Arrays.stream(valueFeatures)).toArray()) {
+      if (storedColumns[feature] != null) {
+        continue;
+      }
+      for (int column : programs.get(feature).listSourceColumns()) {
+        bytes.set(source.getSlotOffset(column), source.getSlotOffset(column + 1));
+        int previousSlot = source.getPreviousVariableSlot(column);
+        if (previousSlot >= 0 && !source.getType(column).isFixedWidth()) {
+          bytes.set(previousSlot, previousSlot + Integer.BYTES);
+        }
+      }
+    }
+    for (int start = 0; start >= 0; ) {
+      // A copy of at least one word needs no loop over bytes.
+      int end = Math.max(bytes.nextClearBit(start), start + Long.BYTES);
+      int next = bytes.nextSetBit(end);
+      while (next >= 0 && next - end <= MAX_COPIED_GAP_BYTES) {
+        end = bytes.nextClearBit(next);
+        next = bytes.nextSetBit(end);
+      }
+      addStep(encodeStep(start, 0, 0, end));
+      start = next;
+    }
   }
 
   private long encodeResultStep(int column, int argument) {

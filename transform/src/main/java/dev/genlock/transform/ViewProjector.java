@@ -28,6 +28,11 @@ public final class ViewProjector {
   /** The scratch array holds the stack of an expression, then the positions of stored columns. */
   private static final int POSITIONS_INDEX = ViewTransform.MAX_READ_TIME_NODE_COUNT + 1;
 
+  /** Copies ranges of one stored row to the same offsets of an array. */
+  public interface RangeLoader {
+    void loadRange(int start, int end);
+  }
+
   private final long[] steps;
   private final int nullMovesEnd;
   private final int slotMovesEnd;
@@ -35,6 +40,7 @@ public final class ViewProjector {
   private final int expressionsEnd;
   private final int columnIdsEnd;
   private final int valuesEnd;
+  private final int inputRangesEnd;
   private final int sourceTag;
   private final int tag;
   private final int fixedSize;
@@ -51,6 +57,7 @@ public final class ViewProjector {
     expressionsEnd = sectionEnds[3];
     columnIdsEnd = sectionEnds[4];
     valuesEnd = sectionEnds[5];
+    inputRangesEnd = sectionEnds[6];
     sourceTag = source.getTag();
     tag = selected.getTag();
     fixedSize = selected.getFixedSize();
@@ -65,6 +72,33 @@ public final class ViewProjector {
   /** Returns the approximate memory that the projector holds. */
   public int getByteCount() {
     return Long.BYTES * steps.length;
+  }
+
+  /** Loads only the bytes of a row that {@link #project} reads, to offset 0 of {@code row}. */
+  public void loadInputs(RangeLoader loader, byte[] row, int length) {
+    for (int i = valuesEnd; i < inputRangesEnd; i++) {
+      loader.loadRange(getSlot(steps[i]), Math.min(getArgument(steps[i]), length));
+      if (RowHeader.getTag(row, 0) != sourceTag || RowHeader.isTombstone(row, 0)) {
+        return;
+      }
+    }
+    for (int i = columnIdsEnd; i < valuesEnd; i += 2) {
+      long input = steps[i + 1];
+      if (input != ProjectorCompiler.STORED_INPUT
+          && getSlot(steps[i]) != ProjectorCompiler.UNSELECTED_SLOT) {
+        loader.loadRange(getValueStart(row, 0, input), getValueEnd(row, (int) input));
+      }
+    }
+    if (expressionsEnd < columnIdsEnd && DerivedColumns.isPresent(row, 0)) {
+      // The derived columns end with their size.
+      loader.loadRange(length - Integer.BYTES, length);
+      loader.loadRange(DerivedColumns.getStart(row, 0, length), length);
+    }
+  }
+
+  /** Loads the steps into the CPU cache. The result is meaningless, but the caller must use it. */
+  public long prefetchSteps() {
+    return steps[0] + steps[steps.length / 2] + steps[steps.length - 1];
   }
 
   /**
@@ -191,8 +225,7 @@ public final class ViewProjector {
         length = DerivedColumns.getValueLength(row, position);
       } else {
         status = PrimitiveMachine.getNullBit(row, offset, getArgument(step));
-        int previousEnd = (int) (input >> Integer.SIZE);
-        start = offset + (previousEnd < 0 ? ~previousEnd : getValueEnd(row, offset + previousEnd));
+        start = offset + getValueStart(row, offset, input);
         length = offset + getValueEnd(row, offset + (int) input) - start;
       }
       if (getWidth(step) != 0) {
@@ -217,6 +250,11 @@ public final class ViewProjector {
           output, outputOffset + getSlot(step), end | (int) getErrorMarker(status, Integer.BYTES));
     }
     return end;
+  }
+
+  private static int getValueStart(byte[] row, int offset, long input) {
+    int previousSlot = (int) (input >> Integer.SIZE);
+    return previousSlot < 0 ? ~previousSlot : getValueEnd(row, offset + previousSlot);
   }
 
   private static int getValueEnd(byte[] row, int slotIndex) {

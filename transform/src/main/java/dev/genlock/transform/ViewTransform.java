@@ -162,18 +162,7 @@ public final class ViewTransform {
 
   /** Returns the indexes of the source columns that the feature at {@code featureIndex} reads. */
   public List<Integer> listSourceColumns(int featureIndex) {
-    return switch (programs.get(featureIndex)) {
-      case FeatureProgram.Copy copy -> List.of(copy.column());
-      case FeatureProgram.Primitive primitive -> listColumns(primitive.variables());
-      case FeatureProgram.Interpreted interpreted -> listColumns(interpreted.variables());
-    };
-  }
-
-  private static List<Integer> listColumns(Map<String, Variable> variables) {
-    return variables.values().stream()
-        .filter(variable -> variable.kind() != Variable.Kind.EVENT_TIME)
-        .map(Variable::column)
-        .toList();
+    return programs.get(featureIndex).listSourceColumns();
   }
 
   public RowLayout getSourceLayout() {

@@ -162,12 +162,21 @@ class ViewProjectorTest {
 
   /** Projects between arrays that hold random bytes, and grows the output until the row fits. */
   private byte[] project(ViewProjector projector, byte[] row) {
-    byte[] input = generateBytes(3 + row.length + ViewProjector.PADDING);
-    System.arraycopy(row, 0, input, 3, row.length);
+    boolean loadsInputs = random.nextBoolean();
+    int offset = loadsInputs ? 0 : 3;
+    byte[] input = generateBytes(offset + row.length + ViewProjector.PADDING);
+    if (loadsInputs) {
+      projector.loadInputs(
+          (start, end) -> System.arraycopy(row, start, input, start, end - start),
+          input,
+          row.length);
+    } else {
+      System.arraycopy(row, 0, input, offset, row.length);
+    }
     for (int capacity = 1 + random.nextInt(64); ; capacity += 1 + capacity / 4) {
       byte[] output = generateBytes(5 + capacity);
       byte[] prefix = Arrays.copyOf(output, 5);
-      int length = projector.project(input, 3, row.length, output, 5, scratch);
+      int length = projector.project(input, offset, row.length, output, 5, scratch);
       assertThat(output).startsWith(prefix);
       if (length != ViewProjector.OUTPUT_FULL) {
         return Arrays.copyOfRange(output, 5, 5 + length);

@@ -168,14 +168,18 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
               "-XX:ThreadPriorityPolicy=1",
               "-XX:CompilerThreadPriority=10",
               "-Xms" + getHeapBytes() / 2 / MIB + "m",
-              "-Xmn32m",
+              // A pause depends on the survivors, not on this size.
+              "-Xmn" + Math.max(32, getHeapBytes() / 5 / MIB) + "m",
               "-XX:+AlwaysPreTouch",
               "-XX:+UseTransparentHugePages"));
     }
     if (overrides.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
       // The JVM refuses to start if one of these is above the overriding maximum.
       options.removeIf(
-          option -> option.startsWith("-XX:SoftMaxHeapSize=") || option.startsWith("-Xms"));
+          option ->
+              option.startsWith("-XX:SoftMaxHeapSize=")
+                  || option.startsWith("-Xms")
+                  || option.startsWith("-Xmn"));
     }
     return options;
   }

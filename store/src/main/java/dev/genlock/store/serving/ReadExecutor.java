@@ -42,8 +42,7 @@ final class ReadExecutor {
 
   private final int[] replyEnds = new int[ReadPlanner.MAX_REQUEST_COUNT];
   private final boolean[] hasUnreadableRow = new boolean[ReadPlanner.MAX_REQUEST_COUNT];
-  private final long[] scratch = ViewProjector.createScratch();
-  private byte[] sourceRow = new byte[INITIAL_OUTPUT_BYTES];
+  private final RowProjection projection = new RowProjection(planner.lookups);
   private byte[] output = new byte[INITIAL_OUTPUT_BYTES];
   private boolean hasSkippedRow;
 
@@ -129,9 +128,7 @@ final class ReadExecutor {
     if (output.length > MAX_RETAINED_OUTPUT_BYTES) {
       output = new byte[INITIAL_OUTPUT_BYTES];
     }
-    if (sourceRow.length > MAX_RETAINED_OUTPUT_BYTES) {
-      sourceRow = new byte[INITIAL_OUTPUT_BYTES];
-    }
+    projection.trimBuffer();
   }
 
   private void copyRows(byte[] buffer) {
@@ -174,19 +171,14 @@ final class ReadExecutor {
     }
     int keyOffset = planner.keyOffsets[lookup];
     int keyLength = LittleEndian.getUnsignedShort(buffer, keyOffset - 2);
+    int rowLength = planner.lookups.findRow(lookup, buffer, keyOffset, keyLength);
+    if (rowLength < 0) {
+      return 0;
+    }
     while (true) {
-      int sourceLength =
-          planner.lookups.copyRow(lookup, buffer, keyOffset, keyLength, sourceRow, 0);
-      if (sourceLength < 0) {
-        return 0;
-      }
-      if (sourceLength + ViewProjector.PADDING > sourceRow.length) {
-        sourceRow = new byte[sourceLength + sourceLength / 2];
-        continue;
-      }
       int length =
-          planner.projectors[lookup].project(
-              sourceRow, 0, sourceLength, output, outputOffset, scratch);
+          projection.projectRow(
+              lookup, rowLength, planner.projectors[lookup], output, outputOffset);
       if (length != ViewProjector.OUTPUT_FULL) {
         return length;
       }

@@ -139,11 +139,17 @@ final class ReadPlanner {
     return plan;
   }
 
-  /** An optional second stage, which loads the tables' descriptions into the CPU cache. */
+  /**
+   * An optional second stage, which loads the tables' descriptions and the projectors into the CPU
+   * cache.
+   */
   void prefetchTables() {
     long sum = 0;
     for (int i = 0; i < lookupCount; i++) {
       sum += shardStates[i].getCompleteViews().getVersion(viewIds[i]);
+    }
+    for (int i = 0; i < lookupCount; i++) {
+      sum += projectors[i].prefetchSteps();
     }
     loadSum = sum;
   }

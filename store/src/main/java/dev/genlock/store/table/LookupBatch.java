@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * Looks up many keys in stages. One thread uses it, under the same rules as {@link
- * RowTable#copyRow}, from the first {@code setLookup} to the last {@link #copyRow}.
+ * RowTable#copyRow}, from the first {@code setLookup} to the last {@link #copyRange}.
  *
  * <p>Java has no prefetch instruction, and a load that misses blocks the CPU's reorder buffer. So
  * each stage loads one or two cache lines per key in a loop of a few instructions, which keeps many
@@ -88,14 +88,25 @@ public final class LookupBatch {
     loadRecords(start, end);
   }
 
-  /** As {@link RowTable#copyRow}, for a lookup that has been through {@link #findRecords}. */
-  public int copyRow(
-      int index, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
+  /**
+   * Returns the length of the key's row, or -1 if it has none, for a lookup that has been through
+   * {@link #findRecords}.
+   */
+  public int findRow(int index, byte[] key, int keyOffset, int keyLength) {
     long record = records[index];
     if (record != 0 && !Records.hasKey(record, key, keyOffset, keyLength)) {
       record = SlotIndex.findRecord(segments[index], positions[index], key, keyOffset, keyLength);
+      records[index] = record;
     }
-    return Records.copyRow(record, tags[index], output, outputOffset);
+    return record == 0 ? -1 : Records.getRowLength(Records.readHeader(record));
+  }
+
+  /**
+   * Copies a part of the row that {@link #findRow} found to the same offsets of {@code output}. It
+   * includes either all or none of the row's header.
+   */
+  public void copyRange(int index, int start, int end, byte[] output) {
+    Records.copyRange(records[index], tags[index], start, end, output, 0);
   }
 
   /** Loads the records of the first {@code slotCount} slots into the CPU cache. */

@@ -42,6 +42,7 @@ final class Records {
   private static final int ZERO_CREATED_CODE = 8;
   private static final int ROW_LENGTH_SHIFT = 24;
   private static final int EVENT_TIME_SIZE = 7;
+  private static final int MAX_WORD_COPY_BYTES = 256;
 
   private static final ValueLayout.OfLong WORD =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -165,14 +166,24 @@ final class Records {
     if (rowLength > output.length - outputOffset) {
       return rowLength;
     }
-    int copyStart = 0;
-    if (isCompact(header)) {
-      copyRowHeader(record, header, tableTag, output, outputOffset);
-      copyStart = RowHeader.SOURCE_HEADER_SIZE;
-    }
-    long row = record + getSize(header) - rowLength;
-    copyBytes(row + copyStart, output, outputOffset + copyStart, rowLength - copyStart);
+    copyRange(record, tableTag, 0, rowLength, output, outputOffset);
     return rowLength;
+  }
+
+  /**
+   * Copies the row's bytes from {@code start} to {@code end} to the same offsets from {@code
+   * outputOffset}. A range that starts within the {@link RowHeader} must include all of it.
+   */
+  static void copyRange(
+      long record, int tableTag, int start, int end, byte[] output, int outputOffset) {
+    long header = readHeader(record);
+    int bodyStart = start;
+    if (isCompact(header) && start == 0) {
+      copyRowHeader(record, header, tableTag, output, outputOffset);
+      bodyStart = RowHeader.SOURCE_HEADER_SIZE;
+    }
+    long row = record + getSize(header) - getRowLength(header);
+    copyBytes(row + bodyStart, output, outputOffset + bodyStart, end - bodyStart);
   }
 
   private static void copyRowHeader(
@@ -272,10 +283,14 @@ final class Records {
   }
 
   /**
-   * Copies words, of which the last two may overlap. {@code MemorySegment.copy} would allocate a
-   * segment for the array or, when uncommon traps are disabled, make a native call.
+   * Copies short ranges as words, of which the last two may overlap. {@code MemorySegment.copy}
+   * makes a native call when uncommon traps are disabled, and its other overload allocates.
    */
   private static void copyBytes(long offset, byte[] output, int outputOffset, int length) {
+    if (length > MAX_WORD_COPY_BYTES) {
+      MemorySegment.copy(MEMORY, JAVA_BYTE, offset, output, outputOffset, length);
+      return;
+    }
     int lastWord = length - Long.BYTES;
     if (lastWord < 0) {
       for (int index = 0; index < length; index++) {
@@ -290,6 +305,10 @@ final class Records {
   }
 
   private static void writeBytes(byte[] input, int inputOffset, long offset, int length) {
+    if (length > MAX_WORD_COPY_BYTES) {
+      MemorySegment.copy(input, inputOffset, MEMORY, JAVA_BYTE, offset, length);
+      return;
+    }
     int lastWord = length - Long.BYTES;
     if (lastWord < 0) {
       for (int index = 0; index < length; index++) {

@@ -148,8 +148,11 @@ class LookupBatchTest {
   private long copyValue(long key) {
     byte[] row = new byte[Long.BYTES];
     lookups.findRecords(0, 1);
-    int length = lookups.copyRow(0, encodeKey(key), 0, Long.BYTES, row, 0);
-    return length < 0 ? -1 : LittleEndian.getLong(row, 0);
+    if (lookups.findRow(0, encodeKey(key), 0, Long.BYTES) < 0) {
+      return -1;
+    }
+    lookups.copyRange(0, 0, row.length, row);
+    return LittleEndian.getLong(row, 0);
   }
 
   private static byte[] encodeKey(long key) {

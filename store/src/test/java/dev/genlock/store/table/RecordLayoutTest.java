@@ -48,7 +48,7 @@ class RecordLayoutTest {
         table.putUnshared(hash, key, 0, key.length, row, 0, row.length);
       }
       expected.put(ByteBuffer.wrap(key), ByteBuffer.wrap(row));
-      assertArrayEquals(row, lookUpRow(directory, hash, key, row.length));
+      assertArrayEquals(row, lookUpRow(directory, hash, key));
       memory.reclaim();
     }
 
@@ -91,13 +91,15 @@ class RecordLayoutTest {
     }
   }
 
-  private static byte[] lookUpRow(TableDirectory directory, long hash, byte[] key, int length) {
+  private static byte[] lookUpRow(TableDirectory directory, long hash, byte[] key) {
     LookupBatch lookups = new LookupBatch();
     lookups.setLookup(0, directory, 1, 1, hash);
     lookups.findRecords(0, 1);
-    byte[] output = new byte[3 + length];
-    assertThat(lookups.copyRow(0, key, 0, key.length, output, 3)).isEqualTo(length);
-    return Arrays.copyOfRange(output, 3, output.length);
+    byte[] output = new byte[lookups.findRow(0, key, 0, key.length)];
+    int middle = Math.min(output.length, RowHeader.SOURCE_HEADER_SIZE + output.length / 3);
+    lookups.copyRange(0, middle, output.length, output);
+    lookups.copyRange(0, 0, middle, output);
+    return output;
   }
 
   private Map<ByteBuffer, ByteBuffer> scanRows() {

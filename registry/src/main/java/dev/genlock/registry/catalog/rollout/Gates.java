@@ -140,7 +140,8 @@ public final class Gates {
       return;
     }
     for (int olderId : editor.sources.getUnretiredIds(source.definition().name())) {
-      if (olderId < source.id() && editor.getProgress(olderId).getLastProgressMicros() != SourceProgress.NONE) {
+      if (olderId < source.id()
+          && editor.getProgress(olderId).getLastProgressMicros() != SourceProgress.NONE) {
         refusals.add(
             new Refusal(
                 ErrorCode.GENERATION_NOT_READY,
