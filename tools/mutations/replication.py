@@ -340,6 +340,17 @@ MUTATIONS = [
         "ReadExecutorTest",
     ),
     Mutation(
+        "donor-applied-index",
+        [("SnapshotDonor", "log.getCommitIndex(), log.getCommitTerm()",
+          "log.getLastIndex(), log.getLastTerm()")],
+    ),
+    Mutation(
+        "donor-erased-tables",
+        [("SnapshotDonor", "transfer.diskVersion == replica.getLog().getDiskVersion()", "true")],
+        "store",
+        "SnapshotDonorTest",
+    ),
+    Mutation(
         "cluster-time",
         [("StalenessCheck", "nowNanos / 1000 + call.clusterTimeOffsetMicros", "wallMicros")],
     ),

@@ -24,10 +24,12 @@ final class CachePlanner {
   private static final long REMOVE_DELAY_NANOS = 300_000_000_000L;
 
   /**
-   * The nodes that receive their caches at once. More would keep no more primaries busy, and a node
-   * answers whole vectors only when it has every shard.
+   * The nodes that fetch their caches at once, from the present readers. More would be no faster,
+   * and a node answers whole vectors only when it has every shard.
    */
-  private static final int MAX_JOINING_NODE_COUNT = 48;
+  private static final int MIN_JOINING_NODE_LIMIT = 48;
+
+  private static final int JOINERS_PER_READER = 2;
 
   /** Keys per second and reader below which no shard is hot. */
   private static final double MIN_HOT_READ_RATE = 500;
@@ -87,8 +89,10 @@ final class CachePlanner {
         rosters.stream()
             .filter(roster -> measureImbalanceNanos(roster, 1, nowNanos) >= ADD_DELAY_NANOS)
             .toList();
+    int readerCount = rosters.stream().mapToInt(roster -> roster.readers().size()).min().orElse(0);
+    int maxJoiningCount = Math.max(MIN_JOINING_NODE_LIMIT, JOINERS_PER_READER * readerCount);
     for (NodeInfo node : nodes) {
-      if (joiningIds.size() >= MAX_JOINING_NODE_COUNT && !joiningIds.contains(node.id())) {
+      if (joiningIds.size() >= maxJoiningCount && !joiningIds.contains(node.id())) {
         continue;
       }
       List<Roster> missing =

@@ -11,6 +11,8 @@ import dev.genlock.store.replication.PeerMessage.ReferenceTime;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
+import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
 import dev.genlock.store.state.CheckpointHeader;
 import java.util.Set;
 
@@ -22,6 +24,7 @@ final class Follower implements ReplicaRole {
   private final ReplicaContext context;
   private final ShardLog log;
   private final SnapshotReceiver snapshotReceiver;
+  private final SnapshotFetcher snapshotFetcher;
   private final int shardId;
   private final long term;
   private final String primaryId;
@@ -42,6 +45,7 @@ final class Follower implements ReplicaRole {
     log = replica.getLog();
     shardId = replica.getState().getShardId();
     snapshotReceiver = new SnapshotReceiver(replica.getState(), log, context);
+    snapshotFetcher = new SnapshotFetcher(replica, context, term, snapshotReceiver);
   }
 
   @Override
@@ -52,6 +56,12 @@ final class Follower implements ReplicaRole {
     switch (message) {
       case Append append -> handleAppend(append);
       case SnapshotChunk chunk -> handleSnapshotChunk(chunk);
+      case SnapshotNeeded notice -> {
+        if (!log.hasDisk() && log.getCommitIndex() <= notice.index()) {
+          snapshotFetcher.start();
+        }
+      }
+      case SnapshotEnd end -> snapshotFetcher.handleEnd(end);
       case Schedule schedule -> replica.updateSchedule(schedule);
       case Decision decision -> handleDecision(decision);
       case CommitReply reply -> handleCommitReply(reply);
@@ -62,6 +72,7 @@ final class Follower implements ReplicaRole {
   @Override
   public void tick(Set<String> suspects) {
     checkForLostCommit();
+    snapshotFetcher.tick();
   }
 
   @Override
@@ -79,7 +90,12 @@ final class Follower implements ReplicaRole {
     abortSnapshot();
   }
 
+  boolean isReceivingSnapshot() {
+    return snapshotReceiver.isActive();
+  }
+
   void abortSnapshot() {
+    snapshotFetcher.stop();
     snapshotReceiver.abort();
   }
 
@@ -111,6 +127,7 @@ final class Follower implements ReplicaRole {
       }
       return;
     }
+    snapshotFetcher.stop();
     append.entries().forEach(log::append);
     matchedIndex = Math.max(matchedIndex, append.previousIndex() + append.entries().size());
     replica.commit(Math.min(append.commitIndex(), getMatchIndex()));
@@ -142,8 +159,8 @@ final class Follower implements ReplicaRole {
   }
 
   private void handleSnapshotChunk(SnapshotChunk chunk) {
-    if (log.hasDisk() && !chunk.hasArchives()) {
-      sendAck(false, log.getCommitIndex());
+    // A voter's snapshot comes from the primary, and a cache's from the reader that it has asked.
+    if (log.hasDisk() ? !chunk.hasArchives() : !snapshotFetcher.isFetching(chunk.snapshotId())) {
       return;
     }
     if (chunk.sequence() == 0 && !snapshotReceiver.isReceiving(chunk.snapshotId())) {
@@ -162,13 +179,19 @@ final class Follower implements ReplicaRole {
     }
     snapshotReceiver.receive(
         chunk,
-        sequence ->
+        sequence -> {
+          if (log.hasDisk()) {
             context.links.send(
-                primaryId, new SnapshotAck(shardId, term, chunk.snapshotId(), sequence)),
+                primaryId, new SnapshotAck(shardId, term, chunk.snapshotId(), sequence));
+          } else {
+            snapshotFetcher.handleChunkStored(sequence);
+          }
+        },
         () -> acknowledgeSnapshot(log.getCommitIndex()));
   }
 
   private void acknowledgeSnapshot(long index) {
+    snapshotFetcher.stop();
     matchedIndex = Math.max(matchedIndex, index);
     replica.handleLogChange();
     isAckPending = true;

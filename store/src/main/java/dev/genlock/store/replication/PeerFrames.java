@@ -26,6 +26,9 @@ import dev.genlock.store.replication.PeerMessage.Relayed;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
+import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
+import dev.genlock.store.replication.PeerMessage.SnapshotRequest;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
@@ -64,6 +67,9 @@ public final class PeerFrames {
   private static final byte FORWARDED = 33;
   private static final byte SCHEDULE = 24;
 
+  private static final byte SNAPSHOT_NEEDED = 40;
+  private static final byte SNAPSHOT_REQUEST = 41;
+  private static final byte SNAPSHOT_END = 42;
   private static final int MAX_FIXED_BYTES = 128;
   private static final long MAX_RETAINED_BYTES =
       Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 128);
@@ -170,6 +176,12 @@ public final class PeerFrames {
       }
       case SnapshotAck ack ->
           putHeader(SNAPSHOT_ACK, message).putLong(ack.snapshotId()).putInt(ack.sequence());
+      case SnapshotNeeded notice -> putHeader(SNAPSHOT_NEEDED, message).putLong(notice.index());
+      case SnapshotRequest request ->
+          putHeader(SNAPSHOT_REQUEST, message)
+              .putLong(request.snapshotId())
+              .putInt(request.sequence());
+      case SnapshotEnd end -> putHeader(SNAPSHOT_END, message).putLong(end.snapshotId());
       case Import rows -> {
         putHeader(IMPORT, message)
             .putInt(rows.oldShardId())
@@ -282,6 +294,9 @@ public final class PeerFrames {
               input.get() != 0,
               getBytes(input));
       case SNAPSHOT_ACK -> new SnapshotAck(shardId, term, input.getLong(), input.getInt());
+      case SNAPSHOT_NEEDED -> new SnapshotNeeded(shardId, term, input.getLong());
+      case SNAPSHOT_REQUEST -> new SnapshotRequest(shardId, term, input.getLong(), input.getInt());
+      case SNAPSHOT_END -> new SnapshotEnd(shardId, term, input.getLong());
       case IMPORT ->
           new Import(shardId, input.getInt(), input.getLong(), input.getLong(), getBytes(input));
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());

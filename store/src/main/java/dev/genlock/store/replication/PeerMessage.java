@@ -166,9 +166,22 @@ public sealed interface PeerMessage {
       byte[] data)
       implements PeerMessage {}
 
-  /** Asks for the next chunk. The last chunk is answered by an {@link Ack} instead. */
+  /**
+   * A voter asks its primary for the next chunk. The last chunk is answered by an {@link Ack}
+   * instead.
+   */
   record SnapshotAck(int shardId, long term, long snapshotId, int sequence)
       implements PeerMessage {}
+
+  /** The primary sends a cache no entries after {@code index}, so it must fetch a snapshot. */
+  record SnapshotNeeded(int shardId, long term, long index) implements PeerMessage {}
+
+  /** A cache asks a reader for a {@link SnapshotChunk}. The cache chooses {@code snapshotId}. */
+  record SnapshotRequest(int shardId, long term, long snapshotId, int sequence)
+      implements PeerMessage {}
+
+  /** Either side refuses, abandons or has completed the transfer of a {@link SnapshotRequest}. */
+  record SnapshotEnd(int shardId, long term, long snapshotId) implements PeerMessage {}
 
   /** Fences a durable member during cold recovery and asks for the end of its log. */
   record LogQuery(int shardId, long term) implements PeerMessage {}

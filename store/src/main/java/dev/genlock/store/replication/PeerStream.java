@@ -8,6 +8,7 @@ import dev.genlock.store.replication.PeerMessage.ReferenceTime;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotAck;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.replication.PeerMessage.SnapshotNeeded;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the primary's log to one process and tracks how much of it that process holds. One message
  * is outstanding at a time. Uncommitted entries come from memory, older ones from disk, and a
- * snapshot replaces those that a checkpoint has removed.
+ * snapshot replaces those that a checkpoint has removed. A cache fetches its snapshot from any
+ * reader.
  */
 final class PeerStream {
   static final long UNKNOWN_INDEX = -1;
@@ -26,6 +28,12 @@ final class PeerStream {
   private static final int PROBE_TICKS = 3;
   private static final int CHUNK_RETRY_TICKS = 10;
   private static final int ABANDON_TICKS = 60;
+
+  /**
+   * A joining cache that lacks more entries than this fetches a snapshot, which spares the primary.
+   */
+  private static final int MAX_CACHE_CATCH_UP_ENTRIES = 64;
+
   private static final int MAX_RESEND_BACKOFF_TICKS = 20;
 
   private final Roster.Reader peer;
@@ -50,6 +58,7 @@ final class PeerStream {
 
   private int resendBackoffTicks;
   private int remainingBackoffTicks;
+  private boolean hasMatched;
   private boolean readingDisk;
   private boolean closed;
   private @Nullable Snapshot snapshot;
@@ -164,13 +173,14 @@ final class PeerStream {
     if (ack.replicaId() > replicaId) {
       replicaId = ack.replicaId();
       kind = ack.kind();
+      hasMatched = false;
       rejectedIndex = UNKNOWN_INDEX;
       matchIndex = UNKNOWN_INDEX;
       endSnapshot();
     }
     rosterVersion = Math.max(rosterVersion, ack.rosterVersion());
     if (ack.accepted()) {
-      context.waitingStreams.remove(this);
+      hasMatched = true;
       matchIndex = Math.max(matchIndex, ack.index());
       if (snapshot != null && matchIndex >= snapshot.scan.getHeader().index()) {
         endSnapshot();
@@ -217,7 +227,7 @@ final class PeerStream {
             term,
             current.chunk.snapshotId(),
             current.chunk.sequence() + 1,
-            kind == ReplicaKind.VOTER,
+            true,
             current.scan.isFinished(),
             rows);
     context.links.send(peer.nodeId(), current.chunk);
@@ -273,6 +283,12 @@ final class PeerStream {
       return;
     }
     long lastIndex = log.getCommitIndex();
+    if (kind == ReplicaKind.CACHE
+        && !hasMatched
+        && lastIndex - index > MAX_CACHE_CATCH_UP_ENTRIES) {
+      startSnapshot(index);
+      return;
+    }
     readingDisk = true;
     context.disk.readEntries(
         state.getShardId(),
@@ -286,7 +302,7 @@ final class PeerStream {
           }
           List<LogEntry> entries = encodedEntries.stream().map(LogEntry::new).toList();
           if (entries.isEmpty() || entries.stream().anyMatch(LogEntry::isOversized)) {
-            startSnapshot();
+            startSnapshot(index);
             return;
           }
           sendEntries(index, entries.getFirst().getPreviousTerm(), entries);
@@ -317,26 +333,22 @@ final class PeerStream {
     }
   }
 
-  /** Starts the snapshot that found no free transfer, unless the stream is busy otherwise. */
-  void retrySnapshot() {
-    if (!isBusy()) {
-      startSnapshot();
-    }
-  }
-
-  /** If no transfer is free, the end of one or the next rejected probe leads here again. */
-  private void startSnapshot() {
-    rejectedIndex = UNKNOWN_INDEX;
+  /**
+   * Replaces the entries after {@code index}. If no transfer is free, the next probe is rejected
+   * and leads here again.
+   */
+  private void startSnapshot(long index) {
     sentIndex = log.getCommitIndex();
     sentTerm = log.getCommitTerm();
-    if (matchIndex >= sentIndex) {
+    if (kind == ReplicaKind.CACHE) {
+      context.links.multicast(peer.nodeId(), new SnapshotNeeded(state.getShardId(), term, index));
       return;
     }
-    if (!context.tryStartTransfer()) {
-      context.waitingStreams.add(this);
+    rejectedIndex = UNKNOWN_INDEX;
+    if (matchIndex >= sentIndex || !context.tryStartTransfer(kind)) {
       return;
     }
-    StateScan scan = new StateScan(state, sentIndex, sentTerm, kind == ReplicaKind.VOTER);
+    StateScan scan = new StateScan(state, sentIndex, sentTerm, true);
     snapshot =
         new Snapshot(
             scan,
@@ -345,7 +357,7 @@ final class PeerStream {
                 term,
                 context.createId(),
                 0,
-                kind == ReplicaKind.VOTER,
+                true,
                 false,
                 scan.getHeader().encode()));
     silentTicks = 0;
@@ -353,7 +365,6 @@ final class PeerStream {
   }
 
   private void endSnapshot() {
-    context.waitingStreams.remove(this);
     if (snapshot != null) {
       snapshot = null;
       context.endTransfer();

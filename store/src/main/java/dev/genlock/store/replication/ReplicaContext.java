@@ -7,9 +7,6 @@ import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.table.TableFactory;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 
 /** What the replicas of one node share. */
 public final class ReplicaContext {
@@ -22,6 +19,9 @@ public final class ReplicaContext {
   static final long SCAN_RETRY_NANOS = 1_000_000;
 
   private static final int MAX_CONCURRENT_TRANSFERS = 3;
+
+  /** More would delay the entries of the shards that wait for this node already. */
+  private static final int MAX_CONCURRENT_FETCHES = 2;
 
   final EventLoop loop;
   final ShardDisk disk;
@@ -40,8 +40,8 @@ public final class ReplicaContext {
   /** The fastest of the recent appends, from the call until it was durable. */
   long minSyncNanos = Long.MAX_VALUE;
 
-  /** The streams that found no free snapshot transfer. */
-  final Set<PeerStream> waitingStreams = new LinkedHashSet<>();
+  /** The snapshots that this node's caches are fetching. */
+  int fetchCount;
 
   private final long firstId;
   private long nextId;
@@ -81,32 +81,20 @@ public final class ReplicaContext {
     return id >= firstId && id < nextId;
   }
 
-  /** Reserves one of the node's outbound snapshot transfers, which throttles rebuilds. */
-  boolean tryStartTransfer() {
-    if (transferCount == MAX_CONCURRENT_TRANSFERS) {
+  /** Reserves one of the node's outbound snapshot transfers. Caches leave the last to voters. */
+  boolean tryStartTransfer(ReplicaKind receiverKind) {
+    if (transferCount >= MAX_CONCURRENT_TRANSFERS - (receiverKind == ReplicaKind.CACHE ? 1 : 0)) {
       return false;
     }
     transferCount++;
     return true;
   }
 
-  /** Ends a transfer, and starts that of a waiting stream. */
   void endTransfer() {
     transferCount--;
-    loop.execute(this::startWaitingTransfers);
   }
 
-  /** Voters go first. Caches are drawn at random, or all primaries would fill the same nodes. */
-  private void startWaitingTransfers() {
-    while (transferCount < MAX_CONCURRENT_TRANSFERS && !waitingStreams.isEmpty()) {
-      List<PeerStream> streams = List.copyOf(waitingStreams);
-      PeerStream next =
-          streams.stream()
-              .filter(stream -> stream.getKind() == ReplicaKind.VOTER)
-              .findFirst()
-              .orElseGet(() -> streams.get(loop.getRandom().nextInt(streams.size())));
-      waitingStreams.remove(next);
-      next.retrySnapshot();
-    }
+  boolean mayStartFetch() {
+    return fetchCount < MAX_CONCURRENT_FETCHES;
   }
 }

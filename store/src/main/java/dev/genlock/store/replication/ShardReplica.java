@@ -8,6 +8,8 @@ import dev.genlock.store.replication.PeerMessage.LogQuery;
 import dev.genlock.store.replication.PeerMessage.LogReply;
 import dev.genlock.store.replication.PeerMessage.Schedule;
 import dev.genlock.store.replication.PeerMessage.SnapshotChunk;
+import dev.genlock.store.replication.PeerMessage.SnapshotEnd;
+import dev.genlock.store.replication.PeerMessage.SnapshotRequest;
 import dev.genlock.store.replication.PeerMessage.WitnessList;
 import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
@@ -33,6 +35,7 @@ public final class ShardReplica {
   private final CommitWitnessPoll witnessPoll;
   private final CommitPromises promises;
   private final EntryVisibility visibility;
+  private final SnapshotDonor snapshotDonor;
   private @Nullable Roster roster;
   private ReplicaRole role;
   private long replicaId;
@@ -57,6 +60,7 @@ public final class ShardReplica {
     readBarrier =
         new ReadBarrier(log, visibility, context, this::sendCommitQuery, this::sendWitnessQueries);
     witnessPoll = new CommitWitnessPoll(log, context);
+    snapshotDonor = new SnapshotDonor(this, context);
     role = new Follower(this, context, 0, "");
   }
 
@@ -123,8 +127,16 @@ public final class ShardReplica {
     return replicaId;
   }
 
+  Roster getRoster() {
+    return Objects.requireNonNull(roster);
+  }
+
   long getRosterVersion() {
-    return Objects.requireNonNull(roster).version();
+    return getRoster().version();
+  }
+
+  boolean isReceivingSnapshot() {
+    return role instanceof Follower follower && follower.isReceivingSnapshot();
   }
 
   void updateRoster(Roster newRoster) {
@@ -168,6 +180,7 @@ public final class ShardReplica {
   void tick(Set<String> suspects) {
     readBarrier.tick();
     role.tick(suspects);
+    snapshotDonor.tick();
     if (isConfirmationLate()) {
       readBarrier.failAll();
     }
@@ -187,6 +200,11 @@ public final class ShardReplica {
       case WitnessQuery query ->
           answerWitnessQuery(query, reply -> context.links.send(sender.nodeId(), reply));
       case WitnessReply reply -> handleWitnessReply(sender, reply);
+      case SnapshotRequest request -> snapshotDonor.handleRequest(sender.nodeId(), request);
+      case SnapshotEnd end -> {
+        snapshotDonor.endTransfer(end.snapshotId());
+        role.receive(sender, end);
+      }
       case LogQuery query -> {
         advanceTerm(query.term(), sender.nodeId(), sender);
         if (query.term() == term && log.hasDisk()) {
@@ -194,7 +212,8 @@ public final class ShardReplica {
         }
       }
       default -> {
-        if (message instanceof Append || message instanceof SnapshotChunk) {
+        if (message instanceof Append
+            || (message instanceof SnapshotChunk chunk && chunk.hasArchives())) {
           advanceTerm(message.term(), sender.nodeId(), sender);
         }
         if (message.term() == term) {
@@ -285,6 +304,7 @@ public final class ShardReplica {
     ReplicaRole formerRole = role;
     role = new Follower(this, context, nextTerm, nextPrimaryId);
     formerRole.close();
+    snapshotDonor.close();
   }
 
   private void handleStored() {
