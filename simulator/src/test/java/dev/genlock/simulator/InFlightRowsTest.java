@@ -143,10 +143,10 @@ class InFlightRowsTest {
         .toList();
   }
 
-  /** Counts the shard's frames from the next one that carries view rows. */
+  /** Counts the shard's frames from the next one that carries rows. */
   private void runAtFrame(int shardId, int frameCount, Runnable action) {
     String shardText = "shardId=" + shardId + ", term=";
-    Pattern firstFrame = Pattern.compile(shardText + "[^]]* with view rows");
+    Pattern firstFrame = Pattern.compile(shardText + "[^]]* with rows");
     AtomicInteger observedCount = new AtomicInteger();
     traceListener =
         line -> {

@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class ShardExporter {
   private static final int RETRY_TICKS = 10;
 
+  /**
+   * Each new shard takes one import per round, so the scan runs ahead by up to a chunk for each of
+   * them, and at most by this many. A single chunk would be split into hundreds of small frames.
+   */
+  private static final int MAX_WINDOW_CHUNKS = 32;
+
   private final ShardState state;
   private final List<Integer> newShardIds;
   private final RegistrySession session;
@@ -73,9 +79,10 @@ final class ShardExporter {
     return backlogBytes;
   }
 
-  /** Returns whether sealing the shard would leave only a little to deliver. */
+  /** Returns whether sealing the shard would leave at most two rounds of imports. */
   boolean isNearlyDrained() {
-    return scans.isEmpty() && backlogBytes <= 4L * chunkBytes;
+    return scans.isEmpty()
+        && destinations.values().stream().allMatch(destination -> destination.blocks.size() <= 1);
   }
 
   /** Returns whether the new shards have saved every committed row. */
@@ -130,7 +137,8 @@ final class ShardExporter {
     RowBlockWriter scannedRows = new RowBlockWriter(0);
     while (!scans.isEmpty()
         && nodeBacklog.allowsScans()
-        && backlogBytes + scannedRows.size() < chunkBytes) {
+        && scannedRows.size() < chunkBytes
+        && backlogBytes < (long) chunkBytes * Math.min(newShardIds.size(), MAX_WINDOW_CHUNKS)) {
       VersionScan scan = scans.getFirst();
       if (!scan.readPage(chunkBytes, scan.getVersionId(), scannedRows)) {
         break;

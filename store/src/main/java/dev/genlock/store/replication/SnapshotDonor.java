@@ -88,7 +88,6 @@ final class SnapshotDonor {
     if (replica.getTerm() == request.term()
         && roster.term() == request.term()
         && roster.hasReader(self.nodeId(), self.incarnation())
-        
         && !replica.isReceivingSnapshot()
         && context.tryStartTransfer(ReplicaKind.CACHE)) {
       StateScan scan =
