@@ -87,7 +87,6 @@ public record NodeStatus(
    * @param leading true if the node is the primary and has committed an entry of {@code term}
    * @param rowCount the rows of all its tables
    * @param byteCount the length of their keys and values
-   * @param viewByteCount the part of {@code byteCount} that a cache would hold
    * @param erasedEpoch the newest erasure that the replica has applied, or 0
    */
   public record Shard(
@@ -96,7 +95,6 @@ public record NodeStatus(
       boolean leading,
       long rowCount,
       long byteCount,
-      long viewByteCount,
       long readKeyCount,
       long writtenRowCount,
       long erasedEpoch) {}

@@ -100,9 +100,7 @@ final class CachePlanner {
               .filter(roster -> !draft.getTarget(roster).contains(node.id()))
               .toList();
       long byteCount =
-          missing.stream()
-              .mapToLong(roster -> load.getShard(roster.shardId()).getCacheBytes())
-              .sum();
+          missing.stream().mapToLong(roster -> load.getShard(roster.shardId()).memoryBytes()).sum();
       if (!missing.isEmpty() && draft.hasFreeMemoryForCaches(node, missing.size(), byteCount)) {
         missing.forEach(roster -> draft.addCache(roster, node.id()));
         joiningIds.add(node.id());
@@ -147,7 +145,7 @@ final class CachePlanner {
         for (Roster roster : keyspaces.get(index)) {
           if (draft.getTarget(roster).hasCache(node.id())) {
             draft.removeCaches(roster, node.id()::equals);
-            excessBytes -= load.getShard(roster.shardId()).getCacheBytes();
+            excessBytes -= load.getShard(roster.shardId()).memoryBytes();
           }
         }
       }
@@ -183,7 +181,7 @@ final class CachePlanner {
         draft.getImage().rosters().values().forEach(this::addReadRates);
       }
       Roster.Target target = draft.getTarget(roster);
-      long byteCount = load.getShard(roster.shardId()).getCacheBytes();
+      long byteCount = load.getShard(roster.shardId()).memoryBytes();
       double share =
           getReadRate(roster) / (target.voters().size() + target.caches().size() + cacheCount);
       List<NodeInfo> chosen =

@@ -17,20 +17,13 @@ final class ClusterLoad {
    * @param readRate keys per second, summed over the readers
    * @param writeRate source rows per second
    */
-  record Shard(
-      long memoryBytes, long byteCount, long viewByteCount, double readRate, double writeRate) {
-    static final Shard UNMEASURED = new Shard(0, 0, 0, 0, 0);
-
-    /** Returns the part of {@code memoryBytes} that a cache would hold. */
-    long getCacheBytes() {
-      return byteCount == 0 ? 0 : (long) ((double) memoryBytes / byteCount * viewByteCount);
-    }
+  record Shard(long memoryBytes, long byteCount, double readRate, double writeRate) {
+    static final Shard UNMEASURED = new Shard(0, 0, 0, 0);
 
     Shard mergeReplica(Shard other) {
       return new Shard(
           Math.max(memoryBytes, other.memoryBytes),
           Math.max(byteCount, other.byteCount),
-          Math.max(viewByteCount, other.viewByteCount),
           readRate + other.readRate,
           Math.max(writeRate, other.writeRate));
     }
@@ -83,7 +76,6 @@ final class ClusterLoad {
           new Shard(
               CapacityModel.getTableBytes(counters.rowCount(), counters.byteCount()),
               counters.byteCount(),
-              counters.viewByteCount(),
               readRate,
               writeRate));
     }

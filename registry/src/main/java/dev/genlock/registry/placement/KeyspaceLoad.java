@@ -10,7 +10,6 @@ import java.util.Objects;
  * The measured size and rates of a keyspace's serving shards.
  *
  * @param isCached whether every serving shard has a cache
- * @param cacheBytes the memory that a cache of every shard takes
  */
 record KeyspaceLoad(
     Keyspace keyspace,
@@ -18,7 +17,6 @@ record KeyspaceLoad(
     boolean isCached,
     long memoryBytes,
     long byteCount,
-    long cacheBytes,
     double readRate,
     double writeRate) {
 
@@ -34,7 +32,6 @@ record KeyspaceLoad(
         targets.stream().noneMatch(target -> target.caches().isEmpty()),
         shards.stream().mapToLong(ClusterLoad.Shard::memoryBytes).sum(),
         shards.stream().mapToLong(ClusterLoad.Shard::byteCount).sum(),
-        shards.stream().mapToLong(ClusterLoad.Shard::getCacheBytes).sum(),
         shards.stream().mapToDouble(ClusterLoad.Shard::readRate).sum(),
         shards.stream().mapToDouble(ClusterLoad.Shard::writeRate).sum());
   }

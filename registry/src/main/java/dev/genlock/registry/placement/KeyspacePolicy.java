@@ -85,9 +85,7 @@ final class KeyspacePolicy {
 
   /** Returns the layouts by keyspace id, in the order in which keyspaces get memory for caches. */
   Map<Integer, KeyspaceLayout> computeLayouts(List<KeyspaceLoad> keyspaces) {
-    Comparator<KeyspaceLoad> bySize =
-        Comparator.comparingLong(KeyspaceLoad::cacheBytes)
-            .thenComparingLong(KeyspaceLoad::memoryBytes);
+    Comparator<KeyspaceLoad> bySize = Comparator.comparingLong(KeyspaceLoad::memoryBytes);
     double usedBytes =
         keyspaces.stream().mapToDouble(load -> load.memoryBytes() * getVoterShare(load)).sum();
     Map<Integer, KeyspaceLayout> layouts = new LinkedHashMap<>();
@@ -96,7 +94,7 @@ final class KeyspacePolicy {
             .sorted(
                 Comparator.comparing((KeyspaceLoad load) -> !isRead(load)).thenComparing(bySize))
             .toList()) {
-      double addedBytes = load.cacheBytes() * (1 - getVoterShare(load));
+      double addedBytes = load.memoryBytes() * (1 - getVoterShare(load));
       CapacityModel.Limit limit =
           load.isCached() ? CapacityModel.Limit.KEPT_CACHE : CapacityModel.Limit.NEW_CACHE;
       boolean fits = usedBytes + addedBytes <= limit.getBytes(capacity.getMedianMemoryLimitBytes());

@@ -183,6 +183,6 @@ final class PlacementDraft {
 
   private void countCacheCopy(Roster roster, String nodeId) {
     joiningCacheIds.add(nodeId);
-    promisedBytes.merge(nodeId, load.getShard(roster.shardId()).getCacheBytes(), Long::sum);
+    promisedBytes.merge(nodeId, load.getShard(roster.shardId()).memoryBytes(), Long::sum);
   }
 }

@@ -257,7 +257,7 @@ final class FakeHost implements CatalogHost {
     for (Roster roster : image.rosters().values()) {
       long term = reportedTerms.getOrDefault(nodeId, roster.term());
       boolean leading = roster.primary().equals(nodeId);
-      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, 0, erasedEpoch));
+      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, erasedEpoch));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();
     List<NodeStatus.View> views = new ArrayList<>();

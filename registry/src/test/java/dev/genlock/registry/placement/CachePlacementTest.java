@@ -72,7 +72,7 @@ class CachePlacementTest {
 
   @Test
   void largeKeyspaceSpreadsBeforeAnyRead() {
-    loads.replaceAll((_, load) -> new FakeStoreNode.ShardLoad(load.viewByteCount(), 0, 200_000));
+    loads.replaceAll((_, load) -> new FakeStoreNode.ShardLoad(load.byteCount(), 0, 200_000));
     startCluster(24);
 
     registry.loop.runForMillis(30_000);
@@ -232,7 +232,7 @@ class CachePlacementTest {
             FakeStoreNode.ShardLoad load = loads.get(roster.keyspaceId());
             int shardCount = getShardCount(roster.keyspaceId());
             return new FakeStoreNode.ShardLoad(
-                load.viewByteCount() / shardCount,
+                load.byteCount() / shardCount,
                 load.readRate() / shardCount,
                 load.writeRate() / shardCount);
           };

@@ -21,7 +21,7 @@ class ClusterLoadTest {
 
   private void recordStatus(String nodeId, long seconds, long writtenRowCount) {
     NodeStatus.Shard shard =
-        new NodeStatus.Shard(1, 1, nodeId.equals("primary"), 0, 0, 0, 0, writtenRowCount, 0);
+        new NodeStatus.Shard(1, 1, nodeId.equals("primary"), 0, 0, 0, writtenRowCount, 0);
     load.recordStatus(
         nodeId,
         new NodeStatus(1, List.of(shard), List.of(), List.of(), List.of(), 0),

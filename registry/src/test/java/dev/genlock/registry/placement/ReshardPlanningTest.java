@@ -49,7 +49,7 @@ class ReshardPlanningTest {
       store.getShardLoad =
           roster ->
               new FakeStoreNode.ShardLoad(
-                  shardIds.contains(roster.shardId()) ? byteCount / 2 : 0, 0, 0);
+                  shardIds.contains(roster.shardId()) ? byteCount : 0, 0, 0);
     }
     registry.loop.runForMillis(3_000);
   }

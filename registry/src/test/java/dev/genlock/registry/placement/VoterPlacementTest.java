@@ -154,7 +154,7 @@ class VoterPlacementTest {
       store.getShardLoad =
           _ ->
               new FakeStoreNode.ShardLoad(
-                  (mebibytes << 20) / 2 / registry.getImage().keyspaces().get(1).shardIds().size(),
+                  (mebibytes << 20) / registry.getImage().keyspaces().get(1).shardIds().size(),
                   0,
                   0);
     }

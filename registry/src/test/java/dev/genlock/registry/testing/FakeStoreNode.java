@@ -27,7 +27,7 @@ public final class FakeStoreNode implements Connection {
   public static final long MEMORY_LIMIT_BYTES = 8L << 30;
 
   /** The load of a whole shard. */
-  public record ShardLoad(long viewByteCount, long readRate, long writeRate) {}
+  public record ShardLoad(long byteCount, long readRate, long writeRate) {}
 
   public final List<RegistryMessage> received = new ArrayList<>();
   public List<String> suspects = List.of();
@@ -207,8 +207,7 @@ public final class FakeStoreNode implements Connection {
                 roster.term(),
                 roster.primary().equals(registration.nodeId()),
                 0,
-                2 * load.viewByteCount,
-                load.viewByteCount,
+                load.byteCount,
                 readKeyCounts.merge(roster.shardId(), readCount, Long::sum),
                 writtenRowCounts.merge(roster.shardId(), writtenCount, Long::sum),
                 0));

@@ -53,7 +53,6 @@ final class StatusCollector {
               replica.isLeading(),
               countRows(state.getSources()),
               state.getTableByteCount(),
-              state.getTableByteCount(),
               state.getReadKeyCount(),
               state.getWrittenRowCount(),
               state.getErasedEpoch()));
