@@ -6,13 +6,12 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
-from contextlib import suppress
 from random import Random
 
 import catalog_scenarios
 import data_scenarios
 import operator_scenarios
-from bystander import Bystander, Report, SlowCall
+from bystander import Bystander, Report
 from cluster import Cluster
 from definitions import SHARED_ENTITY
 from episode import Episode
@@ -40,8 +39,6 @@ SCENARIOS: dict[str, Callable[[Episode], None]] = {
     )
 }
 SEPARATE_ENTITY = {"name": "separate", "key": "separate_id", "type": "int64"}
-# A reshard's switch makes the writes of its own keyspace wait a little over 3 s.
-RESHARD_WAIT_SECONDS = 3.5
 
 
 def format_time(unix_time: float) -> str:
@@ -60,8 +57,6 @@ class Run:
         self.gateway = Gateway(cluster.gateway_port)
         self.violations: list[str] = []
         self.episode_indexes = itertools.count()
-        # The Unix times at which the shared keyspace was seen resharding.
-        self.reshard_times: list[float] = []
 
     def execute(self, scenarios: list[str], duration: float, worker_count: int) -> None:
         context = multiprocessing.get_context("spawn")
@@ -84,7 +79,6 @@ class Run:
             worker.start()
         while any(worker.is_alive() for worker in workers):
             self.cluster.check_processes()
-            self._record_reshard()
             time.sleep(0.5)
         stopped.set()
         for _ in processes:
@@ -113,19 +107,6 @@ class Run:
                 except Exception:
                     self._add_violation(f"episode {index}, {name}: {traceback.format_exc()}")
 
-    def _record_reshard(self) -> None:
-        with suppress(OSError):
-            for keyspace in self.gateway.send("GET", "/v1/keyspaces").get("keyspaces", []):
-                if keyspace["entities"] == ["shared"] and keyspace.get("reshard_phase"):
-                    self.reshard_times.append(time.time())
-
-    def _waits_for_reshard(self, report: Report, call: SlowCall) -> bool:
-        return (
-            report.name == "shared_bystander"
-            and call.operation == "write"
-            and any(call.start <= seen <= call.start + call.seconds for seen in self.reshard_times)
-        )
-
     def _check_report(self, report: Report) -> None:
         if report.violation:
             self._add_violation(f"{report.name}: {report.violation}")
@@ -133,13 +114,11 @@ class Run:
         log(f"{report.name}: {report.call_count} calls, {len(report.slow_calls)} over 0.25 s")
         log(f"{report.name}: the slowest of those took {slowest:.2f} s")
         for call in report.slow_calls:
-            is_resharding = self._waits_for_reshard(report, call)
             message = (
                 f"{report.name}: {call.operation} at {format_time(call.start)} took "
-                f"{call.seconds:.2f} s{' in a reshard' if is_resharding else ''} {call.error}"
+                f"{call.seconds:.2f} s {call.error}"
             )
-            seconds = call.seconds - (RESHARD_WAIT_SECONDS if is_resharding else 0)
-            if self.max_latency is not None and seconds > self.max_latency:
+            if self.max_latency is not None and call.seconds > self.max_latency:
                 self._add_violation(message)
             elif call.seconds > 1:
                 log(message)

@@ -39,7 +39,7 @@ public final class ShardWriteQueue {
   private final WriteDispatcher dispatcher;
   private final ArrayDeque<WriteDispatcher.Fragment> queue = new ArrayDeque<>();
   private final Map<Long, List<WriteDispatcher.Fragment>> messagesInFlight = new LinkedHashMap<>();
-  private final WriteWindow window = new WriteWindow();
+  private final WriteWindow window;
   private final BacklogMeter backlog = new BacklogMeter();
   private @Nullable NodeLink primaryLink;
   private long nextMessageNumber;
@@ -55,6 +55,7 @@ public final class ShardWriteQueue {
       Topology topology,
       WriteDispatcher dispatcher) {
     this.key = key;
+    window = new WriteWindow(key.mode().kind() == ClientRequest.WriteKind.REPLACE);
     this.shard = shard;
     this.context = context;
     this.topology = topology;

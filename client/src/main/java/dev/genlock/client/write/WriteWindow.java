@@ -7,7 +7,10 @@ package dev.genlock.client.write;
  */
 final class WriteWindow {
   /** A shard commits one batch at a time, so a second full message suffices to keep it busy. */
-  private static final int MAX_BYTES = ShardWriteQueue.MAX_MESSAGE_BYTES * 5 / 4;
+  private static final int MAX_STREAM_BYTES = ShardWriteQueue.MAX_MESSAGE_BYTES * 5 / 4;
+
+  /** A batch of a replace load is four times as large. */
+  private static final int MAX_LOAD_BYTES = 4 * MAX_STREAM_BYTES;
 
   private static final int MIN_BYTES = 16 << 10;
   private static final long TARGET_LATENCY_NANOS = 2_000_000_000L;
@@ -15,15 +18,23 @@ final class WriteWindow {
   /** A faster reply never reduces the limit, because the shard may have been idle. */
   private static final long MIN_MEASURED_LATENCY_NANOS = 250_000_000L;
 
-  private int limitBytes = MAX_BYTES;
+  private final int maxBytes;
+  private int limitBytes;
   private int bytesInFlight;
   private long savedBytes;
 
   /** A message in flight, with the shard queue's saved bytes at the time that it was sent. */
   record InFlightMessage(int byteCount, long sentNanos, long savedBytesBefore) {}
 
+  WriteWindow(boolean isReplaceLoad) {
+    maxBytes = isReplaceLoad ? MAX_LOAD_BYTES : MAX_STREAM_BYTES;
+    limitBytes = maxBytes;
+  }
+
   int getMaxMessageBytes() {
-    return limitBytes == MAX_BYTES ? ShardWriteQueue.MAX_MESSAGE_BYTES : limitBytes / 4;
+    return limitBytes == maxBytes
+        ? ShardWriteQueue.MAX_MESSAGE_BYTES
+        : Math.min(ShardWriteQueue.MAX_MESSAGE_BYTES, limitBytes / 4);
   }
 
   boolean isOpen() {
@@ -42,7 +53,7 @@ final class WriteWindow {
     long timelyBytes =
         (savedBytes - inFlight.savedBytesBefore) * TARGET_LATENCY_NANOS / latencyNanos;
     int minBytes = latencyNanos < MIN_MEASURED_LATENCY_NANOS ? limitBytes : MIN_BYTES;
-    limitBytes = (int) Math.max(minBytes, Math.min(MAX_BYTES, timelyBytes));
+    limitBytes = (int) Math.max(minBytes, Math.min(maxBytes, timelyBytes));
   }
 
   /** Forgets the messages in flight, whose replies must not be recorded. */

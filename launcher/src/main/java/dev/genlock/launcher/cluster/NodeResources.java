@@ -184,9 +184,12 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
     return options;
   }
 
-  /** A concurrent collector needs a spare processor, and ZGC also needs spare heap. */
+  /**
+   * A concurrent collector needs a spare processor, and ZGC also needs spare heap. Large rows
+   * fragment a small G1 heap into full collections; see journal/extreme-input.md.
+   */
   private String selectGarbageCollector() {
-    if (processorCount == 1) {
+    if (processorCount == 1 || (role == NodeRole.STORE && getHeapBytes() < 256 * MIB)) {
       return "-XX:+UseSerialGC";
     }
     return role != NodeRole.REGISTRY && getHeapBytes() >= GIB ? ZGC_OPTION : "-XX:+UseG1GC";

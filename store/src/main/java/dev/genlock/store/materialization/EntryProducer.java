@@ -3,14 +3,16 @@ package dev.genlock.store.materialization;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the content of a shard's next entry. After each change of the image, entries of commands
- * make the tables match it. Only then do entries hold rows: those of the background work, and those
- * of the waiting writes. Each entry must commit before the next one is produced.
+ * make the tables match it. Only then does the background work go on. Writes wait only for commands
+ * that stage or switch a data version, so a series of changes cannot starve them. Each entry must
+ * commit before the next one is produced.
  */
 final class EntryProducer {
   /** The time that one kind of work may take for one entry. */
@@ -71,12 +73,14 @@ final class EntryProducer {
    */
   int produceEntry(BatchLimits limits, ShardRole role, long clusterTimeMicros) {
     node.entry.begin();
-    if (!tablesMatchImage) {
-      reconcileTables(role);
+    boolean takesWrites = tablesMatchImage || reconcileTables(role);
+    if (!takesWrites || !canCompute) {
+      return 0;
     }
-    return tablesMatchImage && canCompute
-        ? addRows(limits, Math.max(clusterTimeMicros, state.getTimeMicros()))
-        : 0;
+    long nowMicros = Math.max(clusterTimeMicros, state.getTimeMicros());
+    return (tablesMatchImage ? addBackgroundRows(limits, nowMicros) : 0)
+        + waiting.addRows(
+            limits, (write, rows) -> node.merger.addRows(state, write, rows, nowMicros), appended);
   }
 
   /**
@@ -100,7 +104,8 @@ final class EntryProducer {
     background.close();
   }
 
-  private void reconcileTables(ShardRole role) {
+  /** Returns whether writes may share the entry: it must not rename the tables that they go to. */
+  private boolean reconcileTables(ShardRole role) {
     TableReconciler tables = new TableReconciler(node.generations, state, keyspaceId);
     tables.commands.forEach(node.entry::addCommand);
     tablesMatchImage = tables.commands.isEmpty();
@@ -109,22 +114,19 @@ final class EntryProducer {
     if (tablesMatchImage) {
       background.updateTasks(tables, role, node.loop.getNanoTime());
     }
+    return tables.commands.stream()
+        .map(TableCommand::kind)
+        .noneMatch(
+            kind ->
+                kind == TableCommand.Kind.STAGE_VERSION
+                    || kind == TableCommand.Kind.SWITCH_VERSION);
   }
 
-  private int addRows(BatchLimits limits, long nowMicros) {
+  private int addBackgroundRows(BatchLimits limits, long nowMicros) {
     completesBackfill |= background.addCompletions();
-    int backgroundBytes =
-        node.allowsLargeEntries()
-            ? background.addRows(limits.backfillBytes(), MAX_STEP_NANOS, nowMicros)
-            : 0;
-    long nowNanos = node.loop.getNanoTime();
-    WorkBudget budget = new WorkBudget(limits.writeBytes(), nowNanos + MAX_STEP_NANOS);
-    waiting.addRows(
-        budget,
-        nowNanos,
-        (write, rows) -> node.merger.addRows(state, write, rows, nowMicros),
-        appended);
-    return backgroundBytes + budget.getSpentBytes();
+    return node.allowsLargeEntries()
+        ? background.addRows(limits.backfillBytes(), MAX_STEP_NANOS, nowMicros)
+        : 0;
   }
 
   private void completeAppendedWrites(@Nullable GenlockException failure) {

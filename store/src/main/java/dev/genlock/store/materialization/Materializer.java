@@ -42,7 +42,7 @@ public final class Materializer {
 
   private static final long MAX_WAITING_BYTES_PER_QUEUE = 4 << 20;
 
-  /** Sources with costly expressions may fill half of this. */
+  /** Replace loads and sources with costly expressions may fill half of this. */
   private static final long MAX_WAITING_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
@@ -264,8 +264,9 @@ public final class Materializer {
     for (ShardWriter other : writers.values()) {
       waitingBytes += other.producer.waiting.getByteCount();
     }
-    if (writer.producer.waiting.getByteCount(costlySourceId) > MAX_WAITING_BYTES_PER_QUEUE
-        || waitingBytes > (costlySourceId == 0 ? MAX_WAITING_BYTES : MAX_WAITING_BYTES / 2)) {
+    boolean isBulk = costlySourceId != 0 || write.kind == Write.Kind.SNAPSHOT;
+    if (writer.producer.waiting.getByteCount(costlySourceId, write) > MAX_WAITING_BYTES_PER_QUEUE
+        || waitingBytes > (isBulk ? MAX_WAITING_BYTES / 2 : MAX_WAITING_BYTES)) {
       return false;
     }
     writer.producer.waiting.add(costlySourceId, write);

@@ -2,6 +2,7 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.store.state.BatchLimits;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -9,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The writes that wait for one shard's entries. Each source with costly expressions has a queue of
- * its own, and the queues take turns.
+ * its own, and the queues take turns. Replace loads have queues and a budget apart from the other
+ * writes, which thus never wait behind them.
  */
 final class WaitingWrites {
   /** After this time a client has repeated the write, so saving it would only delay the copy. */
@@ -19,8 +21,15 @@ final class WaitingWrites {
 
   private final ShardContext shard;
 
-  /** By the id of the costly source, or 0 for the others. The first has the next turn. */
-  private final LinkedHashMap<Integer, WriteQueue> queues = new LinkedHashMap<>();
+  /** The first has the next turn. */
+  private final LinkedHashMap<QueueKey, WriteQueue> queues = new LinkedHashMap<>();
+
+  /** {@code costlySourceId} is 0 for the queue that the other sources share. */
+  private record QueueKey(int costlySourceId, boolean isLoad) {
+    static QueueKey of(int costlySourceId, Write write) {
+      return new QueueKey(costlySourceId, write.kind == Write.Kind.SNAPSHOT);
+    }
+  }
 
   WaitingWrites(ShardContext shard) {
     this.shard = shard;
@@ -29,7 +38,8 @@ final class WaitingWrites {
   void add(int costlySourceId, Write write) {
     queues
         .computeIfAbsent(
-            costlySourceId, _ -> new WriteQueue(shard, shard.node().limits.writeBytes(), null))
+            QueueKey.of(costlySourceId, write),
+            key -> new WriteQueue(shard, getEntryBytes(shard.node().limits, key.isLoad), null))
         .add(write);
   }
 
@@ -46,8 +56,9 @@ final class WaitingWrites {
     return false;
   }
 
-  long getByteCount(int costlySourceId) {
-    WriteQueue queue = queues.get(costlySourceId);
+  /** Returns the size of the queue that {@code write} would join. */
+  long getByteCount(int costlySourceId, Write write) {
+    WriteQueue queue = queues.get(QueueKey.of(costlySourceId, write));
     return queue == null ? 0 : queue.getByteCount();
   }
 
@@ -68,30 +79,49 @@ final class WaitingWrites {
     return byteCount;
   }
 
-  /**
-   * Adds rows to the entry until {@code budget} is spent, and collects the writes that end in it.
-   */
-  void addRows(WorkBudget budget, long nowNanos, WriteQueue.Sink sink, List<Write> appended) {
-    for (int sourceId : List.copyOf(queues.keySet())) {
+  /** Adds rows to the entry, collects the writes that end in it, and returns the bytes spent. */
+  int addRows(BatchLimits limits, WriteQueue.Sink sink, List<Write> appended) {
+    return addRows(false, limits, sink, appended) + addRows(true, limits, sink, appended);
+  }
+
+  /** Nobody reads a load's rows yet, so it takes as much of an entry as a backfill. */
+  private static int getEntryBytes(BatchLimits limits, boolean isLoad) {
+    return isLoad
+        ? BackgroundTask.MAX_PAGES_PER_ENTRY * limits.backfillBytes()
+        : limits.writeBytes();
+  }
+
+  private int addRows(
+      boolean isLoad, BatchLimits limits, WriteQueue.Sink sink, List<Write> appended) {
+    List<QueueKey> keys = queues.keySet().stream().filter(key -> key.isLoad == isLoad).toList();
+    if (keys.isEmpty()) {
+      return 0;
+    }
+    long nowNanos = shard.node().loop.getNanoTime();
+    WorkBudget budget =
+        new WorkBudget(getEntryBytes(limits, isLoad), nowNanos + EntryProducer.MAX_STEP_NANOS);
+    for (QueueKey key : keys) {
       if (budget.isSpent()) {
-        return;
+        break;
       }
-      WriteQueue queue = Objects.requireNonNull(queues.remove(sourceId));
+      WriteQueue queue = Objects.requireNonNull(queues.remove(key));
       queue.failWritesBefore(
           nowNanos - TimeUnit.SECONDS.toNanos(MAX_WAIT_SECONDS), this::createTimeout);
       while (queue.isReady()
           && !budget.isSpent()
           && (shard.node().allowsLargeEntries()
-              || (sourceId == 0 && queue.getFirstWriteBytes() <= MAX_SMALL_WRITE_BYTES))) {
+              || (key.costlySourceId == 0
+                  && queue.getFirstWriteBytes() <= MAX_SMALL_WRITE_BYTES))) {
         Write write = queue.addSlice(budget, sink);
         if (write != null) {
           appended.add(write);
         }
       }
       if (!queue.isEmpty()) {
-        queues.put(sourceId, queue);
+        queues.put(key, queue);
       }
     }
+    return budget.getSpentBytes();
   }
 
   void failAll(GenlockException failure) {

@@ -14,6 +14,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
@@ -47,6 +48,41 @@ class EntryProducerTest {
   private static final List<FeatureDefinition> COSTLY_FEATURES =
       List.of(
           FeatureDefinition.of("y", ValueType.FLOAT64, "string(x).matches('^[0-9]') ? x : 0.0"));
+
+  @Test
+  void writeSharesTheEntryThatStartsAViewAndItsColumn() {
+    shard.addView(
+        OTHER_VIEW_ID,
+        SOURCE_ID,
+        List.of(FeatureDefinition.of("y", ValueType.FLOAT64, "double(string(x))")));
+    Result write = shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(1, 1, 3.0));
+    shard.runStep();
+    while (!shard.workerJobs.isEmpty()) {
+      shard.workerJobs.removeFirst().run();
+      shard.addView(
+          OTHER_VIEW_ID + 1, SOURCE_ID, List.of(FeatureDefinition.of("y", ValueType.FLOAT64, "x")));
+      shard.runStep();
+    }
+
+    assertThat(write.isDone).isTrue();
+    assertThat(shard.producer.matchesImage()).isFalse();
+    shard.runUntilIdle();
+    assertThat(shard.readFeature(shard.cache, OTHER_VIEW_ID, 1)).isEqualTo(3.0);
+  }
+
+  @Test
+  void streamDoesNotWaitBehindAReplaceLoad() {
+    shard.limits = new BatchLimits(1000, 100, 1000, 1000);
+    int token = shard.beginLoad(10);
+    shard.runUntilIdle();
+    Row[] rows = IntStream.range(0, 500).mapToObj(key -> new Row(key, 10, 1.0)).toArray(Row[]::new);
+    Result load = shard.submit(Write.Kind.SNAPSHOT, token, SOURCE_ID, rows);
+    Result write = shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(1, 20, 2.0));
+    shard.runStep();
+
+    assertThat(write.isDone).isTrue();
+    assertThat(load.isDone).isFalse();
+  }
 
   @Test
   void newestRowOfOneBatchWinsWhateverItsPosition() {
