@@ -67,7 +67,7 @@ public final class ShardWriteQueue {
   void add(WriteDispatcher.Fragment fragment) {
     unflushedBytes += queue.isEmpty() ? 0 : queue.getLast().rows.size();
     queue.add(fragment);
-    if (key.mode().isBulk() || unflushedBytes >= window.getMaxMessageBytes() / 2) {
+    if (key.mode().isBulk() || unflushedBytes >= MAX_MESSAGE_BYTES / 2) {
       scheduleFlush();
     } else if (hasWindow()) {
       dispatcher.flushes.flushBeforeRound(this, topology.findPrimaryLink(shard));
@@ -188,14 +188,15 @@ public final class ShardWriteQueue {
     }
     long nowNanos = context.loop.getNanoTime();
     boolean wasWindowFull = !window.isOpen();
+    if (reply instanceof ClientReply.Written written && primaryLink != null) {
+      window.setRoundNanos(written.nextRound().intervalMicros() * 1000L);
+      dispatcher.flushes.recordRound(primaryLink, written.nextRound());
+    }
     window.recordReply(inFlight, reply instanceof ClientReply.Written, nowNanos);
     if (wasBlocked) {
       scheduleFlush();
     }
     if (reply instanceof ClientReply.Written written) {
-      if (primaryLink != null) {
-        dispatcher.flushes.recordRound(primaryLink, written.nextRound());
-      }
       failureCount = 0;
       progressNanos = nowNanos;
       if (queue.isEmpty()) {

@@ -18,7 +18,11 @@ final class WriteWindow {
   /** A faster reply never reduces the limit, because the shard may have been idle. */
   private static final long MIN_MEASURED_LATENCY_NANOS = 250_000_000L;
 
+  /** A primary's batches grow by their original size with each such part of its round. */
+  private static final long ROUND_NANOS_PER_BATCH = 50_000_000L;
+
   private final int maxBytes;
+  private long roundNanos;
   private int limitBytes;
   private int bytesInFlight;
   private long savedBytes;
@@ -32,9 +36,13 @@ final class WriteWindow {
   }
 
   int getMaxMessageBytes() {
-    return limitBytes == maxBytes
+    return limitBytes >= maxBytes
         ? ShardWriteQueue.MAX_MESSAGE_BYTES
         : Math.min(ShardWriteQueue.MAX_MESSAGE_BYTES, limitBytes / 4);
+  }
+
+  void setRoundNanos(long newRoundNanos) {
+    roundNanos = newRoundNanos;
   }
 
   boolean isOpen() {
@@ -52,8 +60,9 @@ final class WriteWindow {
     long latencyNanos = Math.max(1, nowNanos - inFlight.sentNanos);
     long timelyBytes =
         (savedBytes - inFlight.savedBytesBefore) * TARGET_LATENCY_NANOS / latencyNanos;
-    int minBytes = latencyNanos < MIN_MEASURED_LATENCY_NANOS ? limitBytes : MIN_BYTES;
-    limitBytes = (int) Math.max(minBytes, Math.min(maxBytes, timelyBytes));
+    int minBytes = latencyNanos < MIN_MEASURED_LATENCY_NANOS + 2 * roundNanos ? limitBytes : MIN_BYTES;
+    long roundBytes = MAX_STREAM_BYTES * (1 + roundNanos / ROUND_NANOS_PER_BATCH);
+    limitBytes = (int) Math.max(minBytes, Math.min(Math.max(maxBytes, roundBytes), timelyBytes));
   }
 
   /** Forgets the messages in flight, whose replies must not be recorded. */

@@ -238,7 +238,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (info.lost() > 0) {
       return Long.MAX_VALUE;
     }
-    long overdueMillis = info.unacked() > 0 ? info.lastAckRecv() - ACK_GRACE_MILLIS : 0;
+    // After an idle time, the last acknowledgement is old although the data has only just left.
+    long overdueMillis =
+        info.unacked() > 0
+            ? Math.min(info.lastDataSent(), info.lastAckRecv() - ACK_GRACE_MILLIS)
+            : 0;
     return Math.max(info.rtt() * 1000, overdueMillis * 1_000_000);
   }
 

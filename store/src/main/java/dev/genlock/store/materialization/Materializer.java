@@ -307,7 +307,7 @@ public final class Materializer {
   void schedule(ShardWriter writer) {
     if (writer.hasWork()) {
       scheduled.add(writer);
-      if (writer.hasFullBatch(limits.scaleEntries(getEntryScale())) && node.allowsLargeEntries()) {
+      if (writer.hasFullBatch(limits.scaleWrites(node.entryScale)) && node.allowsLargeEntries()) {
         rounds.requestImmediateRound();
       } else {
         rounds.requestRound();
@@ -321,7 +321,7 @@ public final class Materializer {
     boolean hasMissedRound =
         links.getRoundPlan().leadsRelayedShard() && loop.getNanoTime() - writer.nextRoundNanos > 0;
     if (writer.hasWork() && (hasMissedRound || writer.hasDeferredWrites())) {
-      rounds.requestImmediateRound();
+      rounds.requestExtraRound();
     }
     writer.announceCommit();
   }
@@ -337,11 +337,6 @@ public final class Materializer {
         : reference.getLatestNanos(loop.getNanoTime());
   }
 
-  /** Long rounds need larger entries for the same rate of rows. */
-  private int getEntryScale() {
-    return (int) Math.ceilDiv(rounds.getIntervalNanos(), ROUND_NANOS_PER_BATCH);
-  }
-
   /**
    * Returns the number of entries. Stops after one batch's worth of work, so that peers' messages
    * are handled in between.
@@ -349,7 +344,7 @@ public final class Materializer {
   private int runRound() {
     int inputBytes = 0;
     int entryCount = 0;
-    int entryScale = getEntryScale();
+    node.entryScale = (int) Math.ceilDiv(rounds.getIntervalNanos(), ROUND_NANOS_PER_BATCH);
     long startNanos = loop.getNanoTime();
     for (ShardWriter writer : List.copyOf(scheduled)) {
       long nowNanos = loop.getNanoTime();
@@ -362,11 +357,12 @@ public final class Materializer {
       if (writer.hasWork()) {
         int entryBytes =
             writer.appendEntry(
-                entryBudget.getLimits().scaleEntries(entryScale), session.getClusterTimeMicros());
-        entryBudget.recordEntry(entryBytes / entryScale);
+                entryBudget.getLimits().scaleWrites(node.entryScale),
+                session.getClusterTimeMicros());
+        entryBudget.recordEntry(entryBytes / node.entryScale);
         inputBytes += entryBytes;
         entryCount++;
-        writer.nextRoundNanos = rounds.getIntervalEndNanos();
+        writer.nextRoundNanos = rounds.getNextRoundNanos();
       }
       schedule(writer);
     }

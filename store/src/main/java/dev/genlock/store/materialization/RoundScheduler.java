@@ -81,7 +81,7 @@ final class RoundScheduler {
     startTimer();
   }
 
-  /** Starts a round in the loop's next pass, because rows have missed the last one. */
+  /** Starts a round in the loop's next pass, because a full batch is waiting. */
   void requestImmediateRound() {
     if (!skipsInterval && timer != null) {
       timer.cancel();
@@ -91,13 +91,33 @@ final class RoundScheduler {
     requestRound();
   }
 
+  /**
+   * Starts a round for a shard that has fallen behind. A relayed one waits for the middle of an
+   * interval, where it still shares frames with others that are late. Starting at once would cost
+   * so many frames that all shards stay late.
+   */
+  void requestExtraRound() {
+    RoundPlan plan = currentPlan.get();
+    if (!plan.leadsRelayedShard()) {
+      requestImmediateRound();
+      return;
+    }
+    requestRound();
+    long delayNanos = computeDelayNanos() - plan.getRelayRoundNanos() / 2;
+    if (delayNanos >= 0 && timer != null && !skipsInterval) {
+      timer.cancel();
+      timer = loop.schedule(delayNanos, this::runRound);
+    }
+  }
+
   long getIntervalNanos() {
     return intervalNanos;
   }
 
-  /** Returns when the next regular round of a node with relayed shards is due. */
-  long getIntervalEndNanos() {
-    return intervalEndNanos;
+  /** Returns when the regular round is due that an entry of the current round should not miss. */
+  long getNextRoundNanos() {
+    boolean isTooNear = intervalEndNanos - loop.getNanoTime() < intervalNanos * 5 / 8;
+    return intervalEndNanos + (isTooNear ? intervalNanos : 0);
   }
 
   ClientReply.NextRound describeNextRound() {

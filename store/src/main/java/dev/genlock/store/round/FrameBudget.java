@@ -14,8 +14,10 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
   /** The rest is for probes, queries and joiners. */
   private static final double ROUND_SHARE = 0.8;
 
-  /** Covers a commit through relays, which takes about half as long. */
-  private static final long MIN_RELAY_ROUND_NANOS = 200_000_000;
+  /** Covers the time until an entry is visible on about 50 caches, with their usual pauses. */
+  private static final long MIN_RELAY_ROUND_NANOS = 250_000_000;
+
+  private static final long MAX_DIRECT_ROUND_NANOS = 100_000_000;
 
   /** For a node whose frames take their CPU time from its reads. */
   public static final FrameBudget ONE_PROCESSOR = create(400);
@@ -27,9 +29,8 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
     return Runtime.getRuntime().availableProcessors() == 1 ? ONE_PROCESSOR : SEVERAL_PROCESSORS;
   }
 
-  /** Relays begin where direct rounds would be half as long as relayed ones. */
   private static FrameBudget create(int framesPerSecond) {
-    double framesPerRound = ROUND_SHARE * framesPerSecond * MIN_RELAY_ROUND_NANOS / 2e9;
+    double framesPerRound = ROUND_SHARE * framesPerSecond * MAX_DIRECT_ROUND_NANOS / 1e9;
     return new FrameBudget(
         framesPerSecond, (int) (framesPerRound / FRAMES_PER_DIRECT_PEER), MIN_RELAY_ROUND_NANOS);
   }

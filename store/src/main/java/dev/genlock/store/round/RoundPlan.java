@@ -27,7 +27,7 @@ public final class RoundPlan {
   private static final long NANOS_PER_ENTRY = 2_000_000;
 
   /** Relay frames leave one by one, so that replies to reads pass between them. */
-  private static final int FRAME_GAPS_PER_MIN_ROUND = 160;
+  private static final int FRAME_GAPS_PER_MIN_ROUND = 200;
 
   /** The frame gaps for which a primary waits for its other shards. */
   private static final int PRIMARY_LINGER_GAPS = 3;
@@ -40,6 +40,9 @@ public final class RoundPlan {
 
   /** The frame gaps by which an acknowledgement may be late before its relay is bypassed. */
   private static final int BYPASS_MARGIN_GAPS = 40;
+
+  /** An entry is visible after its own multicast, the acknowledgements and the decision's. */
+  private static final double MULTICASTS_PER_ROUND = 4.25;
 
   /** A node is a voter with two others for uncached shards, and for the shards that it leads. */
   private static final int VOTER_FRAMES_PER_ROUND = 3 * FrameBudget.FRAMES_PER_DIRECT_PEER;
@@ -100,7 +103,8 @@ public final class RoundPlan {
                 : relayFrames + primaryFrames);
     relayRoundNanos =
         Math.max(
-            budget.minRelayRoundNanos(),
+            Math.max(
+                budget.minRelayRoundNanos(), (long) (MULTICASTS_PER_ROUND * getMulticastNanos())),
             roundUp(busiestNodeFrames * 1e9 / budget.getRoundFramesPerSecond()));
     directFramesPerSecond =
         budget.getRoundFramesPerSecond() * (relayedRosters.isEmpty() ? 1 : DIRECT_SHARE);

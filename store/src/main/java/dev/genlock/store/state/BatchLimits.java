@@ -13,6 +13,11 @@ public record BatchLimits(int writeBytes, int backfillBytes, int chunkBytes, int
   public static final BatchLimits DEFAULT =
       new BatchLimits(128 << 10, 64 << 10, 256 << 10, 512 << 10);
 
+  /** Returns these limits with {@code factor} times the writes in a log entry. */
+  public BatchLimits scaleWrites(int factor) {
+    return new BatchLimits(factor * writeBytes, backfillBytes, chunkBytes, catchUpBytes);
+  }
+
   /** Returns these limits with log entries of {@code fraction} times the size. */
   public BatchLimits scaleEntries(double fraction) {
     return new BatchLimits(
