@@ -60,7 +60,8 @@ final class WriteWindow {
     long latencyNanos = Math.max(1, nowNanos - inFlight.sentNanos);
     long timelyBytes =
         (savedBytes - inFlight.savedBytesBefore) * TARGET_LATENCY_NANOS / latencyNanos;
-    int minBytes = latencyNanos < MIN_MEASURED_LATENCY_NANOS + 2 * roundNanos ? limitBytes : MIN_BYTES;
+    int minBytes =
+        latencyNanos < MIN_MEASURED_LATENCY_NANOS + 2 * roundNanos ? limitBytes : MIN_BYTES;
     long roundBytes = MAX_STREAM_BYTES * (1 + roundNanos / ROUND_NANOS_PER_BATCH);
     limitBytes = (int) Math.max(minBytes, Math.min(Math.max(maxBytes, roundBytes), timelyBytes));
   }

@@ -72,7 +72,9 @@ public sealed interface NodeMessage {
     /** The round trip to most of its peers. */
     NETWORK,
     /** The time from appending an entry until it is synced. */
-    DISK
+    DISK,
+    /** The time for which tasks wait for the protocol loop. */
+    PROCESSOR
   }
 
   /**

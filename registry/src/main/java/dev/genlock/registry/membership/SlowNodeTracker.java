@@ -46,6 +46,7 @@ final class SlowNodeTracker {
       long millis = message.delayMicros() / 1000;
       return switch (message.cause()) {
         case NETWORK -> "slow network: round trips to its peers take %d ms".formatted(millis);
+        case PROCESSOR -> "slow processor: replication waits %d ms for it".formatted(millis);
         case DISK -> "slow disk: syncs take %d ms".formatted(millis);
       };
     }

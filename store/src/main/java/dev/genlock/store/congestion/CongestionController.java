@@ -39,7 +39,6 @@ public final class CongestionController {
   public final EntryBudget entryBudget;
   private final EventLoop loop;
   private final Supplier<Lease> currentLease;
-  private final SuspectFilter suspectFilter;
   private volatile EntryLimit entryLimit;
   private volatile ReplyLimit replyLimit;
   private List<String> suspectIds = List.of();
@@ -66,7 +65,6 @@ public final class CongestionController {
     probe = new DelayProbe(loop, links);
     replyBudget = new ReplyBudget(loop);
     entryBudget = new EntryBudget(limits, entryLimit.fraction());
-    suspectFilter = new SuspectFilter(probe);
     registerGauge(meters, "genlock.store.link.delay.seconds", () -> replyLimit.delayNanos() / 1e9);
     registerGauge(meters, "genlock.store.link.entry.fraction", () -> entryLimit.fraction());
     registerGauge(
@@ -88,8 +86,13 @@ public final class CongestionController {
    */
   public List<Stall> describeStalls(List<String> newSuspectIds) {
     suspectIds = newSuspectIds;
-    return suspectFilter.selectDueSuspects(newSuspectIds, loop.getNanoTime()).stream()
-        .map(nodeId -> new Stall(nodeId, 0, 0))
+    return newSuspectIds.stream()
+        .map(
+            id ->
+                new Stall(
+                    id,
+                    probe.getRecentDelayNanos(id) / 1000,
+                    probe.getMaxRecentDelayNanos() / 1000))
         .toList();
   }
 

@@ -14,17 +14,22 @@ import java.util.Set;
  * Recognizes that this node is the one that delays commits. A node with a slow or lossy network
  * sees late round trips to most of its peers, and each of them sees late ones to it alone. Only
  * direct links count, so a slow relay names itself and not its group. The delays must recur, which
- * those of a single pause do not. See journal/relay-groups.md.
+ * those of a single pause do not. A busy loop delays round trips and syncs too, so these count only
+ * while it is punctual, and it is reported itself only after a longer time. See
+ * journal/relay-groups.md.
  */
 final class SlownessDetector {
-  static final long INTERVAL_NANOS = 250_000_000;
   static final long NO_SAMPLE = Long.MAX_VALUE;
 
   /** Below TCP's shortest retransmission timeout, and above the usual pauses of a busy machine. */
   private static final long LATE_ROUND_TRIP_NANOS = 100_000_000;
 
   private static final long SLOW_SYNC_NANOS = 50_000_000;
+  private static final long LATE_LOOP_NANOS = 50_000_000;
   private static final int HISTORY_INTERVAL_COUNT = 12;
+
+  /** Outlasts the compilation of code that a new kind of load runs. */
+  private static final int MIN_BUSY_INTERVAL_COUNT = 40;
 
   /** One pause can make two consecutive intervals late. */
   private static final int MIN_LATE_INTERVAL_COUNT = 4;
@@ -33,6 +38,11 @@ final class SlownessDetector {
   private final ArrayDeque<Interval> history = new ArrayDeque<>();
 
   private Map<String, Long> maxRoundTripNanosByNodeId = new HashMap<>();
+
+  private boolean wasLoopLate;
+
+  /** Rises with each interval in which the loop was late, and falls with the others. */
+  private int busyIntervalCount;
 
   private record Interval(Map<String, Long> maxRoundTripNanosByNodeId, long minSyncNanos) {}
 
@@ -44,9 +54,23 @@ final class SlownessDetector {
    * Returns the delay in nanoseconds of each part of this node that is slow.
    *
    * @param minSyncNanos the fastest append to the disk in the interval, or {@link #NO_SAMPLE}
+   * @param loopDelayNanos the most by which a timer of the loop was late in the interval
+   * @param isJoining whether the node copies shards, which keeps any loop busy
    */
-  Map<SlowCause, Long> endInterval(long minSyncNanos) {
-    history.addFirst(new Interval(maxRoundTripNanosByNodeId, minSyncNanos));
+  Map<SlowCause, Long> endInterval(long minSyncNanos, long loopDelayNanos, boolean isJoining) {
+    boolean isLoopLate = loopDelayNanos > LATE_LOOP_NANOS;
+    history.addFirst(
+        isLoopLate || wasLoopLate
+            ? new Interval(Map.of(), NO_SAMPLE)
+            : new Interval(maxRoundTripNanosByNodeId, minSyncNanos));
+    wasLoopLate = isLoopLate;
+    busyIntervalCount =
+        isJoining
+            ? 0
+            : Math.clamp(
+                busyIntervalCount + (isLoopLate ? 1 : -1),
+                0,
+                MIN_BUSY_INTERVAL_COUNT + HISTORY_INTERVAL_COUNT);
     maxRoundTripNanosByNodeId = new HashMap<>();
     if (history.size() > HISTORY_INTERVAL_COUNT) {
       history.removeLast();
@@ -65,6 +89,9 @@ final class SlownessDetector {
     if (syncNanos.size() == MIN_LATE_INTERVAL_COUNT
         && Collections.min(syncNanos) > SLOW_SYNC_NANOS) {
       delays.put(SlowCause.DISK, Collections.min(syncNanos));
+    }
+    if (isLoopLate && busyIntervalCount >= MIN_BUSY_INTERVAL_COUNT) {
+      delays.put(SlowCause.PROCESSOR, loopDelayNanos);
     }
     return delays;
   }

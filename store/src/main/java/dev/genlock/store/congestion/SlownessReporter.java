@@ -5,10 +5,12 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.SlowCause;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.RegistrySession;
+import dev.genlock.store.replication.PeerLinks;
+import dev.genlock.store.replication.PeerMessage.Ping;
+import dev.genlock.store.replication.ReplicaContext;
+import dev.genlock.store.replication.ReplicaSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Tells the registry while {@link SlownessDetector} finds this node slow. */
@@ -16,51 +18,48 @@ public final class SlownessReporter {
   /** Enough round trips that a loss of a tenth of the packets shows on most of these links. */
   private static final int PROBED_PEER_COUNT = 5;
 
-  private static final int PROBES_PER_INTERVAL = 2;
+  private static final int TICKS_PER_INTERVAL = 5;
+  private static final int TICKS_PER_PROBE = 3;
 
   private final EventLoop loop;
   private final RegistrySession session;
-  private final LongSupplier takeMinSyncNanos;
-  private final Consumer<String> sendProbe;
+  private final ReplicaSet replicas;
+  private final PeerLinks links;
   private final SlownessDetector detector = new SlownessDetector();
   private Map<SlowCause, Long> delayNanosByCause = Map.of();
-  private long stepCount;
+  private long tickCount;
+  private long lastTickNanos;
+  private long loopDelayNanos;
 
-  /**
-   * @param takeMinSyncNanos returns the fastest append since its last call, or {@link
-   *     Long#MAX_VALUE}
-   * @param sendProbe causes a round trip to a node
-   */
   public SlownessReporter(
-      EventLoop loop,
-      RegistrySession session,
-      LongSupplier takeMinSyncNanos,
-      Consumer<String> sendProbe) {
+      EventLoop loop, RegistrySession session, ReplicaSet replicas, PeerLinks links) {
     this.loop = loop;
     this.session = session;
-    this.takeMinSyncNanos = takeMinSyncNanos;
-    this.sendProbe = sendProbe;
-  }
-
-  public void start() {
-    loop.schedule(SlownessDetector.INTERVAL_NANOS / PROBES_PER_INTERVAL, this::runStep);
+    this.replicas = replicas;
+    this.links = links;
+    lastTickNanos = loop.getNanoTime();
   }
 
   public void recordRoundTrip(String nodeId, long roundTripNanos) {
     detector.recordRoundTrip(nodeId, roundTripNanos);
   }
 
-  private void runStep() {
-    start();
+  /** Must be called every {@link ReplicaContext#TICK_NANOS}. */
+  public void tick() {
+    long nowNanos = loop.getNanoTime();
+    loopDelayNanos = Math.max(loopDelayNanos, nowNanos - lastTickNanos - ReplicaContext.TICK_NANOS);
+    lastTickNanos = nowNanos;
     String selfId = session.getSelf().nodeId();
-    if (++stepCount % PROBES_PER_INTERVAL == 0) {
-      delayNanosByCause = detector.endInterval(takeMinSyncNanos.getAsLong());
+    if (++tickCount % TICKS_PER_INTERVAL == 0) {
+      delayNanosByCause =
+          detector.endInterval(replicas.takeMinSyncNanos(), loopDelayNanos, replicas.hasJoiner());
+      loopDelayNanos = 0;
       delayNanosByCause.forEach(
           (cause, nanos) -> session.send(new NodeMessage.SlowNode(selfId, cause, nanos / 1000)));
     }
     // An excluded node has no other traffic that would show whether it has recovered.
-    if (delayNanosByCause.containsKey(SlowCause.NETWORK)) {
-      listFollowingPeers(selfId).forEach(sendProbe);
+    if (tickCount % TICKS_PER_PROBE == 0 && delayNanosByCause.containsKey(SlowCause.NETWORK)) {
+      listFollowingPeers(selfId).forEach(nodeId -> links.send(nodeId, new Ping()));
     }
   }
 

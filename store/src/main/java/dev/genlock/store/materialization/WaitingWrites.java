@@ -99,7 +99,9 @@ final class WaitingWrites {
     }
     long nowNanos = shard.node().loop.getNanoTime();
     WorkBudget budget =
-        new WorkBudget(getEntryBytes(limits, isLoad), nowNanos + (isLoad ? 1 : shard.node().entryScale) * EntryProducer.MAX_STEP_NANOS);
+        new WorkBudget(
+            getEntryBytes(limits, isLoad),
+            nowNanos + (isLoad ? 1 : shard.node().entryScale) * EntryProducer.MAX_STEP_NANOS);
     for (QueueKey key : keys) {
       if (budget.isSpent()) {
         break;

@@ -149,12 +149,7 @@ public final class StoreNode {
     resharding =
         new ReshardParticipant(
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
-    slowness =
-        new SlownessReporter(
-            host.loop,
-            session,
-            replicas::takeMinSyncNanos,
-            nodeId -> links.send(nodeId, new PeerMessage.Ping()));
+    slowness = new SlownessReporter(host.loop, session, replicas, links);
     sourceComparator = new SourceComparator(session, replicas);
     acknowledger = new EpochAcknowledger(session, onSaved -> saveLayout.accept(onSaved));
     clients =
@@ -183,7 +178,6 @@ public final class StoreNode {
     beforeRegistration.run();
     session.start();
     congestion.start();
-    slowness.start();
     tick();
   }
 
@@ -260,6 +254,7 @@ public final class StoreNode {
 
   private void tick() {
     host.loop.schedule(ReplicaContext.TICK_NANOS, this::tick);
+    slowness.tick();
     checkFirstCompilation();
     replicas.tick();
     materializer.tick();

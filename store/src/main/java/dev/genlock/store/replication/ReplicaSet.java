@@ -74,6 +74,14 @@ public final class ReplicaSet {
     return List.copyOf(suspects);
   }
 
+  /** Returns whether a replica is not yet a reader of its shard. */
+  public boolean hasJoiner() {
+    Roster.Reader self = context.session.getSelf();
+    return replicas.keySet().stream()
+        .map(context.session.getImage().rosters()::get)
+        .anyMatch(roster -> roster != null && !roster.hasReader(self.nodeId(), self.incarnation()));
+  }
+
   /** Returns the fastest append to the disk since the last call, or {@link Long#MAX_VALUE}. */
   public long takeMinSyncNanos() {
     long syncNanos = context.minSyncNanos;

@@ -30,7 +30,7 @@ class SlownessDetectorTest {
         detector.recordRoundTrip(nodeId, MILLIS);
         detector.recordRoundTrip(nodeId, lateIds.contains(nodeId) ? 150 * MILLIS : MILLIS);
       }
-      delays = detector.endInterval(MILLIS);
+      delays = detector.endInterval(MILLIS, 0, false);
     }
 
     assertThat(delays).isEqualTo(expected ? Map.of(SlowCause.NETWORK, 150 * MILLIS) : Map.of());
@@ -50,9 +50,29 @@ class SlownessDetectorTest {
     for (String millis : intervals.split(" ", -1)) {
       delays =
           detector.endInterval(
-              millis.equals("-") ? SlownessDetector.NO_SAMPLE : Long.parseLong(millis) * MILLIS);
+              millis.equals("-") ? SlownessDetector.NO_SAMPLE : Long.parseLong(millis) * MILLIS,
+              0,
+              false);
     }
 
     assertThat(delays).isEqualTo(expected ? Map.of(SlowCause.DISK, 100 * MILLIS) : Map.of());
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "briefly, 20, false, false",
+    "for long, 40, false, true",
+    "while joining, 80, true, false"
+  })
+  void busyLoopIsNeitherASlowNetworkNorASlowDisk(
+      String name, int intervalCount, boolean isJoining, boolean expected) {
+    Map<SlowCause, Long> delays = Map.of();
+    for (int index = 0; index < intervalCount; index++) {
+      detector.recordRoundTrip("a", 200 * MILLIS);
+      detector.recordRoundTrip("b", 200 * MILLIS);
+      delays = detector.endInterval(200 * MILLIS, 120 * MILLIS, isJoining);
+    }
+
+    assertThat(delays).isEqualTo(expected ? Map.of(SlowCause.PROCESSOR, 120 * MILLIS) : Map.of());
   }
 }
