@@ -45,6 +45,12 @@ final class RowMeasurer {
   /** The rows given to a derived column, each of which may take up to its step limit. */
   private static final int MAX_COSTLY_ROW_COUNT = 64;
 
+  /** Bounds the time for which one source's views delay all other background work. */
+  private static final long MAX_EVALUATED_BYTES = 16 << 20;
+
+  /** What an evaluation counts at least. */
+  private static final int MIN_EVALUATION_BYTES = 1024;
+
   /** One sampled row. */
   @SuppressWarnings("ArrayRecordComponent")
   record Row(byte[] key, byte[] value) {}
@@ -145,7 +151,10 @@ final class RowMeasurer {
                 if (columns.isEmpty()) {
                   rowBytes.put(fingerprint, 0.0);
                 } else if (!rows.isEmpty()) {
-                  rowBytes.put(fingerprint, measureColumns(source, rows, view, columns));
+                  rowBytes.put(
+                      fingerprint,
+                      measureColumns(
+                          source, rows, view, columns, MAX_EVALUATED_BYTES / views.size()));
                 }
               });
           return rowBytes;
@@ -156,27 +165,34 @@ final class RowMeasurer {
     return ViewTransform.compile(view).getStoredColumns();
   }
 
+  /**
+   * Evaluates as many pairs of a column and a row as {@code maxInputBytes} allows, at least one.
+   */
   private static double measureColumns(
-      SourceGeneration source, List<Row> rows, ViewDefinition view, List<StoredColumn> columns) {
+      SourceGeneration source,
+      List<Row> rows,
+      ViewDefinition view,
+      List<StoredColumn> columns,
+      long maxInputBytes) {
+    int rowCount = Math.min(rows.size(), MAX_COSTLY_ROW_COUNT);
+    double rowBytes = Math.max(MIN_EVALUATION_BYTES, computeMean(rows, row -> row.value.length));
+    int pairCount = Math.clamp((long) (maxInputBytes / rowBytes), 1, columns.size() * rowCount);
     RowProjector projector = new RowProjector(source.definition(), view.source());
     DerivedColumnWriter record = new DerivedColumnWriter();
-    double byteCount = Integer.BYTES;
-    for (StoredColumn column : columns) {
-      TransformEvaluator evaluator = column.createEvaluator();
-      byteCount +=
-          computeMean(
-              rows.stream().limit(MAX_COSTLY_ROW_COUNT).toList(),
-              row -> {
-                int length = projector.apply(row.value, 0, row.value.length);
-                evaluator.apply(projector.getOutput(), 0, length);
-                record.begin(projector.getOutput(), 0, length);
-                if (!RowHeader.isTombstone(row.value, 0)) {
-                  record.addColumn(column.getId(), column.getLayout(), evaluator.getOutput(), 0);
-                }
-                return Math.max(0, record.finish() - length - Integer.BYTES);
-              });
+    long byteCount = 0;
+    for (int pair = 0; pair < pairCount; pair++) {
+      StoredColumn column = columns.get((int) ((long) pair * columns.size() / pairCount));
+      byte[] row = rows.get(pair % rowCount).value;
+      if (!RowHeader.isTombstone(row, 0)) {
+        int length = projector.apply(row, 0, row.length);
+        TransformEvaluator evaluator = column.createEvaluator();
+        evaluator.apply(projector.getOutput(), 0, length);
+        record.begin(projector.getOutput(), 0, length);
+        record.addColumn(column.getId(), column.getLayout(), evaluator.getOutput(), 0);
+        byteCount += Math.max(0, record.finish() - length - Integer.BYTES);
+      }
     }
-    return byteCount;
+    return Integer.BYTES + (double) byteCount * columns.size() / pairCount;
   }
 
   private static double computeMean(List<Row> rows, ToIntFunction<Row> getByteCount) {
