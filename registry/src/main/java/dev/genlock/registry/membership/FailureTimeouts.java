@@ -43,11 +43,17 @@ record FailureTimeouts(
   /** Of widespread stall reports, if exactly one node has lost most of its links. */
   static final long CUT_OFF_STALL_NANOS = toNanos(5_000);
 
-  /** Outlasts the delay of a node that is reporting its own slow network. */
+  /** Outlasts the gaps between the reports of a node that loses packets. */
   static final long SLOW_REPORT_LIFETIME_NANOS = toNanos(1_500);
 
-  /** Of a node's reports that it is slow. */
-  static final long SLOWNESS_NANOS = toNanos(1_500);
+  /** Of a node's reports that it is slow. One episode of a second is reported for two more. */
+  static final long SLOWNESS_NANOS = toNanos(2_500);
+
+  /** Of such reports after the node has joined its last shard. They describe the last 3 s. */
+  static final long SLOWNESS_AFTER_JOIN_NANOS = toNanos(4_000);
+
+  /** Of such reports from a node that does not finish joining. */
+  static final long SLOWNESS_WHILE_JOINING_NANOS = toNanos(30_000);
 
   static final Backoff STALL_BACKOFF = new Backoff(toNanos(2_000), toNanos(64_000));
 

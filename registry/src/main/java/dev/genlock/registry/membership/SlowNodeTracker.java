@@ -55,6 +55,9 @@ final class SlowNodeTracker {
   /** Includes the reports that ended recently, since a shared cause slows nodes in turn. */
   private final Map<Key, Report> reports = new LinkedHashMap<>();
 
+  /** When each reporting node was last seen joining a shard, whose catch-up slows it. */
+  private final Map<String, Long> joiningNanosByNodeId = new HashMap<>();
+
   private final Exclusions exclusions = new Exclusions(FailureTimeouts.SLOWNESS_BACKOFF);
 
   void recordReport(SlowNode message, long nowNanos) {
@@ -103,6 +106,10 @@ final class SlowNodeTracker {
     }
     int limit = Math.max(1, image.nodes().size() / NODES_PER_EXCLUSION);
     Map<String, Report> outliers = findOutliers(limit, nowNanos);
+    joiningNanosByNodeId.keySet().retainAll(outliers.keySet());
+    outliers.keySet().stream()
+        .filter(id -> isJoining(id, image))
+        .forEach(id -> joiningNanosByNodeId.put(id, nowNanos));
     SortedSet<String> candidateIds = exclusions.listExcludedIds(nowNanos);
     SortedSet<String> excludedIds = new TreeSet<>();
     Set<String> absentIds = new TreeSet<>(unavailableIds);
@@ -122,7 +129,7 @@ final class SlowNodeTracker {
             nodeId,
             report.describe(),
             report.lastNanos + FailureTimeouts.SLOW_REPORT_LIFETIME_NANOS);
-      } else if (report != null && isPersistent(report)) {
+      } else if (report != null && isPersistent(report) && !isExplainedByJoin(report)) {
         long backoffNanos = exclusions.excludeNode(nodeId, report.describe(), nowNanos);
         LOG.warn(
             "Excluding store node {} for at least {} s; {}",
@@ -172,6 +179,18 @@ final class SlowNodeTracker {
       }
     }
     return outliers;
+  }
+
+  private static boolean isJoining(String nodeId, ClusterImage image) {
+    return image.rosters().values().stream()
+        .anyMatch(roster -> roster.target().contains(nodeId) && roster.findReader(nodeId) == null);
+  }
+
+  private boolean isExplainedByJoin(Report report) {
+    Long joiningNanos = joiningNanosByNodeId.get(report.message.nodeId());
+    return joiningNanos != null
+        && report.lastNanos - joiningNanos < FailureTimeouts.SLOWNESS_AFTER_JOIN_NANOS
+        && report.lastNanos - report.firstNanos < FailureTimeouts.SLOWNESS_WHILE_JOINING_NANOS;
   }
 
   private static boolean isPersistent(Report report) {

@@ -30,7 +30,7 @@ class SlowNodeTest {
   void slowNodeLosesEveryRoleAndIsNamed() {
     setDelay("n1", SlowCause.DISK, 100);
 
-    assertThat(collectExcludedIds(2000)).containsExactly("n1");
+    assertThat(collectExcludedIds(3000)).containsExactly("n1");
     assertThat(registry.getRosters())
         .noneMatch(roster -> roster.durable().contains("n1") || roster.primary().equals("n1"));
     assertThat(describeNode("n1").problem()).isEqualTo("slow disk: syncs take 100 ms");
@@ -51,7 +51,7 @@ class SlowNodeTest {
   @Test
   void nodeReturnsOnlyWhenItsReportsHaveEnded() {
     setDelay("n1", SlowCause.NETWORK, 150);
-    collectExcludedIds(2000);
+    collectExcludedIds(3000);
     for (int second = 0; second < 20; second++) {
       collectExcludedIds(1000);
       assertThat(registry.isLive("n1")).isFalse();
@@ -65,7 +65,7 @@ class SlowNodeTest {
   void repeatedExclusionLastsTwiceAsLong() {
     for (int backoffMillis : new int[] {10_000, 20_000}) {
       setDelay("n1", SlowCause.DISK, 100);
-      collectExcludedIds(2000);
+      collectExcludedIds(3000);
       reports.clear();
 
       registry.loop.runForMillis(backoffMillis - 1000);
@@ -76,12 +76,23 @@ class SlowNodeTest {
   }
 
   @Test
+  void nodeThatIsCatchingUpIsExcludedOnlyMuchLater() {
+    registry.stores.values().forEach(store -> store.followsTargets = false);
+    registry.restartStore("n1", "disk-n1");
+    registry.loop.runForMillis(2000);
+    setDelay("n1", SlowCause.NETWORK, 200);
+
+    assertThat(collectExcludedIds(29_000)).isEmpty();
+    assertThat(collectExcludedIds(2000)).containsExactly("n1");
+  }
+
+  @Test
   void sharedSlownessExcludesOnlyAnOutlier() {
     registry.stores.keySet().forEach(id -> setDelay(id, SlowCause.DISK, 200));
     assertThat(collectExcludedIds(10_000)).isEmpty();
 
     setDelay("n4", SlowCause.DISK, 900);
-    assertThat(collectExcludedIds(2000)).containsExactly("n4");
+    assertThat(collectExcludedIds(3000)).containsExactly("n4");
   }
 
   @Test
@@ -97,7 +108,7 @@ class SlowNodeTest {
     String slowId = registry.getRoster(1).durable().get(0);
     String failingId = registry.getRoster(1).durable().get(1);
     setDelay(slowId, SlowCause.DISK, 100);
-    assertThat(collectExcludedIds(2000)).containsExactly(slowId);
+    assertThat(collectExcludedIds(3000)).containsExactly(slowId);
 
     registry.stores.get(failingId).kill();
     collectExcludedIds(1000);
