@@ -298,3 +298,32 @@ def test_cancel_reshard_reaches_the_registry(client, manifest):
         client.cancel_reshard(1)
     with pytest.raises(genlock.GenlockError, match="keyspace_id is -1"):
         client.cancel_reshard(-1)
+
+
+def test_missing_values_are_explained(client, manifest):
+    reader = client.open_reader("shop_model", manifest, features=["shops:ratio"])
+
+    explanations = reader.get_vectors({"shop_id": [BIG_KEY, 0, 2, 3, 4]}, explain=True).explanations
+
+    assert [(entry.entity_index, entry.reason) for entry in explanations] == [
+        (1, "EXPRESSION_FAILED"),
+        (2, "NULL"),
+        (3, "TOO_OLD"),
+        (4, "NO_ROW"),
+    ]
+    assert explanations[0].message == "the expression `12 / count` failed with count = 0"
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        [BIG_KEY, 0],
+        [str(BIG_KEY), "0"],
+        np.array([BIG_KEY, 9, 0])[::2],
+        list(np.array([BIG_KEY, 0])),
+    ],
+)
+def test_plain_keys_read_what_a_frame_reads(reader, keys):
+    expected = reader.get_vectors(pd.DataFrame({"shop_id": [BIG_KEY, 0]})).to_numpy()
+
+    np.testing.assert_array_equal(reader.get_vectors({"shop_id": keys}).to_numpy(), expected)

@@ -18,6 +18,7 @@ class ScriptedGateway(grpc.GenericRpcHandler):
 
     def __init__(self):
         self.delays = []
+        self.description = messages.DescribeReaderResponse()
         self.read_count = 0
         self.now = 0.0
         self.server = grpc.server(ThreadPoolExecutor(1), [self])
@@ -25,7 +26,9 @@ class ScriptedGateway(grpc.GenericRpcHandler):
 
     def service(self, details):
         is_read = details.method.endswith("/GetVectors")
-        return grpc.unary_unary_rpc_method_handler(self._read if is_read else lambda *_: b"")
+        return grpc.unary_unary_rpc_method_handler(
+            self._read if is_read else lambda *_: self.description.SerializeToString()
+        )
 
     def _read(self, request, context):
         self.now += self.delays[self.read_count]
@@ -101,3 +104,20 @@ def test_invalid_manifest_file_is_named(tmp_path, text, expected_message):
 
     with pytest.raises(genlock.GenlockError, match=rf"model\.json: .*{expected_message}"):
         genlock.Manifest.read(tmp_path / "model.json")
+
+
+def test_http_response_that_outlives_its_lease_is_read_again(gateway, monkeypatch):
+    gateway.description = messages.DescribeReaderResponse(serves_http_reads=True)
+    gateway.delays = [1.001, 0.999]
+    monkeypatch.setattr(
+        "genlock._read_sockets.ReadSockets.post", lambda *_: (200, gateway._read(None, None))
+    )
+
+    assert read_blocking(gateway.url).epoch == 2
+
+
+def test_read_uses_grpc_where_only_that_passes(gateway):
+    gateway.description = messages.DescribeReaderResponse(serves_http_reads=True)
+    gateway.delays = [0]
+
+    assert read_blocking(gateway.url).epoch == 1

@@ -1,7 +1,7 @@
 """The Python client of Genlock: reads under a manifest, writes, rollouts and training sets."""
 
 from genlock._async_client import AsyncClient, AsyncFeatureReader, connect_async
-from genlock._batch import FeatureBatch, FeatureStatus
+from genlock._batch import Explanation, FeatureBatch, FeatureStatus
 from genlock._client import Client, FeatureReader, connect
 from genlock._data_versions import DataVersion, SourceRollback
 from genlock._erasure import Erasure
@@ -18,6 +18,7 @@ __all__ = [
     "DataVersion",
     "DefinitionsResult",
     "Erasure",
+    "Explanation",
     "FeatureBatch",
     "FeatureReader",
     "FeatureStatus",

@@ -54,10 +54,12 @@ class AsyncFeatureReader:
         self._serves_http_reads = description.serves_http_reads
 
     async def get_vectors(
-        self, entities: Columns, *, timeout: float = DEFAULT_READ_TIMEOUT
+        self, entities: Columns, *, explain: bool = False, timeout: float = DEFAULT_READ_TIMEOUT
     ) -> FeatureBatch:
         deadline = time.monotonic() + timeout
         request = self._key_encoder.encode_request(entities)
+        if explain:
+            request.explain = True
         index = entities.index if isinstance(entities, pd.DataFrame) else None
         may_use_http = self._serves_http_reads
         while (send_time := time.monotonic()) < deadline:

@@ -1,6 +1,7 @@
 """The result of a read."""
 
 import enum
+from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 
@@ -27,6 +28,20 @@ class FeatureStatus(enum.StrEnum):
 _STATUSES_BY_WIRE_NUMBER = np.empty(len(FeatureStatus) + 1, object)
 for _status in FeatureStatus:
     _STATUSES_BY_WIRE_NUMBER[messages.FeatureStatus.Value(f"FEATURE_STATUS_{_status}")] = _status
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """Why a value is missing.
+
+    Attributes:
+        reason: NO_ROW, DELETED, TOO_OLD, NULL or EXPRESSION_FAILED.
+    """
+
+    entity_index: int
+    feature_name: str
+    reason: str
+    message: str
 
 
 class BatchLayout:
@@ -94,6 +109,15 @@ class FeatureBatch:
         """A matrix that is true where the status is ``PRESENT``."""
         mask: npt.NDArray[np.bool_] = self._wire_statuses.T == messages.FEATURE_STATUS_PRESENT
         return mask
+
+    @property
+    def explanations(self) -> list[Explanation]:
+        """One for each missing value, if the read had ``explain=True``."""
+        names = self._layout.names
+        return [
+            Explanation(entry.vector_index, names[entry.feature_index], entry.reason, entry.message)
+            for entry in self._response.explanations
+        ]
 
     @cached_property
     def event_times(self) -> npt.NDArray[np.datetime64]:

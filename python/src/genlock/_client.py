@@ -45,16 +45,17 @@ class FeatureReader:
         self.key_names = reader.key_names
 
     def get_vectors(
-        self, entities: Columns, *, timeout: float = DEFAULT_READ_TIMEOUT
+        self, entities: Columns, *, explain: bool = False, timeout: float = DEFAULT_READ_TIMEOUT
     ) -> FeatureBatch:
         """Reads one vector per entity. A row that cannot be reached is an error, never missing.
 
         Args:
             entities: A DataFrame, or a mapping from names to sequences, with each of
                 ``key_names``. Other columns are ignored.
+            explain: Fills the result's ``explanations``, for up to 100 entities.
             timeout: In seconds. It includes repeating a read whose response outlived its lease.
         """
-        return _run_coroutine(self._reader.get_vectors(entities, timeout=timeout))
+        return _run_coroutine(self._reader.get_vectors(entities, explain=explain, timeout=timeout))
 
     def get_active_manifest_id(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> str | None:
         """Returns the deployment's active manifest, which tells a server when to swap models."""

@@ -90,30 +90,45 @@ class DescribeReaderResponse(_message.Message):
     def __init__(self, keys: _Optional[_Iterable[_Union[DescribeReaderResponse.Key, _Mapping]]] = ..., features: _Optional[_Iterable[_Union[DescribeReaderResponse.Feature, _Mapping]]] = ..., active_manifest_id: _Optional[str] = ..., serves_http_reads: bool = ...) -> None: ...
 
 class GetVectorsRequest(_message.Message):
-    __slots__ = ("reader", "vector_count", "keys")
+    __slots__ = ("reader", "vector_count", "keys", "explain")
     READER_FIELD_NUMBER: _ClassVar[int]
     VECTOR_COUNT_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
+    EXPLAIN_FIELD_NUMBER: _ClassVar[int]
     reader: ReaderId
     vector_count: int
     keys: _containers.RepeatedCompositeFieldContainer[Column]
-    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., vector_count: _Optional[int] = ..., keys: _Optional[_Iterable[_Union[Column, _Mapping]]] = ...) -> None: ...
+    explain: bool
+    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., vector_count: _Optional[int] = ..., keys: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., explain: bool = ...) -> None: ...
 
 class GetVectorsResponse(_message.Message):
-    __slots__ = ("epoch", "lease_micros", "generations", "statuses", "values", "event_times")
+    __slots__ = ("epoch", "lease_micros", "generations", "statuses", "values", "event_times", "explanations")
+    class Explanation(_message.Message):
+        __slots__ = ("vector_index", "feature_index", "reason", "message")
+        VECTOR_INDEX_FIELD_NUMBER: _ClassVar[int]
+        FEATURE_INDEX_FIELD_NUMBER: _ClassVar[int]
+        REASON_FIELD_NUMBER: _ClassVar[int]
+        MESSAGE_FIELD_NUMBER: _ClassVar[int]
+        vector_index: int
+        feature_index: int
+        reason: str
+        message: str
+        def __init__(self, vector_index: _Optional[int] = ..., feature_index: _Optional[int] = ..., reason: _Optional[str] = ..., message: _Optional[str] = ...) -> None: ...
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     LEASE_MICROS_FIELD_NUMBER: _ClassVar[int]
     GENERATIONS_FIELD_NUMBER: _ClassVar[int]
     STATUSES_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     EVENT_TIMES_FIELD_NUMBER: _ClassVar[int]
+    EXPLANATIONS_FIELD_NUMBER: _ClassVar[int]
     epoch: int
     lease_micros: int
     generations: _containers.RepeatedScalarFieldContainer[int]
     statuses: bytes
     values: _containers.RepeatedCompositeFieldContainer[Values]
     event_times: bytes
-    def __init__(self, epoch: _Optional[int] = ..., lease_micros: _Optional[int] = ..., generations: _Optional[_Iterable[int]] = ..., statuses: _Optional[bytes] = ..., values: _Optional[_Iterable[_Union[Values, _Mapping]]] = ..., event_times: _Optional[bytes] = ...) -> None: ...
+    explanations: _containers.RepeatedCompositeFieldContainer[GetVectorsResponse.Explanation]
+    def __init__(self, epoch: _Optional[int] = ..., lease_micros: _Optional[int] = ..., generations: _Optional[_Iterable[int]] = ..., statuses: _Optional[bytes] = ..., values: _Optional[_Iterable[_Union[Values, _Mapping]]] = ..., event_times: _Optional[bytes] = ..., explanations: _Optional[_Iterable[_Union[GetVectorsResponse.Explanation, _Mapping]]] = ...) -> None: ...
 
 class WriteRowsRequest(_message.Message):
     __slots__ = ("source", "generation", "revision", "row_count", "columns", "dry_run", "overwrite")

@@ -57,6 +57,7 @@ final class ClientEngine
     routes = new RouteTable(context, subscription, this);
     reads = new ReadDispatcher(context, topology, routes);
     writes = new WriteDispatcher(context, topology, subscription);
+    reads.completer.reporter.setLinkFinder(subscription::findLink);
     retrier = new RequestRetrier(context, subscription);
   }
 
@@ -213,6 +214,7 @@ final class ClientEngine
   }
 
   void close() {
+    reads.completer.reporter.flushReports();
     reads.close();
     topology.closeLinks("the client is closed");
     context.failUnfinishedFutures();

@@ -1,6 +1,7 @@
 package dev.genlock.client;
 
 import dev.genlock.client.read.KeyLookup;
+import dev.genlock.client.read.ReadCall;
 import dev.genlock.client.read.ViewDecoder;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.row.FeatureStatus;
@@ -73,6 +74,20 @@ public final class FeatureVector {
         ? NO_EVENT_TIME
         : RowHeader.getEventTimeMicros(
             Objects.requireNonNull(lookup.reply), batch.getRowOffset(lookup, decoder));
+  }
+
+  /**
+   * Returns the event time of the delete that made the feature NOT_FOUND, or {@link
+   * #NO_EVENT_TIME}.
+   */
+  public long getDeletionTimeMicros(int featureIndex) {
+    ViewDecoder decoder = getDecoder(featureIndex);
+    KeyLookup lookup = batch.getLookup(vectorIndex, decoder);
+    int offset = batch.getRowOffset(lookup, decoder);
+    byte[] reply = Objects.requireNonNull(lookup.reply);
+    return offset != ReadCall.NO_ROW && RowHeader.isTombstone(reply, offset)
+        ? RowHeader.getEventTimeMicros(reply, offset)
+        : NO_EVENT_TIME;
   }
 
   /** Returns a feature of any numeric type, or a bool as 0 or 1. */

@@ -262,6 +262,8 @@ final class FakeNode {
       } else if (body instanceof ClientRequest.ReleaseRoutes release) {
         release.keys().forEach(routeKeys::remove);
         return new ClientReply.Done();
+      } else if (body instanceof ClientRequest.ReportReads) {
+        return new ClientReply.Done();
       } else if (body instanceof ClientRequest.ResolveSource resolve) {
         return new ClientReply.Source(cluster.sources.get(resolve.name()), cluster.epoch);
       } else if (body instanceof ClientRequest.ResolveView resolve) {

@@ -127,6 +127,31 @@ class ConsoleEndToEndTest {
         .isEqualTo(403);
   }
 
+  /** Its open reader changes the order of the deployments that other tests list. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void readerLooksUpAnEntityAndItsReadsAppearWithTheirStatuses() throws IOException {
+    browser.findElement(By.id("sign-out")).click();
+    openLink("Lookup");
+    signIn("reader:model_1199");
+    waitUntilShown("Look up an entity");
+    List<WebElement> inputs = browser.findElements(By.cssSelector(".lookup input"));
+    inputs.get(0).sendKeys("model_0001");
+    inputs.get(1).sendKeys(firstManifest);
+    browser.findElement(By.tagName("textarea")).sendKeys("shop_id=404");
+    inputs.get(0).sendKeys(Keys.ENTER);
+    waitUntilShown("needs the role");
+
+    inputs.get(0).clear();
+    inputs.get(0).sendKeys("model_1199", Keys.ENTER);
+    waitUntilShown("view_000@1:time NOT_FOUND – source stats has no row");
+
+    browser.findElement(By.id("sign-out")).click();
+    signIn("monitor");
+    browser.executeScript("location.hash = '#/deployments/model_1199'");
+    waitUntilShown("view_000@1 1 0 0 100.00% 0 0");
+  }
+
   @Test
   void longListsArePagedAndFiltered() {
     openLink("Deployments");

@@ -15,6 +15,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.gateway.GatewayFixture.Reply;
 import dev.genlock.gateway.http.MemoryBudget;
@@ -33,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -323,6 +325,68 @@ class GatewayServerTest {
         .expectError(409, "WRITER_FENCED", "job");
     assertEquals(1, readView("stream"));
     gateway.post(path + "/close", "{'token':" + session.path("token") + "}").expectSuccess();
+  }
+
+  @Test
+  void missingValuesAreExplainedAndCountedAlsoForJavaClients() {
+    apply(
+        "missing",
+        DEFINITIONS
+            .replace("type: float64}]}", "type: int64}, {name: secret, type: string}]}")
+            .replace("max_staleness: never", "max_staleness: 1h")
+            .replace("float64, expression: seconds", "int64, expression: 60 / seconds"));
+    Instant now = Instant.now();
+    String row = "{'shop_id':%d,'at':'%s','seconds':%s,'secret':'hidden'},";
+    String rows =
+        row.formatted(1, now, 6)
+            + row.formatted(2, now, 0)
+            + row.formatted(3, now, null)
+            + row.formatted(4, now.minusSeconds(3 * 3600), 6)
+            + "{'shop_id':5,'at':'%s','_delete':true}".formatted(TIME);
+    gateway
+        .post("/v1/sources/missing/generations/1/rows", "{'rows':[" + rows + "]}")
+        .expectSuccess();
+    String id = promote("missing", "missing@1:time");
+    List<Map<String, Long>> keys =
+        LongStream.rangeClosed(1, 6).mapToObj(key -> Map.of("shop_id", key)).toList();
+
+    try (GenlockClient client = gateway.connectClient()) {
+      FeatureReader reader =
+          client.openReader("missing", client.callAdmin(new AdminRequest.GetManifest(id)));
+      reader.getVectors(keys);
+      reader.getVectors(keys.subList(0, 2));
+    }
+    await().until(() -> !getReads("missing").isNull());
+    JsonNode reads = getReads("missing");
+    assertEquals(2, reads.path("call_count").asInt());
+    assertTrue(reads.path("p99_millis").asDouble() > 0);
+    assertEquals(
+        parseLiteral(
+            "[{'view':'missing@1','value_count':8,'rates':{'PRESENT':0.25,'NULL':0.125,"
+                + "'NOT_FOUND':0.25,'STALE':0.125,'TRANSFORM_ERROR':0.25}}]"),
+        reads.path("views"));
+
+    String body =
+        JsonCodec.getMapper()
+            .writeValueAsString(
+                Map.of("deployment", "missing", "manifest", id, "entities", keys, "explain", true));
+    JsonNode vectors = gateway.post("/v1/vectors", body).expectSuccess().path("vectors");
+    assertTrue(vectors.at("/0/explanations/0").isNull());
+    assertEquals(
+        List.of("EXPRESSION_FAILED", "NULL", "TOO_OLD", "DELETED", "NO_ROW"),
+        vectors.findValuesAsString("reason"));
+    List<String> messages = vectors.findValuesAsString("message");
+    assertEquals("the expression `60 / seconds` failed with seconds = 0", messages.get(0));
+    assertEquals("the expression `60 / seconds` is null with seconds = null", messages.get(1));
+    assertTrue(messages.get(2).contains("too old by 2h"), messages.get(2));
+    assertEquals("the row was deleted at " + TIME, messages.get(3));
+  }
+
+  private static JsonNode getReads(String deployment) {
+    return gateway
+        .get("/v1/status?deployment=" + deployment)
+        .expectSuccess()
+        .at("/deployments/0/reads");
   }
 
   @Test

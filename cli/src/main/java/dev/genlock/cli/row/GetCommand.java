@@ -40,11 +40,17 @@ public final class GetCommand extends GatewayCommand {
       description = "Read only these features of the manifest. Repeatable.")
   private @Nullable List<String> features;
 
+  @Option(names = "--explain", description = "Say why each missing value is missing.")
+  private boolean explain;
+
   @Override
   protected void execute() throws IOException {
     ObjectNode body = Output.MAPPER.createObjectNode();
     if (features != null) {
       body.putPOJO("features", features);
+    }
+    if (explain) {
+      body.put("explain", true);
     }
     String target = arguments.getFirst();
     int keyIndex = 1;
@@ -86,6 +92,7 @@ public final class GetCommand extends GatewayCommand {
 
   private static String formatVectors(List<Map<String, String>> entities, JsonNode reply) {
     TextTable table = new TextTable("ENTITY", "FEATURE", "VALUE", "STATUS", "EVENT TIME");
+    StringBuilder explanations = new StringBuilder();
     JsonNode features = reply.path("features");
     for (int entityIndex = 0; entityIndex < entities.size(); entityIndex++) {
       JsonNode vector = reply.path("vectors").path(entityIndex);
@@ -96,19 +103,32 @@ public final class GetCommand extends GatewayCommand {
       for (int index = 0; index < features.size(); index++) {
         JsonNode feature = features.path(index);
         JsonNode value = vector.path("values").path(index);
-        table.addRow(
-            keys,
+        String name =
             "%s%s@%d:%s"
                 .formatted(
                     feature.hasNonNull("alias") ? feature.path("alias").asString() + "=" : "",
                     feature.path("view").asString(),
                     feature.path("generation").asInt(),
-                    feature.path("name").asString()),
+                    feature.path("name").asString());
+        JsonNode explanation = vector.path("explanations").path(index);
+        if (explanation.isObject()) {
+          explanations.append(
+              "%s %s: %s\n"
+                  .formatted(keys, name, explanation.path("message").asString())
+                  .stripLeading());
+        }
+        table.addRow(
+            keys,
+            name,
             value.isNull() ? null : value,
             vector.path("statuses").path(index).asString(),
             vector.path("event_times").path(index).stringValue(null));
       }
     }
-    return table + "Read at epoch " + reply.path("epoch") + ".";
+    return table
+        + (explanations.isEmpty() ? "" : "\n" + explanations + "\n")
+        + "Read at epoch "
+        + reply.path("epoch")
+        + ".";
   }
 }

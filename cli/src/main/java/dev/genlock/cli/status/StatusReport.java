@@ -3,11 +3,14 @@ package dev.genlock.cli.status;
 import dev.genlock.cli.command.ByteSizes;
 import dev.genlock.cli.command.TextTable;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.admin.StatusReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Formats a status reply as tables, followed by the reasons behind each problem. */
 final class StatusReport {
@@ -31,6 +34,7 @@ final class StatusReport {
     report.appendSources(status.sources());
     report.appendViews(status.views());
     report.appendDeployments(status.deployments());
+    report.appendReads(status.deployments());
     report.appendNodes(status.cluster());
     report.notes.addAll(status.warnings());
     return report.text + "\n" + String.join("\n", report.notes);
@@ -123,6 +127,35 @@ final class StatusReport {
               refusal -> notes.add(deployment.name() + ": cannot roll back: " + refusal.message()));
     }
     appendTable(table);
+  }
+
+  private void appendReads(List<StatusReply.Deployment> deployments) {
+    TextTable calls = new TextTable("READS IN THE LAST MINUTE", "CALLS", "FAILED", "P50", "P99");
+    List<String> headers = new ArrayList<>(List.of("VALUES READ BY", "VIEW"));
+    Stream.of(FeatureStatus.values()).forEach(status -> headers.add(status.name()));
+    TextTable values = new TextTable(headers.toArray(String[]::new));
+    for (StatusReply.Deployment deployment : deployments) {
+      StatusReply.Reads reads = deployment.reads();
+      if (reads == null) {
+        continue;
+      }
+      calls.addRow(
+          deployment.name(),
+          reads.callCount(),
+          reads.failureCount(),
+          String.format(Locale.ROOT, "%.2f ms", reads.p50Millis()),
+          String.format(Locale.ROOT, "%.2f ms", reads.p99Millis()));
+      for (StatusReply.ViewReads view : reads.views()) {
+        List<String> cells = new ArrayList<>(List.of(deployment.name(), view.view()));
+        for (FeatureStatus status : FeatureStatus.values()) {
+          double rate = view.rates().getOrDefault(status, 0.0);
+          cells.add(rate == 0 ? "0" : String.format(Locale.ROOT, "%.2f%%", 100 * rate));
+        }
+        values.addRow(cells.toArray());
+      }
+    }
+    appendTable(calls);
+    appendTable(values);
   }
 
   private void appendNodes(NodesReply cluster) {

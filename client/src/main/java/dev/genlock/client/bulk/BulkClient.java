@@ -7,6 +7,9 @@ import dev.genlock.client.topology.Topology;
 import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.KeyHash;
+import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -71,6 +74,23 @@ public final class BulkClient {
     while (scan.hasNextPage()) {
       consumer.accept(context.await(scan::fetchNextPage));
     }
+  }
+
+  /** Returns the source row of {@code key}, and the columns that each feature reads. */
+  public ClientReply.Inputs readInputs(ViewGeneration view, byte[] key) {
+    long hash = KeyHash.compute(key, 0, key.length);
+    return context.await(
+        () ->
+            retrier.send(
+                ErrorCode.UNAVAILABLE,
+                () -> {
+                  Topology.ShardMap shards = topology.getShardMap(view.keyspaceId());
+                  return shards.isKnown() ? topology.findPrimaryLink(shards.getShard(hash)) : null;
+                },
+                () ->
+                    new ClientRequest.ReadInputs(
+                        topology.getShardMap(view.keyspaceId()).getShard(hash).id, view.id(), key),
+                reply -> RequestRetrier.expectReply(reply, ClientReply.Inputs.class)));
   }
 
   /** Like {@link #scan}, with {@code consumer} on the loop. */

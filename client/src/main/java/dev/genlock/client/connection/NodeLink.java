@@ -185,6 +185,13 @@ public final class NodeLink {
     }
   }
 
+  /** Sends a request whose reply nobody awaits, even while the client closes. */
+  public void sendNotification(ClientRequest.Body body, long timeoutNanos) {
+    if (getHealth(context.loop.getNanoTime()) != LinkHealth.UNUSABLE) {
+      connection.sendRequest(body, timeoutNanos, reply -> {});
+    }
+  }
+
   public String describeFailure(String reason) {
     return "store node " + address + ": " + reason;
   }

@@ -30,6 +30,7 @@ public final class ReadCompleter {
   private @Nullable GenlockException deadlineError;
   private @Nullable String deadlineCause;
 
+  public final ReadReporter reporter;
   public long readCount;
   public long vectorCount;
   public long rowCount;
@@ -40,6 +41,7 @@ public final class ReadCompleter {
     this.context = context;
     this.loop = context.loop;
     this.onFinished = onFinished;
+    reporter = new ReadReporter(context);
     maxCallCount = context.options.maxReadsInFlight();
     overloadError =
         new GenlockException(
@@ -60,10 +62,13 @@ public final class ReadCompleter {
     return callCount.get() > 1 + maxCallCount / 2;
   }
 
-  void succeed(ReadCall call, byte[] rowStatuses) {
+  void succeed(ReadCall call, byte[] rowStatuses, long nowNanos) {
     RoutePlan plan = call.getPlan();
     finish(call);
     readCount++;
+    reporter
+        .getRecorder(call.binding)
+        .recordSuccess(call, plan, rowStatuses, nowNanos - call.startNanos);
     vectorCount += call.vectorCount;
     rowCount += rowStatuses.length;
     for (byte status : rowStatuses) {
@@ -97,6 +102,7 @@ public final class ReadCompleter {
     if (call.phase != ReadCall.Phase.FINISHED) {
       finish(call);
       failureCount.increment();
+      reporter.getRecorder(call.binding).recordFailure();
       // Not inline: a callback that starts another read could recurse without bound.
       loop.execute(() -> call.reportFailure(error));
     }

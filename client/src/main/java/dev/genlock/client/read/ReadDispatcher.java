@@ -135,7 +135,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     selector.recordInFlightCount(attempts.size());
     if (call.lookups.length == 0) {
       call.epoch = call.binding.route.state.epoch();
-      loop.execute(() -> completer.succeed(call, new byte[0]));
+      loop.execute(() -> completer.succeed(call, new byte[0], nowNanos));
     } else {
       sendOrBlock(call, call.lookups, LinkHealth.BACKING_OFF, nowNanos);
     }
@@ -326,7 +326,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     if (rowStatuses == null) {
       restart(call, "a reply was delayed for too long to judge staleness");
     } else {
-      completer.succeed(call, rowStatuses);
+      completer.succeed(call, rowStatuses, nowNanos);
     }
   }
 

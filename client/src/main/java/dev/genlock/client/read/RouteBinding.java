@@ -19,6 +19,7 @@ public final class RouteBinding {
   private volatile boolean closed;
 
   // Loop only.
+  @Nullable ReadRecorder recorder;
   private @Nullable RouteState boundState;
   private @Nullable RoutePlan boundPlan;
   private @Nullable GenlockException refusalError;

@@ -7,11 +7,14 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureVector;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.gateway.read.Explanation;
 import dev.genlock.gateway.read.JsonOutput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link FeatureBatch} as the reply of /v1/vectors. Thread-safe. */
 final class VectorJson {
@@ -26,6 +29,7 @@ final class VectorJson {
   private static final byte[] VALUES = encodeFragment("{'values':[");
   private static final byte[] STATUSES = encodeFragment("],'statuses':[");
   private static final byte[] EVENT_TIMES = encodeFragment("],'event_times':[");
+  private static final byte[] EXPLANATIONS = encodeFragment("],'explanations':");
   private static final byte[] END = encodeFragment("]}");
   private static final byte[][] STATUS_NAMES =
       Arrays.stream(FeatureStatus.values())
@@ -48,7 +52,10 @@ final class VectorJson {
     return json.writeFragment(GENERATION).toByteArray();
   }
 
-  byte[] encode(FeatureBatch batch, LongConsumer addMemory) {
+  byte[] encode(
+      FeatureBatch batch,
+      @Nullable List<List<@Nullable Explanation>> explanations,
+      LongConsumer addMemory) {
     JsonOutput json =
         new JsonOutput(
             JsonOutput.Dialect.GENLOCK,
@@ -63,6 +70,13 @@ final class VectorJson {
     json.writeFragment(VECTORS);
     for (int i = 0; i < batch.getVectorCount(); i++) {
       writeVector(json.writeSeparator(i), batch.getVector(i));
+      if (explanations == null) {
+        json.writeFragment(END);
+      } else {
+        json.writeFragment(EXPLANATIONS)
+            .writeFragment(JsonCodec.getMapper().writeValueAsBytes(explanations.get(i)))
+            .writeSymbol('}');
+      }
     }
     return json.writeFragment(END).toByteArray();
   }
@@ -77,7 +91,6 @@ final class VectorJson {
       json.writeSeparator(i).writeFragment(STATUS_NAMES[vector.getStatus(i).ordinal()]);
     }
     writeEventTimes(json.writeFragment(EVENT_TIMES), vector);
-    json.writeFragment(END);
   }
 
   /** Adjacent features usually come from one row, so its time is formatted once. */

@@ -4,9 +4,11 @@ import static dev.genlock.gateway.http.ApiRequest.requireField;
 
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
+import dev.genlock.client.KeyBatch;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.Explainer;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.gateway.read.ReaderCache;
@@ -20,9 +22,10 @@ public final class VectorRoutes {
       String deployment,
       String manifest,
       List<Map<String, Object>> entities,
-      @Nullable List<String> features) {}
+      @Nullable List<String> features,
+      boolean explain) {}
 
-  private record ViewVectorsBody(List<Map<String, Object>> entities) {}
+  private record ViewVectorsBody(List<Map<String, Object>> entities, boolean explain) {}
 
   private final GenlockClient client;
   private final ReaderCache readers;
@@ -45,30 +48,42 @@ public final class VectorRoutes {
     List<Map<String, Object>> entities = requireField("entities", body.entities());
     request.getPrincipal().checkRead(deployment, manifestId);
     ApiRequest.checkElements("features", body.features());
+    if (body.explain() && !mayBlock) {
+      return null;
+    }
     FeatureReader reader =
         mayBlock
             ? readers.getReader(deployment, manifestId, body.features())
             : readers.findReader(deployment, manifestId, body.features());
-    return reader == null ? null : prepareRead(request, reader, entities);
+    return reader == null ? null : prepareRead(request, reader, entities, body.explain());
   }
 
   private byte[] readViewVectors(ApiRequest request) {
     GenerationName view = request.getGeneration();
-    List<Map<String, Object>> entities =
-        requireField("entities", request.parseBody(ViewVectorsBody.class).entities());
+    ViewVectorsBody body = request.parseBody(ViewVectorsBody.class);
+    List<Map<String, Object>> entities = requireField("entities", body.entities());
     try (FeatureReader reader = client.openReadyViewReader(view.name(), view.number())) {
-      return prepareRead(request, reader, entities).execute();
+      return prepareRead(request, reader, entities, body.explain()).execute();
     }
   }
 
   private PreparedRead<byte[]> prepareRead(
-      ApiRequest request, FeatureReader reader, List<Map<String, Object>> entities) {
+      ApiRequest request,
+      FeatureReader reader,
+      List<Map<String, Object>> entities,
+      boolean explain) {
     request.reserveMemory(
         ReadLimits.estimateReplyBytes(entities.size(), reader.getFeatures().size()));
+    KeyBatch keys = reader.convertKeys(entities);
+    Explainer explainer = explain ? new Explainer(client, reader, keys, request::addMemory) : null;
     return new PreparedRead<>(
         reader,
-        reader.convertKeys(entities),
+        keys,
         request::addMemory,
-        batch -> json.encode(batch, request::addMemory));
+        batch ->
+            json.encode(
+                batch,
+                explainer == null ? null : explainer.explainBatch(batch),
+                request::addMemory));
   }
 }

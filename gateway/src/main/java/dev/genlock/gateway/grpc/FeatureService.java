@@ -23,6 +23,7 @@ import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.read.Explainer;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.gateway.v1.CancelReshardRequest;
@@ -184,26 +185,30 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   private @Nullable PreparedRead<GetVectorsResponse> prepareRead(
       GrpcCalls.Call call, GetVectorsRequest request, boolean mayBlock) {
     FeatureReader reader = findReader(call, request.getReader(), mayBlock);
-    if (reader == null) {
+    if (reader == null || (request.getExplain() && !mayBlock)) {
       return null;
     }
     long valueCount =
         checkValueCount(
             request.getVectorCount(), reader.getFeatures().size(), MAX_READ_VALUE_COUNT);
     call.memory().growTo(valueCount * HEAP_BYTES_PER_READ_VALUE);
+    KeyBatch keys = convertKeys(reader, request);
+    Explainer explainer =
+        request.getExplain() ? new Explainer(client, reader, keys, call.memory()::addBytes) : null;
     return new PreparedRead<>(
         reader,
-        convertKeys(reader, request),
+        keys,
         call.memory()::addBytes,
         batch -> {
           // The request arrived after it was sent, so the caller's lease ends no later than this
           // one.
           long leaseMicros = Math.max(0, batch.getLeaseEndNanos() - call.arrivalNanos()) / 1000;
-          return packers
-              .get(reader)
-              .pack(batch, call.memory()::addBytes)
-              .setLeaseMicros(leaseMicros)
-              .build();
+          GetVectorsResponse.Builder response =
+              packers.get(reader).pack(batch, call.memory()::addBytes);
+          if (explainer != null) {
+            VectorPacker.packExplanations(explainer.explainBatch(batch), response);
+          }
+          return response.setLeaseMicros(leaseMicros).build();
         });
   }
 

@@ -7,6 +7,7 @@ import dev.genlock.client.FeatureVector;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.LittleEndian;
+import dev.genlock.gateway.read.Explanation;
 import dev.genlock.gateway.v1.DescribeReaderResponse;
 import dev.genlock.gateway.v1.GetVectorsResponse;
 import dev.genlock.gateway.v1.Values;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of one reader's responses. Features of one type share a buffer, so that the cost of
@@ -94,6 +96,23 @@ final class VectorPacker {
     return response
         .setStatuses(UnsafeByteOperations.unsafeWrap(statuses))
         .setEventTimes(UnsafeByteOperations.unsafeWrap(eventTimes));
+  }
+
+  static void packExplanations(
+      List<List<@Nullable Explanation>> vectors, GetVectorsResponse.Builder response) {
+    for (int vector = 0; vector < vectors.size(); vector++) {
+      for (int feature = 0; feature < vectors.get(vector).size(); feature++) {
+        Explanation explanation = vectors.get(vector).get(feature);
+        if (explanation != null) {
+          response
+              .addExplanationsBuilder()
+              .setVectorIndex(vector)
+              .setFeatureIndex(feature)
+              .setReason(explanation.reason().name())
+              .setMessage(explanation.message());
+        }
+      }
+    }
   }
 
   private List<Integer> getFeatureIndexes(ValueType type) {

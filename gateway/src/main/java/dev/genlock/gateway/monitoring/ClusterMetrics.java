@@ -2,6 +2,7 @@ package dev.genlock.gateway.monitoring;
 
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.StatusReply;
 import io.micrometer.core.instrument.Gauge;
@@ -9,9 +10,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -60,6 +63,42 @@ final class ClusterMetrics {
                 .toList(),
         deployment -> Tags.of("deployment", deployment.name()),
         deployment -> deployment.canRollBack() ? 1 : 0);
+    addReadGauge("calls", StatusReply.Reads::callCount);
+    addReadGauge("failures", StatusReply.Reads::failureCount);
+    addReadGauge("p50.seconds", reads -> reads.p50Millis() / 1000);
+    addReadGauge("p99.seconds", reads -> reads.p99Millis() / 1000);
+    gauges.put(
+        MultiGauge.builder("genlock.deployment.value.status.ratio").register(meters),
+        ClusterMetrics::listStatusRatios);
+  }
+
+  /** Omits the statuses that did not occur, which would be most of the series. */
+  private static List<MultiGauge.Row<Number>> listStatusRatios(StatusReply status) {
+    List<MultiGauge.Row<Number>> rows = new ArrayList<>();
+    for (StatusReply.Deployment deployment : status.deployments()) {
+      StatusReply.Reads reads = deployment.reads();
+      for (StatusReply.ViewReads view :
+          reads == null ? List.<StatusReply.ViewReads>of() : reads.views()) {
+        Tags tags = Tags.of("deployment", deployment.name(), "view", view.view());
+        view.rates()
+            .forEach(
+                (valueStatus, rate) -> {
+                  if (rate > 0 || valueStatus == FeatureStatus.PRESENT) {
+                    rows.add(MultiGauge.Row.of(tags.and("status", valueStatus.name()), rate));
+                  }
+                });
+      }
+    }
+    return rows;
+  }
+
+  private void addReadGauge(String name, ToDoubleFunction<StatusReply.Reads> getValue) {
+    addGauge(
+        "genlock.deployment.recent.read." + name,
+        status ->
+            status.deployments().stream().filter(deployment -> deployment.reads() != null).toList(),
+        deployment -> Tags.of("deployment", deployment.name()),
+        deployment -> getValue.applyAsDouble(Objects.requireNonNull(deployment.reads())));
   }
 
   /** Blocks for up to {@link #TIMEOUT_SECONDS}. */

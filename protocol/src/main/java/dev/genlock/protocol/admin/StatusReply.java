@@ -2,8 +2,11 @@ package dev.genlock.protocol.admin;
 
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.protocol.control.ReadStatistics;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The unretired generations, the deployments and the nodes.
  *
  * @param warnings for example, shards whose rows are missing from the counts
+ * @param reads the sum over {@code deployments}, without views
  */
 public record StatusReply(
     long epoch,
@@ -20,12 +24,14 @@ public record StatusReply(
     List<View> views,
     List<Deployment> deployments,
     NodesReply cluster,
-    List<String> warnings) {
+    List<String> warnings,
+    Reads reads) {
 
   public StatusReply withAddedWarnings(List<String> addedWarnings) {
     List<String> allWarnings = new ArrayList<>(warnings);
     allWarnings.addAll(addedWarnings);
-    return new StatusReply(epoch, clusterTime, sources, views, deployments, cluster, allWarnings);
+    return new StatusReply(
+        epoch, clusterTime, sources, views, deployments, cluster, allWarnings, reads);
   }
 
   /**
@@ -97,6 +103,7 @@ public record StatusReply(
    * @param rollbackManifest the manifest that a rollback would make active, or null
    * @param rollbackGenerations the {@code view@N} that it would then be served
    * @param rollbackRefusals empty if {@code canRollBack}
+   * @param reads null if none was reported
    */
   public record Deployment(
       String name,
@@ -105,7 +112,45 @@ public record StatusReply(
       boolean canRollBack,
       @Nullable String rollbackManifest,
       List<String> rollbackGenerations,
-      List<Refusal> rollbackRefusals) {}
+      List<Refusal> rollbackRefusals,
+      @Nullable Reads reads) {}
+
+  /**
+   * What Java clients, those in gateways included, reported in about the last minute.
+   *
+   * @param callCount the calls that succeeded, to which the latencies refer
+   */
+  public record Reads(
+      long callCount,
+      long failureCount,
+      long vectorCount,
+      double p50Millis,
+      double p99Millis,
+      List<ViewReads> views) {
+    public static Reads summarize(ReadStatistics reads) {
+      List<ViewReads> views = new ArrayList<>();
+      reads.statusCounts().forEach((view, counts) -> views.add(ViewReads.summarize(view, counts)));
+      return new Reads(
+          reads.countSuccesses(),
+          reads.failureCount(),
+          reads.vectorCount(),
+          reads.estimateLatencyMillis(0.5),
+          reads.estimateLatencyMillis(0.99),
+          views);
+    }
+  }
+
+  /** The estimated number of values read from {@code view@N}, and the share of each status. */
+  public record ViewReads(String view, long valueCount, Map<FeatureStatus, Double> rates) {
+    static ViewReads summarize(String view, List<Long> counts) {
+      long valueCount = counts.stream().mapToLong(Long::longValue).sum();
+      Map<FeatureStatus, Double> rates = new EnumMap<>(FeatureStatus.class);
+      for (FeatureStatus status : FeatureStatus.values()) {
+        rates.put(status, (double) counts.get(status.ordinal()) / Math.max(1, valueCount));
+      }
+      return new ViewReads(view, valueCount, rates);
+    }
+  }
 
   /** An admitted manifest. {@code generations} holds {@code view@N} for each served view. */
   public record AdmittedManifest(

@@ -55,7 +55,7 @@ public record NodeStatus(
                   Batches.takeBatch(
                       sourceQueue, source -> 1 + source.activity.size(), MAX_PART_WEIGHT),
                   Batches.takeBatch(viewQueue, view -> 1, MAX_PART_WEIGHT),
-                  Batches.takeBatch(routeQueue, route -> 1, MAX_PART_WEIGHT))
+                  Batches.takeBatch(routeQueue, RouteUse::computeWeight, MAX_PART_WEIGHT))
               .withSample(parts.isEmpty() ? sample : null));
     } while (shardQueue.size() + sourceQueue.size() + viewQueue.size() + routeQueue.size() > 0);
     return parts;
@@ -174,7 +174,20 @@ public record NodeStatus(
    *
    * @param processCount the subscribed clients that have it open
    * @param lastReadMicros the cluster time of a recent read, or 0
+   * @param reads the whole deployment's, in one of its entries
    */
   public record RouteUse(
-      String deployment, String manifestId, int processCount, long lastReadMicros) {}
+      String deployment,
+      String manifestId,
+      int processCount,
+      long lastReadMicros,
+      @Nullable ReadStatistics reads) {
+    public RouteUse(String deployment, String manifestId, int processCount, long lastReadMicros) {
+      this(deployment, manifestId, processCount, lastReadMicros, null);
+    }
+
+    private int computeWeight() {
+      return reads == null ? 1 : 8 + reads.statusCounts().size();
+    }
+  }
 }

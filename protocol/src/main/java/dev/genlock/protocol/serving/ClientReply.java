@@ -87,6 +87,11 @@ public record ClientReply(long requestId, Body body) {
   @SuppressWarnings("ArrayRecordComponent")
   public record ScanPage(byte[] rows, ClientRequest.@Nullable ScanCursor next) implements Body {}
 
+  /** A key's source row, or null, and the source columns that each feature of a view reads. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Inputs(byte @Nullable [] row, List<List<Integer>> columnsByFeature)
+      implements Body {}
+
   /** The registry's encoded reply. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Admin(byte[] reply) implements Body {}

@@ -2,6 +2,7 @@ package dev.genlock.protocol.serving;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.control.ReadStatistics;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,18 @@ public record ClientRequest(long requestId, Body body) {
    * @param cursor null for the first page. CONFLICT means that the scan must start again.
    */
   public record Scan(int shardId, int tableId, @Nullable ScanCursor cursor) implements Body {}
+
+  /** Asks the shard's primary for {@link ClientReply.Inputs}. It needs the admin role. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record ReadInputs(int shardId, int viewId, byte[] key) implements Body {}
+
+  /** Reports the reads since the last report. Answered by {@link ClientReply.Done}. */
+  public record ReportReads(List<RouteReads> routes) implements Body {
+    public static final int MAX_COUNT = 16;
+  }
+
+  /** The reads of one reader. */
+  public record RouteReads(RouteKey key, ReadStatistics reads) {}
 
   /** A position in a scan, valid for one term of the shard. */
   public record ScanCursor(long term, long position) {}

@@ -42,11 +42,13 @@ final class AccessRules {
       case ClientRequest.Scan scan -> checkSourceTable(principal, scan.tableId(), image);
       case ClientRequest.ResolveSource source ->
           principal.checkDescribeSource(source.name(), source.number());
+      case ClientRequest.ReadInputs _ -> principal.checkAdmin();
       case ClientRequest.ResolveView _ -> principal.checkMonitor();
       case ClientRequest.Subscribe _,
           ClientRequest.Ping _,
           ClientRequest.ResolveRoutes _,
           ClientRequest.ReleaseRoutes _,
+          ClientRequest.ReportReads _,
           ClientRequest.Admin _ -> {}
     }
   }

@@ -123,7 +123,7 @@ final class ClientConnection implements FrameHandler {
   /** Counts large replies and decoded objects, which a request's length does not show. */
   private static long estimateCostBytes(ClientRequest.Body body) {
     return switch (body) {
-      case ClientRequest.Scan _ -> 1 << 20;
+      case ClientRequest.Scan _, ClientRequest.ReadInputs _ -> 1 << 20;
       case ClientRequest.Subscribe _ -> 64 << 10;
       case ClientRequest.Admin _ -> 16 << 10;
       case ClientRequest.ResolveRoutes resolve ->

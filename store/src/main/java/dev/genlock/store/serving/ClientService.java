@@ -7,6 +7,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.DerivedColumns;
+import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -26,6 +27,7 @@ import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.table.RowTable;
 import dev.genlock.store.table.Table;
 import dev.genlock.store.table.TableFactory;
+import dev.genlock.transform.ViewTransform;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The client port of a store node. It publishes the serving view and dispatches requests. */
 public final class ClientService {
@@ -52,6 +55,7 @@ public final class ClientService {
   private final BatchLimits limits;
   private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
   private final RouteIndex routeIndex;
+  private final ReadReports readReports = new ReadReports();
   private volatile ServingView view;
 
   public ClientService(
@@ -134,7 +138,11 @@ public final class ClientService {
   }
 
   public List<NodeStatus.RouteUse> listRouteUse(RegistryMessage.StatusRequest request) {
-    return subscriptions.listRouteUse(view, request);
+    return readReports.appendStatistics(
+        subscriptions.listRouteUse(view, request),
+        request.lastReadDeployments(),
+        session.getImage(),
+        loop.getNanoTime());
   }
 
   /** {@code onDone} runs once, when the request no longer waits outside a write queue. */
@@ -232,6 +240,11 @@ public final class ClientService {
       case ClientRequest.ResolveView resolve ->
           reply.accept(new ClientReply.View(findView(image, resolve), image.epoch()));
       case ClientRequest.Scan scan -> reply.accept(readPage(scan));
+      case ClientRequest.ReadInputs read -> reply.accept(readInputs(read, image));
+      case ClientRequest.ReportReads report -> {
+        readReports.addReports(client.principal, report, image, loop.getNanoTime());
+        reply.accept(new ClientReply.Done());
+      }
       case ClientRequest.Admin admin ->
           session.callAdmin(
               admin.request(),
@@ -278,15 +291,45 @@ public final class ClientService {
         ErrorCode.NOT_FOUND, "%s %s@%d does not exist or is retired".formatted(kind, name, number));
   }
 
-  private ClientReply.ScanPage readPage(ClientRequest.Scan scan) {
-    ShardReplica replica = replicas.find(scan.shardId());
+  private ClientReply.Inputs readInputs(ClientRequest.ReadInputs read, ClusterImage image) {
+    ShardState state = getLeadingReplica(read.shardId()).getState();
+    ViewGeneration generation = image.views().get(read.viewId());
+    ViewTransform transform = materializer.findTransform(read.viewId());
+    if (generation == null || transform == null) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE, "the node has not compiled view " + read.viewId());
+    }
+    ShardTable table = state.findTable(generation.sourceId());
+    byte[] key = read.key();
+    byte[] row = null;
+    if (table != null && key.length <= Table.MAX_KEY_LENGTH) {
+      long hash = KeyHash.compute(key, 0, key.length);
+      int length = table.getRows().copyRow(hash, key, 0, key.length, new byte[0], 0);
+      if (length >= 0) {
+        row = new byte[length];
+        table.getRows().copyRow(hash, key, 0, key.length, row, 0);
+      }
+    }
+    return new ClientReply.Inputs(
+        row,
+        IntStream.range(0, generation.definition().features().size())
+            .mapToObj(transform::listSourceColumns)
+            .toList());
+  }
+
+  private ShardReplica getLeadingReplica(int shardId) {
+    ShardReplica replica = replicas.find(shardId);
     if (replica == null
         || !session.getLease().mayRead(loop.getNanoTime())
         || !replica.isLeading()
         || !view.isReader(replica.getState())) {
-      throw new GenlockException(
-          ErrorCode.NOT_PRIMARY, "the node does not lead shard " + scan.shardId());
+      throw new GenlockException(ErrorCode.NOT_PRIMARY, "the node does not lead shard " + shardId);
     }
+    return replica;
+  }
+
+  private ClientReply.ScanPage readPage(ClientRequest.Scan scan) {
+    ShardReplica replica = getLeadingReplica(scan.shardId());
     if (scan.cursor() == null && !replica.isCurrentPrimary()) {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE,

@@ -1,4 +1,4 @@
-// Calls the gateway. The console sends only GET requests, and only to its own origin.
+// Calls the gateway. The console changes nothing, and sends requests only to its own origin.
 
 const TOKEN_KEY = "genlock-token";
 const TIMEOUT_MILLIS = 35_000;
@@ -10,27 +10,43 @@ export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 const UNREACHABLE_MESSAGE = `the gateway at ${location.host} does not answer`;
 
-async function sendRequest(path, parameters, timeoutMillis) {
+/** Keeps the text of each number, because an int64 value may not fit in a JavaScript number. */
+const keepDigits = (_key, value, context) =>
+  typeof value === "number" && context ? JSON.rawJSON(context.source) : value;
+
+async function sendRequest(path, parameters, timeoutMillis, body) {
   const url = new URL(`../${path}`, document.baseURI);
   url.search = new URLSearchParams(parameters);
   const headers = new Headers(
     hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : {},
   );
   try {
-    const response = await fetch(url, { headers, signal: AbortSignal.timeout(timeoutMillis) });
-    return { status: response.status, body: await response.json() };
+    const signal = AbortSignal.timeout(timeoutMillis);
+    const response = await fetch(url, { method: body ? "POST" : "GET", headers, body, signal });
+    const text = await response.text();
+    return { status: response.status, body: JSON.parse(text), text };
   } catch (cause) {
     throw new Error(UNREACHABLE_MESSAGE, { cause });
   }
 }
 
-/** Returns the reply of `/v1/path`, or throws an Error with the HTTP `status` if there is one. */
-export async function fetchJson(path, parameters = {}) {
-  const { status, body } = await sendRequest(`v1/${path}`, parameters, TIMEOUT_MILLIS);
+function checkReply(reply) {
+  const { status, body } = reply;
   if (status !== 200) {
     throw Object.assign(new Error(body.error.message), { status, code: body.error.code });
   }
-  return body;
+  return reply;
+}
+
+/** Returns the reply of `/v1/path`, or throws an Error with the HTTP `status` if there is one. */
+export async function fetchJson(path, parameters = {}) {
+  return checkReply(await sendRequest(`v1/${path}`, parameters, TIMEOUT_MILLIS)).body;
+}
+
+/** Like `fetchJson`, for a read of vectors. Only `JSON.stringify` can print their values. */
+export async function postVectors(request) {
+  const reply = await sendRequest("v1/vectors", {}, TIMEOUT_MILLIS, JSON.stringify(request));
+  return { ...checkReply(reply).body, vectors: JSON.parse(reply.text, keepDigits).vectors };
 }
 
 /** Returns why a request gets no reply. The gateway answers `/health` without the registry. */

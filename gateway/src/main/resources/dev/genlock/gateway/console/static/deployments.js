@@ -16,6 +16,7 @@ import {
 } from "./elements.js";
 import { formatStateTerm } from "./filter.js";
 import { findUnreadableLabel, indexViews, listDeployments } from "./health.js";
+import { createCallColumns, createStatusTable, listViewReads } from "./reads.js";
 import { createTable } from "./table.js";
 import { createHistoryTable } from "./timeline.js";
 
@@ -87,6 +88,8 @@ function createListPage(filter) {
       ],
       ["Manifests", (d) => createDetailLink(d.manifests.length, d), "number"],
       ["Readers", (d) => createDetailLink(countProcesses(d.manifests), d), "number"],
+      createCallColumns().p99,
+      createCallColumns().missing,
       ["Rollback", (deployment) => createBadge(...getRollbackState(deployment))],
     ],
     { getTerms, filter },
@@ -126,14 +129,20 @@ function createDetailPage(name) {
     ],
   ]);
   const history = createHistoryTable({ pageSize: 10 });
-  const tables = [health, manifests, rollback, history];
+  const { calls, failures, p50, p99 } = createCallColumns();
+  const reads = createTable("Java clients’ reads in the last minute", [calls, failures, p50, p99]);
+  const statuses = createStatusTable({ showsDeployment: false });
+  const lookupLink = createElement("a", { href: `#/lookup/${name}` }, "Look up an entity");
+  const tables = [health, reads, statuses, manifests, rollback, history];
   return {
-    elements: [createElement("h1", {}, name), ...tables.map((table) => table.element)],
+    elements: [createElement("h1", {}, name), lookupLink, ...tables.map((table) => table.element)],
     async load() {
       const [status] = await Promise.all([fetchJson("status"), history.load(name)]);
       const deployments = listDeployments(status).filter((d) => d.name === name);
       getView = indexViews(status);
       health.setRows(deployments);
+      reads.setRows(deployments.filter((deployment) => deployment.reads));
+      statuses.setRows(listViewReads(deployments));
       manifests.setRows(deployments[0]?.manifests ?? []);
       rollback.setRows(deployments);
       if (deployments.length === 0) throw new Error(`deployment ${name} does not exist`);

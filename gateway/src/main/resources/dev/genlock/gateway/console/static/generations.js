@@ -20,6 +20,7 @@ import {
 import { createDiffTable } from "./diff.js";
 import { formatStateTerm } from "./filter.js";
 import { patchChildren } from "./patch.js";
+import { createStatusTable, listViewReads } from "./reads.js";
 import { createTable } from "./table.js";
 import { createHistoryTable } from "./timeline.js";
 import { countProcesses, createUsageColumns } from "./deployments.js";
@@ -182,7 +183,9 @@ function createDetailPage(
   const properties = createElement("dl", {});
   fields.element.querySelector(".toolbar").after(properties);
   const history = createHistoryTable({ pageSize: 10 });
-  const tables = [generations, diff, fields, related, notes, history];
+  const statuses = createStatusTable({ showsDeployment: true });
+  const reads = kind === "views" ? [statuses] : [];
+  const tables = [generations, diff, fields, related, ...reads, notes, history];
   return {
     elements: [createElement("h1", {}, name), ...tables.map((table) => table.element)],
     async load() {
@@ -192,6 +195,7 @@ function createDetailPage(
         .reverse();
       generations.setRows(items);
       related.setRows(listRelated(items, status));
+      statuses.setRows(listViewReads(status.deployments).filter((r) => r.view.startsWith(`${name}@`)));
       notes.setRows(items.filter((item) => listNotes(item).length > 0));
       const reply = await fetchGeneration(kind, name, targetNumber, items);
       const number = reply.generation;

@@ -5,6 +5,7 @@
 import { deleteToken, diagnoseOutage, hasToken, saveToken } from "./api.js";
 import { createDeploymentsPage } from "./deployments.js";
 import { createSourcesPage, createViewsPage } from "./generations.js";
+import { createLookupPage } from "./lookup.js";
 import { createOverviewPage } from "./overview.js";
 import { patchChildren } from "./patch.js";
 import { createTimelinePage } from "./timeline.js";
@@ -16,6 +17,7 @@ const PAGE_FACTORIES = new Map([
   ["views", createViewsPage],
   ["sources", createSourcesPage],
   ["deployments", createDeploymentsPage],
+  ["lookup", createLookupPage],
   ["timeline", createTimelinePage],
 ]);
 
@@ -83,7 +85,8 @@ async function loadPage(page) {
   } else {
     main.classList.remove("outdated");
     showError(reply.warnings?.join("; "));
-    updated.textContent = `Epoch ${reply.epoch} · updated ${new Date().toISOString().slice(11, 19)} UTC`;
+    const time = `updated ${new Date().toISOString().slice(11, 19)} UTC`;
+    updated.textContent = "epoch" in reply ? `Epoch ${reply.epoch} · ${time}` : "";
   }
   refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
 }

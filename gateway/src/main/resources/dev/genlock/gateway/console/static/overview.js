@@ -8,6 +8,7 @@ import {
   createCode,
   createCountLink,
   createElement,
+  createLink,
   createNote,
   createProgress,
   createSection,
@@ -18,6 +19,7 @@ import {
 import { formatStateTerm } from "./filter.js";
 import { listDeployments } from "./health.js";
 import { patchChildren } from "./patch.js";
+import { createCallColumns } from "./reads.js";
 import { createTable } from "./table.js";
 
 /** A problem is `[count, label, style, link]`, and is shown if its count is positive. */
@@ -94,7 +96,7 @@ function createLatencySection(title, samples) {
   const failureCount = formatCount(computeSum(samples, (sample) => sample.failure_count));
   const note =
     `Requests: ${requestCount}. Failed: ${failureCount}. Estimated from this gateway’s histogram. ` +
-    "It excludes Java clients, which connect to the store nodes.";
+    "Java clients connect to the store nodes; see below.";
   return createSection(title, legend, createLatencyChart(samples), createNote(note));
 }
 
@@ -112,6 +114,14 @@ function getVoterState(voter) {
 export function createOverviewPage(_target, filter) {
   const cards = createElement("div", { className: "cards" });
   const charts = createElement("div", { className: "columns" });
+  const reads = createTable(
+    "Java clients’ reads in the last minute",
+    [
+      ["Deployment", ({ name }) => (name ? createLink("deployments", name) : "All"), "wrap"],
+      ...Object.values(createCallColumns()),
+    ],
+    { pageSize: 6 },
+  );
   const stores = createTable(
     "Store nodes",
     [
@@ -159,12 +169,17 @@ export function createOverviewPage(_target, filter) {
     elements: [
       cards,
       charts,
+      reads.element,
       stores.element,
       createElement("div", { className: "narrow" }, registries.element),
     ],
     async load() {
       const [status] = await Promise.all([fetchJson("status"), loadLatency()]);
       patchChildren(cards, ...createClusterCards(status.cluster), ...createCatalogCards(status));
+      const slowestFirst = status.deployments
+        .filter((deployment) => deployment.reads)
+        .sort((a, b) => b.reads.p99_millis - a.reads.p99_millis);
+      reads.setRows(slowestFirst.length > 1 ? [status, ...slowestFirst] : slowestFirst);
       stores.setRows(status.cluster.store_nodes);
       registries.setRows(status.cluster.registry_nodes);
       return status;

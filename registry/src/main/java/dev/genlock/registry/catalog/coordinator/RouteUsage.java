@@ -2,7 +2,9 @@ package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.ReadStatistics;
 import dev.genlock.protocol.serving.RouteKey;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.time.Instant;
@@ -16,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class RouteUsage {
   private final Map<RouteKey, Integer> processCounts = new HashMap<>();
   private final Map<RouteKey, Long> lastReadMicros = new HashMap<>();
+  private final Map<String, ReadStatistics> readsByDeployment = new HashMap<>();
 
   RouteUsage(Evidence evidence) {
     for (NodeStatus.RouteUse use : evidence.routes()) {
       RouteKey key = new RouteKey(use.deployment(), use.manifestId());
       processCounts.merge(key, use.processCount(), Integer::sum);
       lastReadMicros.merge(key, use.lastReadMicros(), Math::max);
+      if (use.reads() != null) {
+        readsByDeployment.merge(use.deployment(), use.reads(), ReadStatistics::add);
+      }
     }
   }
 
@@ -32,6 +38,19 @@ final class RouteUsage {
   @Nullable Instant findLastRead(String deployment, String manifestId) {
     long micros = lastReadMicros.getOrDefault(new RouteKey(deployment, manifestId), 0L);
     return micros == 0 ? null : Timestamps.toInstant(micros);
+  }
+
+  StatusReply.@Nullable Reads findReads(String deployment) {
+    ReadStatistics reads = readsByDeployment.get(deployment);
+    return reads == null ? null : StatusReply.Reads.summarize(reads);
+  }
+
+  /** Returns the sum over the surveyed deployments, without views. */
+  StatusReply.Reads sumReads() {
+    return StatusReply.Reads.summarize(
+        readsByDeployment.values().stream()
+            .map(reads -> reads.withStatusCounts(Map.of()))
+            .reduce(ReadStatistics.EMPTY, ReadStatistics::add));
   }
 
   RolloutReply addProcessCounts(RolloutReply reply) {

@@ -111,7 +111,8 @@ final class StatusReporter {
         viewIds.stream().map(id -> describeView(id, pins.getOrDefault(id, Set.of()))).toList(),
         deployments.stream().map(this::describeDeployment).toList(),
         nodes,
-        listWarnings(nodes));
+        listWarnings(nodes),
+        usage.sumReads());
   }
 
   private List<String> listWarnings(NodesReply nodes) {
@@ -281,7 +282,8 @@ final class StatusReporter {
         refusals.isEmpty(),
         rollbackRoute == null ? null : rollbackRoute.manifestId(),
         rollbackRoute == null ? List.of() : listGenerations(rollbackRoute),
-        refusals);
+        refusals,
+        usage.findReads(name));
   }
 
   private List<String> listGenerations(Route route) {

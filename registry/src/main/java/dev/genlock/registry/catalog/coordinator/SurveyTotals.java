@@ -60,6 +60,9 @@ final class SurveyTotals {
         first.deployment(),
         first.manifestId(),
         first.processCount() + second.processCount(),
-        Math.max(first.lastReadMicros(), second.lastReadMicros()));
+        Math.max(first.lastReadMicros(), second.lastReadMicros()),
+        first.reads() == null
+            ? second.reads()
+            : second.reads() == null ? first.reads() : first.reads().add(second.reads()));
   }
 }

@@ -1,0 +1,84 @@
+package dev.genlock.client.read;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.protocol.control.ReadStatistics;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Counts one reader's calls between two reports. Statuses are counted in a sample of the vectors,
+ * whose stride grows with their number; see journal/read-statistics.md. Loop only.
+ */
+final class ReadRecorder {
+  private static final int SAMPLES_PER_STRIDE = 32;
+  private static final int PRESENT = FeatureStatus.PRESENT.ordinal();
+
+  private final int[] latencyCounts = new int[ReadStatistics.LATENCY_BUCKET_COUNT];
+  private final Map<GenerationName, long[]> statusCounts = new HashMap<>();
+  private long failureCount;
+  private long vectorCount;
+
+  /** The number of the next sampled vector, which stands for {@link #stride} of them. */
+  private long nextSample;
+
+  private long stride = 1;
+  private int sampleCount;
+
+  void recordFailure() {
+    failureCount++;
+  }
+
+  void recordSuccess(ReadCall call, RoutePlan plan, byte[] rowStatuses, long latencyNanos) {
+    latencyCounts[ReadStatistics.computeLatencyBucket(latencyNanos)]++;
+    long firstVector = vectorCount;
+    vectorCount += call.vectorCount;
+    while (nextSample < vectorCount) {
+      countStatuses(call, plan, rowStatuses, (int) (nextSample - firstVector));
+      nextSample += stride;
+      if (++sampleCount % SAMPLES_PER_STRIDE == 0) {
+        // An odd stride visits every position of batches whose size is a power of two.
+        stride = 2 * stride + 1;
+      }
+    }
+  }
+
+  ReadStatistics toStatistics() {
+    Map<Integer, Long> latencies = new HashMap<>();
+    for (int index = 0; index < latencyCounts.length; index++) {
+      if (latencyCounts[index] > 0) {
+        latencies.put(index, (long) latencyCounts[index]);
+      }
+    }
+    Map<String, List<Long>> statuses = new HashMap<>();
+    statusCounts.forEach(
+        (view, counts) -> statuses.put(view.toString(), Arrays.stream(counts).boxed().toList()));
+    return new ReadStatistics(failureCount, vectorCount, latencies, statuses);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The features of a view share their decoder.
+  private void countStatuses(ReadCall call, RoutePlan plan, byte[] rowStatuses, int vectorIndex) {
+    for (int feature = 0; feature < plan.featureDecoders.length; ) {
+      ViewDecoder decoder = plan.featureDecoders[feature];
+      long[] counts =
+          statusCounts.computeIfAbsent(decoder.name, name -> new long[ReadStatistics.STATUS_COUNT]);
+      KeyLookup lookup = call.lookupsByVector[decoder.groupIndex * call.vectorCount + vectorIndex];
+      byte[] reply = Objects.requireNonNull(lookup.reply);
+      int rowIndex = lookup.firstRowIndex + decoder.indexInGroup;
+      do {
+        int status = rowStatuses[rowIndex];
+        if (status == PRESENT) {
+          status =
+              decoder
+                  .layout
+                  .getStatus(reply, call.rowOffsets[rowIndex], plan.featureColumns[feature])
+                  .ordinal();
+        }
+        counts[status] += stride;
+      } while (++feature < plan.featureDecoders.length && plan.featureDecoders[feature] == decoder);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.genlock.gateway.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureInfo;
+import dev.genlock.client.FeatureReader;
+import dev.genlock.client.FeatureVector;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.KeyBatch;
+import dev.genlock.core.definition.Durations;
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.manifest.ManifestFeature;
+import dev.genlock.core.manifest.ViewBinding;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.gateway.read.Explanation.Reason;
+import dev.genlock.protocol.serving.ClientReply;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains the missing values of one read. It shows only the source columns that a missing feature
+ * reads. It waits for the cluster, so it must not run on an event loop.
+ */
+public final class Explainer {
+  private static final int MAX_ENTITY_COUNT = 100;
+  private static final int MAX_VALUE_LENGTH = 200;
+
+  private final GenlockClient client;
+  private final FeatureReader reader;
+  private final KeyBatch keys;
+  private final LongConsumer addMemory;
+  private final Map<GenerationName, ViewGeneration> views = new HashMap<>();
+  private final Map<Integer, RowLayout> sourceLayouts = new HashMap<>();
+
+  /** The source rows of the current entity, by the index of their binding in the manifest. */
+  private final Map<Integer, ClientReply.Inputs> inputsByBinding = new HashMap<>();
+
+  /** {@code addMemory} reserves heap for the messages, or throws. */
+  public Explainer(
+      GenlockClient client, FeatureReader reader, KeyBatch keys, LongConsumer addMemory) {
+    if (keys.getVectorCount() > MAX_ENTITY_COUNT) {
+      throw GenlockException.limitExceeded(
+          "a read with explain has %d entities; the limit is %d"
+              .formatted(keys.getVectorCount(), MAX_ENTITY_COUNT));
+    }
+    this.client = client;
+    this.reader = reader;
+    this.keys = keys;
+    this.addMemory = addMemory;
+  }
+
+  /** Returns a list for each vector, with null for each value that is present. */
+  public List<List<@Nullable Explanation>> explainBatch(FeatureBatch batch) {
+    long nowMicros = client.getClusterTimeMicros();
+    List<List<@Nullable Explanation>> vectors = new ArrayList<>();
+    for (int index = 0; index < batch.getVectorCount(); index++) {
+      inputsByBinding.clear();
+      FeatureVector vector = batch.getVector(index);
+      @Nullable Explanation[] explanations = new Explanation[vector.getFeatureCount()];
+      for (int feature = 0; feature < explanations.length; feature++) {
+        if (!vector.isPresent(feature)) {
+          Explanation explanation = explainValue(vector, index, feature, nowMicros);
+          addMemory.accept(4L * explanation.message().length());
+          explanations[feature] = explanation;
+        }
+      }
+      vectors.add(Arrays.asList(explanations));
+    }
+    if (System.nanoTime() - batch.getLeaseEndNanos() >= 0) {
+      throw new GenlockException(
+          ErrorCode.TIMEOUT, "explaining the read outlasted its lease; retry with fewer entities");
+    }
+    return vectors;
+  }
+
+  private Explanation explainValue(
+      FeatureVector vector, int vectorIndex, int feature, long nowMicros) {
+    FeatureInfo info = vector.getFeatures().get(feature);
+    ViewGeneration view =
+        views.computeIfAbsent(
+            new GenerationName(info.view(), vector.getGeneration(feature)),
+            name -> client.getAdminClient().getView(name.name(), name.number()));
+    FeatureStatus status = vector.getStatus(feature);
+    if (status == FeatureStatus.NOT_FOUND) {
+      return explainAbsence(view.definition().source(), vector.getDeletionTimeMicros(feature));
+    } else if (status == FeatureStatus.STALE) {
+      return explainAge(view, vector.getEventTimeMicros(feature), nowMicros);
+    }
+    int featureIndex = view.definition().findFeatureIndex(info.name());
+    FeatureDefinition definition = view.definition().features().get(featureIndex);
+    if (definition.expression() == null && status == FeatureStatus.NULL) {
+      return new Explanation(Reason.NULL, "column " + info.name() + " is null", null);
+    }
+    int bindingIndex =
+        reader
+            .getManifest()
+            .getBindingIndex(new ManifestFeature(info.alias(), info.view(), info.name()));
+    ClientReply.Inputs inputs =
+        inputsByBinding.computeIfAbsent(
+            bindingIndex,
+            index -> client.getBulkClient().readInputs(view, encodeKey(index, vectorIndex)));
+    return new Explanation(
+        status == FeatureStatus.NULL ? Reason.NULL : Reason.EXPRESSION_FAILED,
+        "the expression `%s` %s%s"
+            .formatted(
+                Objects.requireNonNullElse(definition.expression(), info.name()),
+                status == FeatureStatus.NULL ? "is null" : "failed",
+                formatInputs(view, featureIndex, inputs, vector.getEventTimeMicros(feature))),
+        null);
+  }
+
+  private static Explanation explainAbsence(SourceDefinition source, long deletionMicros) {
+    if (deletionMicros != FeatureVector.NO_EVENT_TIME) {
+      return new Explanation(
+          Reason.DELETED, "the row was deleted at " + Timestamps.format(deletionMicros), null);
+    }
+    return new Explanation(
+        Reason.NO_ROW,
+        "source %s has no row for the key%s"
+            .formatted(
+                source.name(),
+                source.retention() == null
+                    ? ""
+                    : " within its retention of " + Durations.format(source.retention())),
+        null);
+  }
+
+  private static Explanation explainAge(ViewGeneration view, long eventMicros, long nowMicros) {
+    Duration limit = Objects.requireNonNull(view.definition().maxStaleness());
+    Duration age = Duration.of(nowMicros - eventMicros, ChronoUnit.MICROS);
+    Duration excess = age.compareTo(limit) > 0 ? age.minus(limit) : Duration.ZERO;
+    return new Explanation(
+        Reason.TOO_OLD,
+        "the row of %s is too old by %s; max_staleness is %s"
+            .formatted(Timestamps.format(eventMicros), formatAge(excess), Durations.format(limit)),
+        excess.toMillis() / 1e3);
+  }
+
+  private static String formatAge(Duration age) {
+    if (age.toDays() > 0) {
+      return age.toDays() + "d " + age.toHoursPart() + "h";
+    } else if (age.toHours() > 0) {
+      return age.toHours() + "h " + age.toMinutesPart() + "m";
+    }
+    return age.toMinutes() > 0
+        ? age.toMinutes() + "m " + age.toSecondsPart() + "s"
+        : age.toMillis() / 1e3 + "s";
+  }
+
+  private byte[] encodeKey(int bindingIndex, int vectorIndex) {
+    Map<String, Object> values = new HashMap<>();
+    for (int column = 0; column < reader.getKeyColumns().size(); column++) {
+      values.put(reader.getKeyColumns().get(column).name(), keys.getValue(vectorIndex, column));
+    }
+    ViewBinding binding = reader.getManifest().views().get(bindingIndex);
+    return KeyCodec.of(binding.getEntities(), binding.keyFields()).encode(values);
+  }
+
+  private String formatInputs(
+      ViewGeneration view, int featureIndex, ClientReply.Inputs inputs, long eventMicros) {
+    byte[] row = inputs.row();
+    if (row == null
+        || RowHeader.isTombstone(row, 0)
+        || RowHeader.getEventTimeMicros(row, 0) != eventMicros) {
+      return " on a row that has been replaced since";
+    }
+    RowLayout layout =
+        sourceLayouts.computeIfAbsent(
+            view.sourceId(), _ -> RowLayout.of(view.definition().source()));
+    StringJoiner text = new StringJoiner(", ", " with ", "").setEmptyValue("");
+    for (int column : inputs.columnsByFeature().get(featureIndex)) {
+      JsonOutput json = new JsonOutput(JsonOutput.Dialect.GENLOCK, 0);
+      json.writeValue(layout.getValue(row, 0, column));
+      String value = new String(json.toByteArray(), UTF_8);
+      text.add(
+          layout.getName(column)
+              + " = "
+              + (value.codePointCount(0, value.length()) > MAX_VALUE_LENGTH
+                  ? value.substring(0, value.offsetByCodePoints(0, MAX_VALUE_LENGTH)) + "..."
+                  : value));
+    }
+    return text.toString();
+  }
+}

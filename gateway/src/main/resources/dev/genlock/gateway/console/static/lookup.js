@@ -1,0 +1,101 @@
+// Reads one entity as a model would, and explains its missing values. Keys stay out of the URL.
+
+import { fetchJson, postVectors } from "./api.js";
+import { createBadge, createCode, createElement, createNote, formatTime } from "./elements.js";
+import { createTable } from "./table.js";
+
+const STATUS_STYLES = { PRESENT: "success", NULL: "muted", TRANSFORM_ERROR: "failure" };
+
+function parseKeys(text) {
+  const lines = text.split("\n").filter((line) => line.trim());
+  return Object.fromEntries(
+    lines.map((line) => {
+      const separator = line.indexOf("=");
+      if (separator < 1) throw new Error(`expected KEY=VALUE, but found "${line}"`);
+      return [line.slice(0, separator).trim(), line.slice(separator + 1).trim()];
+    }),
+  );
+}
+
+async function fetchActiveManifest(deployment) {
+  let status;
+  try {
+    status = await fetchJson("status", { deployment });
+  } catch (error) {
+    throw error.status === 403 ? new Error("enter a manifest id, as this token cannot list them") : error;
+  }
+  const id = status.deployments[0].active_manifest;
+  if (!id) throw new Error(`deployment ${deployment} has no active manifest; enter one`);
+  return id;
+}
+
+async function readVector(deployment, manifestId, keys) {
+  const reply = await postVectors({
+    deployment,
+    manifest: manifestId || (await fetchActiveManifest(deployment)),
+    entities: [parseKeys(keys)],
+    explain: true,
+  });
+  const [vector] = reply.vectors;
+  return reply.features.map(({ alias, view, generation, name }, index) => ({
+    name: `${alias ? `${alias}=` : ""}${view}@${generation}:${name}`,
+    value: vector.values[index],
+    status: vector.statuses[index],
+    eventTime: vector.event_times[index],
+    explanation: vector.explanations[index]?.message ?? "",
+  }));
+}
+
+export function createLookupPage(deploymentName) {
+  const deployment = createElement("input", { value: deploymentName ?? "", required: true });
+  const manifest = createElement("input", { placeholder: "The active one" });
+  const keys = createElement("textarea", { placeholder: "restaurant_id=7", rows: 3 });
+  const message = createElement("p", { className: "failure", role: "alert", hidden: true });
+  const table = createTable(
+    "Features",
+    [
+      ["Feature", (row) => row.name],
+      ["Value", (row) => (row.value === null ? "" : createCode(JSON.stringify(row.value))), "wrap"],
+      ["Status", (row) => createBadge(STATUS_STYLES[row.status] ?? "warning", row.status)],
+      ["Event time (UTC)", (row) => formatTime(row.eventTime)],
+      ["Explanation", (row) => row.explanation, "wrap"],
+    ],
+    { getTerms: (row) => [row.name, row.status], pageSize: 100 },
+  );
+  table.element.hidden = true;
+  const button = createElement("button", {}, "Look up");
+
+  async function submitForm(event) {
+    event.preventDefault();
+    table.element.hidden = message.hidden = button.disabled = true;
+    try {
+      table.setRows(await readVector(deployment.value.trim(), manifest.value.trim(), keys.value));
+      table.element.hidden = false;
+    } catch (error) {
+      message.textContent = error.message;
+      message.hidden = false;
+    } finally {
+      button.disabled = false;
+    }
+  }
+
+  const form = createElement(
+    "form",
+    { className: "lookup", onsubmit: submitForm },
+    createElement("label", {}, "Deployment", deployment),
+    createElement("label", {}, "Manifest id", manifest),
+    createElement("label", {}, "Keys, one KEY=VALUE on each line", keys),
+    button,
+  );
+  return {
+    elements: [
+      createElement("h1", {}, "Look up an entity"),
+      createNote("The token needs the reader role of the deployment."),
+      form,
+      message,
+      table.element,
+    ],
+    // Any valid token may list the nodes, so this asks for one without needing the monitor role.
+    load: () => fetchJson("cluster"),
+  };
+}

@@ -1,0 +1,63 @@
+"""The HTTP connections of blocking reads, against a server that echoes each body."""
+
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from genlock._read_sockets import ReadSockets
+
+
+class EchoHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["content-length"]))
+        self.server.client_ports.append(self.client_address[1])
+        if body == b"late":
+            self.server.may_answer.wait()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body) + (body == b"cut")))
+        self.end_headers()
+        self.wfile.write(body)
+        self.close_connection = body in (b"close", b"cut")
+
+
+@pytest.fixture
+def server():
+    with ThreadingHTTPServer(("127.0.0.1", 0), EchoHandler) as server:
+        server.client_ports = []
+        server.may_answer = threading.Event()
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        yield server
+        server.may_answer.set()
+        server.shutdown()
+
+
+@pytest.fixture
+def post(server):
+    sockets = ReadSockets("127.0.0.1", server.server_port, None)
+    sockets.set_headers({})
+    yield lambda body, timeout=60: sockets.post(body, time.monotonic() + timeout)[1]
+    sockets.close()
+
+
+def test_connection_is_reused_and_replaced_once_the_server_closes_it(server, post):
+    bodies = [b"a", bytes(range(256)) * 20_000, b"close", b"b"]
+
+    assert [post(body) for body in bodies] == bodies
+    assert len(set(server.client_ports)) == 2
+
+
+def test_late_reply_does_not_answer_the_next_request(server, post):
+    with pytest.raises(TimeoutError):
+        post(b"late", timeout=0.05)
+    server.may_answer.set()
+
+    assert post(b"next") == b"next"
+
+
+def test_truncated_reply_is_an_error(post):
+    with pytest.raises(ConnectionError):
+        post(b"cut")

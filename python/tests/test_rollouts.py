@@ -1,0 +1,58 @@
+import asyncio
+import json
+from datetime import UTC, datetime
+
+import pytest
+
+import genlock
+from local_cluster import define_source, define_view
+
+
+def define_prep(name, expression, **source_fields):
+    return {
+        "sources": [define_source(f"{name}_rows", [], {"seconds": "float64"}, **source_fields)],
+        "views": [define_view(name, f"{name}_rows", {}, ("time", "float64", expression))],
+    }
+
+
+def test_model_is_applied_promoted_and_rolled_back(client, tmp_path):
+    (tmp_path / "team").mkdir()
+    (tmp_path / "team" / "prep.json").write_text(json.dumps(define_prep("prep", "seconds")))
+    (tmp_path / "README.md").write_text("Not a definition.")
+    assert client.plan_definitions(tmp_path).created == ["prep_rows@1", "prep@1"]
+    assert client.apply_definitions(tmp_path, wait=True).created == ["prep_rows@1", "prep@1"]
+    client.write_rows("prep_rows@1", {"event_time": [datetime.now(UTC)], "seconds": [540.0]})
+    old = client.create_manifest(["prep@1:*"])
+    old.write(tmp_path / "old")
+    client.promote_manifest("eta", genlock.Manifest.read(tmp_path / "old"))
+
+    applied = client.apply_definitions(define_prep("prep", "seconds / 60.0"), wait=True)
+    new = client.create_manifest([f"{applied.views['prep']}:*"])
+    assert client.admit_manifest("eta", new).active_manifest_ids == {"eta": old.id}
+    client.promote_manifest("eta", new, dry_run=True)
+    assert client.open_reader("eta", new).get_vectors({}).to_numpy().tolist() == [[9.0]]
+    assert client.promote_manifest("eta", new).active_manifest_ids == {"eta": new.id}
+    assert client.promote_view("prep@2").active_manifest_ids == {}
+
+    rollback = client.roll_back_deployment("eta", idempotency_key="once")
+    assert rollback.active_manifest_ids == {"eta": old.id}
+    assert client.roll_back_deployment("eta", idempotency_key="once") == rollback
+    with pytest.raises(genlock.GenlockError, match=r"CONFLICT.*no earlier route"):
+        client.roll_back_deployment("eta")
+
+
+def test_async_apply_names_the_load_that_a_view_waits_for(cluster):
+    async def apply():
+        async with genlock.connect_async(cluster.url) as client:
+            definitions = define_prep("unloaded", "seconds", initial_load="required")
+            await client.apply_definitions(definitions, wait=True)
+
+    with pytest.raises(genlock.GenlockError, match="genlock load unloaded_rows@1"):
+        asyncio.run(apply())
+
+
+def test_unreadable_definitions_are_named(client, tmp_path):
+    with pytest.raises(genlock.GenlockError, match=r"INVALID_ARGUMENT.*absent\.yaml"):
+        client.plan_definitions([tmp_path / "absent.yaml"])
+    with pytest.raises(genlock.GenlockError, match=r"has no \.yaml"):
+        client.plan_definitions(tmp_path)

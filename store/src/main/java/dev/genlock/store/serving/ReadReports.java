@@ -1,0 +1,100 @@
+package dev.genlock.store.serving;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.ReadStatistics;
+import dev.genlock.protocol.security.Principal;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node's subscribers have reported about their reads in about the last minute. It holds
+ * only deployments and views of the image, which bounds its size. Owned by the protocol loop.
+ */
+final class ReadReports {
+  private static final long PERIOD_NANOS = 15_000_000_000L;
+  private static final long RETENTION_NANOS = 60_000_000_000L + PERIOD_NANOS / 2;
+
+  private record Period(long startNanos, Map<String, ReadStatistics> byDeployment) {}
+
+  private final ArrayDeque<Period> periods = new ArrayDeque<>();
+
+  void addReports(
+      Principal principal, ClientRequest.ReportReads request, ClusterImage image, long nowNanos) {
+    if (request.routes().size() > ClientRequest.ReportReads.MAX_COUNT) {
+      throw GenlockException.limitExceeded(
+          "one request may report at most " + ClientRequest.ReportReads.MAX_COUNT + " routes");
+    }
+    removeExpiredPeriods(nowNanos);
+    if (periods.isEmpty() || nowNanos - periods.getLast().startNanos() > PERIOD_NANOS) {
+      periods.add(new Period(nowNanos, new HashMap<>()));
+    }
+    for (ClientRequest.RouteReads report : request.routes()) {
+      String name = report.key().deployment();
+      Deployment deployment = image.deployments().get(name);
+      if (deployment != null
+          && principal.mayRead(Principal.RouteRoles.of(name, report.key().manifestId()))) {
+        ReadStatistics reads = selectRoutedViews(report.reads(), deployment, image);
+        periods.getLast().byDeployment().merge(name, reads, ReadStatistics::add);
+      }
+    }
+  }
+
+  /** Adds each deployment's statistics to {@code uses}, under its first manifest. */
+  List<NodeStatus.RouteUse> appendStatistics(
+      List<NodeStatus.RouteUse> uses,
+      @Nullable List<String> names,
+      ClusterImage image,
+      long nowNanos) {
+    removeExpiredPeriods(nowNanos);
+    Map<String, ReadStatistics> totals = new TreeMap<>();
+    for (Period period : periods) {
+      for (String name : names == null ? period.byDeployment().keySet() : names) {
+        ReadStatistics reads = period.byDeployment().get(name);
+        if (reads != null) {
+          totals.merge(name, reads, ReadStatistics::add);
+        }
+      }
+    }
+    List<NodeStatus.RouteUse> result = new ArrayList<>(uses);
+    totals.forEach(
+        (name, reads) -> {
+          Deployment deployment = image.deployments().get(name);
+          if (deployment != null && !deployment.routes().isEmpty()) {
+            String manifestId = deployment.routes().getFirst().manifestId();
+            result.add(new NodeStatus.RouteUse(name, manifestId, 0, 0, reads));
+          }
+        });
+    return result;
+  }
+
+  private void removeExpiredPeriods(long nowNanos) {
+    while (!periods.isEmpty() && nowNanos - periods.getFirst().startNanos() > RETENTION_NANOS) {
+      periods.removeFirst();
+    }
+  }
+
+  private static ReadStatistics selectRoutedViews(
+      ReadStatistics reads, Deployment deployment, ClusterImage image) {
+    Map<String, List<Long>> selected = new HashMap<>();
+    for (var route : deployment.routes()) {
+      for (int viewId : route.viewIds()) {
+        ViewGeneration view = image.views().get(viewId);
+        if (view != null) {
+          String name = view.definition().name() + "@" + view.number();
+          selected.compute(name, (_, _) -> reads.statusCounts().get(name));
+        }
+      }
+    }
+    return reads.withStatusCounts(selected);
+  }
+}
