@@ -74,6 +74,9 @@ Lengthening a retention first set the floor 3.1 s ahead, to what a primary with 
 retention. It also assumed that such a primary stops when its lease ends, which nothing enforced: a store that was cut off from the registry swept on. Now removal lags by the fence time and needs a lease, so the floor is
 exact. Lagging only sweeps and merges failed 2 of 200 seeds: a load's row was ignored, and an older expired row then returned from an archive. Loads lag too. The checker no longer allows any loss of an unexpired saved row.
 
+With slower commits, 2 of 1,000 seeds returned a removed row as `STALE` after a switch. A merge had read its page, a sweep removed the row, the retention was lengthened, and the page then passed the lower floor.
+A merge now restarts when the retention is lengthened.
+
 ## Speed of a replace and a rollback
 
 One run each, on 32 cores with 12 for six stores. Reads are 250,000 vectors/s and writes 100,000 rows/s unless stated.

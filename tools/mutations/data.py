@@ -305,6 +305,12 @@ MUTATIONS = [
         "ForcedRecoveryTest",
     ),
     Mutation(
+        "retention-merge-restart",
+        [("BackgroundWork", "merge.canContinue(source)", "merge.getVersion().equals(staged)")],
+        "store",
+        "SweeperTest#pageThatAMergeReadBeforeALongerRetentionRestoresNoRemovedRow",
+    ),
+    Mutation(
         "retention-lease",
         [("BackgroundWork", "if (!node.hasLease.getAsBoolean())", "if (false)")],
         "store",

@@ -66,7 +66,7 @@ final class BackgroundWork {
       if (isInUse && staged != null && staged.state() == DataVersion.State.MERGING) {
         merges.add(
             runningMerges.stream()
-                .filter(merge -> merge.getVersion().equals(staged))
+                .filter(merge -> merge.canContinue(source))
                 .findFirst()
                 .orElseGet(() -> new VersionMerge(shard, source, staged)));
       }

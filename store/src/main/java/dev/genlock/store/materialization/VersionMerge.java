@@ -11,6 +11,7 @@ import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
 import dev.genlock.store.table.Table;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,17 @@ final class VersionMerge extends BackgroundTask {
 
   DataVersion getVersion() {
     return staged;
+  }
+
+  /**
+   * Returns false once the version has changed, or the retention has been lengthened: the pages
+   * that wait in the queue may hold rows that a sweep has since removed, and that the new floor
+   * admits.
+   */
+  boolean canContinue(IndexedSource current) {
+    return staged.equals(current.staged())
+        && Objects.equals(
+            source.generation().expiredBeforeMicros(), current.generation().expiredBeforeMicros());
   }
 
   /** Notes that the shard has no uncommitted entry. */
@@ -107,7 +119,7 @@ final class VersionMerge extends BackgroundTask {
     if (input.scan.getVersionId() == source.served().tableId()) {
       countServedRows(page, input.afterMicros, nowMicros);
     }
-    long expiredBeforeMicros = getExpiredBeforeMicros(input.version);
+    long expiredBeforeMicros = input.version.expiredBeforeMicros();
     long writeFloorMicros = getWriteFloorMicros(input.version);
     RowBlockWriter copiedRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
@@ -132,26 +144,11 @@ final class VersionMerge extends BackgroundTask {
   }
 
   /**
-   * Returns the floor that an earlier, shorter retention has left in {@code version}, which may
-   * have risen since the merge began.
-   */
-  private long getExpiredBeforeMicros(DataVersion version) {
-    IndexedSource current = shard.node().generations.findSource(source.getId());
-    return (current == null ? source : current)
-        .archived().stream()
-            .filter(archived -> archived.tableId() == version.tableId())
-            .mapToLong(DataVersion::expiredBeforeMicros)
-            .findFirst()
-            .orElse(Long.MIN_VALUE);
-  }
-
-  /**
    * Returns the floor of an archive's written rows. A version that was archived after its retention
    * was lengthened can still hold rows that had expired before.
    */
   private long getWriteFloorMicros(DataVersion version) {
-    IndexedSource current = shard.node().generations.findSource(source.getId());
-    Long floorMicros = current == null ? null : current.generation().expiredBeforeMicros();
+    Long floorMicros = source.generation().expiredBeforeMicros();
     return floorMicros == null || version.state() != DataVersion.State.ARCHIVED
         ? Long.MIN_VALUE
         : floorMicros;

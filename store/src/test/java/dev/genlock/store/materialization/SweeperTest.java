@@ -3,6 +3,8 @@ package dev.genlock.store.materialization;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.definition.FeatureDefinition;
+import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.store.materialization.ShardFixture.Result;
@@ -74,6 +76,35 @@ class SweeperTest {
     shard.hasLease = true;
     shard.seal();
     assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  void pageThatAMergeReadBeforeALongerRetentionRestoresNoRemovedRow() {
+    shard.addView(
+        3,
+        SOURCE_ID,
+        List.of(FeatureDefinition.of("y", ValueType.BOOL, "string(x).matches('^[0-9]')")));
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.push(new Row(1, 950, 1.0));
+    shard.beginLoad(900);
+    shard.setStagedState(DataVersion.State.MERGING);
+    while (shard.workerJobs.isEmpty()) {
+      shard.runStep();
+    }
+    Runnable delayedJob = shard.workerJobs.removeFirst();
+    shard.nowSeconds = 1100;
+    shard.sweepExpiredRows();
+    assertThat(shard.read(1)).isNull();
+
+    shard.changeSource(
+        source ->
+            source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(1_000_000_000));
+    delayedJob.run();
+    shard.runUntilIdle();
+    shard.seal();
+
+    assertThat(shard.read(1)).isNull();
   }
 
   @Test
