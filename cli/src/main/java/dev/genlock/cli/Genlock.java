@@ -41,6 +41,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -63,40 +64,41 @@ import tools.jackson.databind.node.ObjectNode;
       "1:Refused, or invalid input",
       "2:Usage error",
       "3:Unavailable, or outcome unknown"
-    },
-    subcommands = {
-      ClusterCommand.class,
-      ServerCommand.class,
-      CredentialsCommand.class,
-      TokenCommand.class,
-      InitCommand.class,
-      PlanCommand.class,
-      ApplyCommand.class,
-      LoadCommand.class,
-      PushCommand.class,
-      SourceCommand.class,
-      EraseCommand.class,
-      ErasuresCommand.class,
-      ManifestCommand.class,
-      TrainingSetCommand.class,
-      AdmitCommand.class,
-      PromoteCommand.class,
-      RollbackCommand.class,
-      GetCommand.class,
-      StatusCommand.class,
-      HistoryCommand.class,
-      DiffCommand.class,
-      GenerationCommand.class,
-      DeploymentCommand.class,
-      GarbageCollectionCommand.class,
-      NodeCommand.class,
-      KeyspaceCommand.class,
-      ShardCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      SalvageCommand.class,
     })
 public final class Genlock {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ClusterCommand.class,
+          ServerCommand.class,
+          CredentialsCommand.class,
+          TokenCommand.class,
+          InitCommand.class,
+          PlanCommand.class,
+          ApplyCommand.class,
+          LoadCommand.class,
+          PushCommand.class,
+          SourceCommand.class,
+          EraseCommand.class,
+          ErasuresCommand.class,
+          ManifestCommand.class,
+          TrainingSetCommand.class,
+          AdmitCommand.class,
+          PromoteCommand.class,
+          RollbackCommand.class,
+          GetCommand.class,
+          StatusCommand.class,
+          HistoryCommand.class,
+          DiffCommand.class,
+          GenerationCommand.class,
+          DeploymentCommand.class,
+          GarbageCollectionCommand.class,
+          NodeCommand.class,
+          KeyspaceCommand.class,
+          ShardCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          SalvageCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -108,12 +110,22 @@ public final class Genlock {
   boolean versionRequested;
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
+  /** Has only the subcommand that {@code arguments} name, if any: building all takes a second. */
+  static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new Genlock());
-    ServiceLoader.load(ToolCommand.class).forEach(commandLine::addSubcommand);
+    String name = arguments.length == 0 ? "" : arguments[0];
+    SUBCOMMANDS.stream()
+        .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+        .findFirst()
+        .ifPresentOrElse(
+            commandLine::addSubcommand,
+            () -> {
+              SUBCOMMANDS.forEach(commandLine::addSubcommand);
+              ServiceLoader.load(ToolCommand.class).forEach(commandLine::addSubcommand);
+            });
     commandLine
         .registerConverter(Address.class, Address::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -8,8 +8,6 @@ import dev.genlock.store.materialization.TransformCompiler;
 import dev.genlock.store.materialization.WorkerPool;
 import dev.genlock.transform.ViewTransform;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,11 +21,19 @@ final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseabl
   private static final int MAX_EVALUATOR_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 2, 64);
 
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
   private final EventLoop loop;
   private final Consumer<Throwable> onFailure;
-  private final ExecutorService compilerThread =
-      Executors.newSingleThreadExecutor(
+  private final ThreadPoolExecutor compilerThreads =
+      new ThreadPoolExecutor(
+          PROCESSOR_COUNT,
+          PROCESSOR_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("genlock-compiler").daemon().factory());
+  private int compilingCount;
   private final ThreadPoolExecutor evaluatorThreads =
       new ThreadPoolExecutor(
           MAX_EVALUATOR_THREAD_COUNT,
@@ -45,25 +51,38 @@ final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseabl
   }
 
   void loadCompiler() {
-    compilerThread.execute(ViewTransform::loadCompiler);
+    compilerThreads.execute(ViewTransform::loadCompiler);
   }
 
   @Override
   public void compile(
       ViewDefinition view, BiConsumer<@Nullable ViewTransform, @Nullable GenlockException> onDone) {
-    compilerThread.execute(
+    compilingCount++;
+    compilerThreads.execute(
         () -> {
           try {
             ViewTransform transform = ViewTransform.compile(view);
-            loop.execute(() -> onDone.accept(transform, null));
+            finishCompilation(() -> onDone.accept(transform, null));
           } catch (RuntimeException e) {
             GenlockException failure =
                 new GenlockException(
                     ErrorCode.INTERNAL,
                     "a store node cannot compile view " + view.name() + ": " + e.getMessage(),
                     e);
-            loop.execute(() -> onDone.accept(null, failure));
+            finishCompilation(() -> onDone.accept(null, failure));
           }
+        });
+  }
+
+  /** The first image's views compile on every processor, because the node serves nothing yet. */
+  private void finishCompilation(Runnable onDone) {
+    loop.execute(
+        () -> {
+          if (--compilingCount == 0) {
+            compilerThreads.setCorePoolSize(1);
+            compilerThreads.setMaximumPoolSize(1);
+          }
+          onDone.run();
         });
   }
 
@@ -83,7 +102,7 @@ final class WorkerThreads implements TransformCompiler, WorkerPool, AutoCloseabl
 
   @Override
   public void close() {
-    compilerThread.shutdownNow();
+    compilerThreads.shutdownNow();
     evaluatorThreads.shutdownNow();
   }
 }
