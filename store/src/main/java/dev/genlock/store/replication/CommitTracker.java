@@ -37,6 +37,9 @@ final class CommitTracker {
   private static final int SUSPECT_TICKS = 20;
   private static final int CONFIRMATION_TIMEOUT_TICKS = 4;
 
+  /** Outlasts a promise, because the next entry makes the rows unreadable for a whole round. */
+  private static final int SCHEDULED_CONFIRMATION_TIMEOUT_TICKS = 10;
+
   /** The primary needs one witness and a reader needs all, so two tolerate any single failure. */
   private static final int MAX_WITNESS_COUNT = 2;
 
@@ -191,6 +194,7 @@ final class CommitTracker {
 
   void handleCommitQuery(String nodeId, long queryId) {
     planner.handleCommitQuery();
+    replica.sendSchedule(nodeId);
     if (replica.isCurrentPrimary()) {
       context.links.send(nodeId, new CommitReply(shardId, term, queryId, log.getCommitIndex()));
     } else {
@@ -272,7 +276,10 @@ final class CommitTracker {
   }
 
   private void retryDecision() {
-    if (decisionAgeTicks > CONFIRMATION_TIMEOUT_TICKS) {
+    if (decisionAgeTicks
+        > (planner.getVisibleAt() == null
+            ? CONFIRMATION_TIMEOUT_TICKS
+            : SCHEDULED_CONFIRMATION_TIMEOUT_TICKS)) {
       context.metrics.unconfirmedDecisions.increment();
       appendEmptyEntry();
     } else {

@@ -64,6 +64,7 @@ final class EntryVisibility {
         || current.index() != next.index()
         || (!current.isDecided()
             && (next.isDecided() || next.visibleAt().isAfter(current.visibleAt())))) {
+      recordLateness();
       schedule = next;
       reference =
           context.session.getReferenceClocks().trackReference(next.visibleAt().referenceId());
@@ -94,6 +95,11 @@ final class EntryVisibility {
     return endNanos != null && context.loop.getNanoTime() - endNanos < 0;
   }
 
+  boolean isBeforeScheduledTime() {
+    Long endNanos = findScheduledEndNanos();
+    return endNanos != null && context.loop.getNanoTime() - endNanos < 0;
+  }
+
   /** Returns whether the timer applies the whole log sooner than a query could. */
   boolean isApplyImminent() {
     Schedule decision = findDecision();
@@ -115,19 +121,32 @@ final class EntryVisibility {
     restartTimer();
   }
 
+  private void recordLateness() {
+    Long endNanos = findScheduledEndNanos();
+    long lateNanos = endNanos == null ? 0 : context.loop.getNanoTime() - endNanos;
+    if (lateNanos > 0) {
+      context.metrics.lateSchedules.increment();
+      context.metrics.lateScheduleSeconds.increment(lateNanos / 1e9);
+    }
+  }
+
   private @Nullable Long findHiddenEndNanos() {
-    Promise currentPromise = findPromise();
+    Promise current = findPromise();
+    Long endNanos = findScheduledEndNanos();
+    return current != null && (endNanos == null || current.endNanos - endNanos > 0)
+        ? Long.valueOf(current.endNanos)
+        : endNanos;
+  }
+
+  private @Nullable Long findScheduledEndNanos() {
     Schedule current = findSchedule();
     if (current == null
         || !isLastEntry(current.term(), current.index())
         || reference == null
         || !reference.isBounded()) {
-      return currentPromise == null ? null : currentPromise.endNanos;
+      return null;
     }
-    long endNanos = reference.getEarliestArrivalNanos(current.visibleAt().nanos());
-    return currentPromise != null && currentPromise.endNanos - endNanos > 0
-        ? currentPromise.endNanos
-        : endNanos;
+    return reference.getEarliestArrivalNanos(current.visibleAt().nanos());
   }
 
   private @Nullable Promise findPromise() {

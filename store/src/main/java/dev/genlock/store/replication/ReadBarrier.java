@@ -19,6 +19,7 @@ final class ReadBarrier {
   /** The primary is late if the same query is outstanding at two consecutive checks. */
   private static final long CHECK_INTERVAL_NANOS = 2_000_000;
 
+  private final int shardId;
   private final ShardLog log;
   private final EntryVisibility visibility;
   private final ReplicaContext context;
@@ -35,11 +36,13 @@ final class ReadBarrier {
       long lastIndex, long arrivalId, long arrivalTick, Consumer<Boolean> callback) {}
 
   ReadBarrier(
+      int shardId,
       ShardLog log,
       EntryVisibility visibility,
       ReplicaContext context,
       LongConsumer queryPrimary,
       LongConsumer queryWitnesses) {
+    this.shardId = shardId;
     this.log = log;
     this.visibility = visibility;
     this.context = context;
@@ -108,7 +111,9 @@ final class ReadBarrier {
 
   private void scheduleCheck(long queryId) {
     isCheckScheduled = true;
-    context.loop.schedule(CHECK_INTERVAL_NANOS, () -> checkQuery(queryId));
+    // The many readers of a relayed shard would ask together, and exhaust the witnesses' frames.
+    long delayNanos = CHECK_INTERVAL_NANOS + context.links.estimateMulticastNanos(shardId) / 2;
+    context.loop.schedule(delayNanos, () -> checkQuery(queryId));
   }
 
   private void checkQuery(long queryId) {

@@ -9,12 +9,18 @@ final class RecentDurations {
   private final long[] samples = new long[SAMPLE_COUNT];
   private long addedCount;
   private long estimateNanos;
+  private long medianNanos;
 
   void add(long nanos) {
     samples[(int) (addedCount++ % SAMPLE_COUNT)] = nanos;
     long[] sorted = Arrays.copyOf(samples, (int) Math.min(addedCount, SAMPLE_COUNT));
     Arrays.sort(sorted);
+    medianNanos = sorted[(sorted.length - 1) / 2];
     estimateNanos = sorted[(sorted.length - 1) * 7 / 8] * 5 / 4;
+  }
+
+  long getMedianNanos() {
+    return medianNanos;
   }
 
   /** Returns a quarter more than the third longest of the last 16 values, or 0 without any. */

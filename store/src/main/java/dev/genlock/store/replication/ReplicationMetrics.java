@@ -14,6 +14,9 @@ public final class ReplicationMetrics {
   final Counter witnessedReads;
   final Counter unconfirmedDecisions;
   final Counter scheduledCommits;
+  final Counter replicationSeconds;
+  final Counter lateSchedules;
+  final Counter lateScheduleSeconds;
   final Counter postponements;
   final Counter promises;
   final Counter rosterProposals;
@@ -29,6 +32,9 @@ public final class ReplicationMetrics {
     witnessedReads = registry.counter("genlock.store.witnessed.reads");
     unconfirmedDecisions = registry.counter("genlock.store.unconfirmed.decisions");
     scheduledCommits = registry.counter("genlock.store.scheduled.commits");
+    replicationSeconds = registry.counter("genlock.store.scheduled.replication.seconds");
+    lateSchedules = registry.counter("genlock.store.late.schedules");
+    lateScheduleSeconds = registry.counter("genlock.store.late.schedule.seconds");
     postponements = registry.counter("genlock.store.postponements");
     promises = registry.counter("genlock.store.witness.promises");
     rosterProposals = registry.counter("genlock.store.roster.proposals");

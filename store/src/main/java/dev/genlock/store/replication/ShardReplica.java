@@ -58,7 +58,8 @@ public final class ShardReplica {
     visibility = new EntryVisibility(context, log, this::handleVisibilityTime);
     promises = new CommitPromises(context.loop);
     readBarrier =
-        new ReadBarrier(log, visibility, context, this::sendCommitQuery, this::sendWitnessQueries);
+        new ReadBarrier(
+            shardId, log, visibility, context, this::sendCommitQuery, this::sendWitnessQueries);
     witnessPoll = new CommitWitnessPoll(log, context);
     snapshotDonor = new SnapshotDonor(this, context);
     role = new Follower(this, context, 0, "");
@@ -197,8 +198,10 @@ public final class ShardReplica {
           readBarrier.handleNewWitnesses();
         }
       }
-      case WitnessQuery query ->
-          answerWitnessQuery(query, reply -> context.links.send(sender.nodeId(), reply));
+      case WitnessQuery query -> {
+        sendSchedule(sender.nodeId());
+        answerWitnessQuery(query, reply -> context.links.send(sender.nodeId(), reply));
+      }
       case WitnessReply reply -> handleWitnessReply(sender, reply);
       case SnapshotRequest request -> snapshotDonor.handleRequest(sender.nodeId(), request);
       case SnapshotEnd end -> {
@@ -234,6 +237,14 @@ public final class ShardReplica {
     boolean isKept = visibility.updateSchedule(schedule);
     handleLogChange();
     return isKept;
+  }
+
+  /** A reader that asks has missed a notice, and needs no further query once it has that. */
+  void sendSchedule(String nodeId) {
+    Schedule schedule = visibility.findSchedule();
+    if (schedule != null) {
+      context.links.send(nodeId, schedule);
+    }
   }
 
   void handleClockSample(ReferenceInterval interval) {
@@ -337,8 +348,11 @@ public final class ShardReplica {
       return;
     }
     Schedule decision = visibility.findDecision();
+    // A time that lies ahead shows a live primary, whose decision a promise would only delay.
     long promiseNanos =
-        decision == null ? promises.grantPromise(query.lastIndex(), query.promiseNanos()) : 0;
+        decision == null && !visibility.isBeforeScheduledTime()
+            ? promises.grantPromise(query.lastIndex(), query.promiseNanos())
+            : 0;
     receiver.accept(
         new WitnessReply(
             query.shardId(),

@@ -66,7 +66,10 @@ final class VisibilityPlanner {
     if (mayHaveTime
         && streams.getAll().size() >= settings.minPeerCount()
         && replicationNanos >= settings.minReplicationNanos()) {
-      tryPostpone(replicationNanos, estimateNoticeNanos());
+      // A round has room for the usual variation, and a postponement covers the rest.
+      tryPostpone(
+          isRelayed() ? replicationDurations.getMedianNanos() : replicationNanos,
+          estimateNoticeNanos());
     }
   }
 
@@ -75,6 +78,8 @@ final class VisibilityPlanner {
     long nowNanos = context.loop.getNanoTime();
     if (mayPostpone) {
       replicationDurations.add(nowNanos - phaseStartNanos);
+      context.metrics.replicationSeconds.increment(
+          visibleAt == null ? 0 : (nowNanos - phaseStartNanos) / 1e9);
     }
     phaseStartNanos = nowNanos;
     stopPostponing();
@@ -103,12 +108,9 @@ final class VisibilityPlanner {
   }
 
   private void postponeEntry() {
-    long noticeNanos = estimateNoticeNanos();
     long delayNanos =
-        Math.min(
-            (context.loop.getNanoTime() - phaseStartNanos) / 2,
-            Math.max(POSTPONEMENT_NANOS, 2 * noticeNanos));
-    ReferenceTime time = tryPostpone(delayNanos, Math.max(noticeNanos, delayNanos / 2));
+        Math.min((context.loop.getNanoTime() - phaseStartNanos) / 2, POSTPONEMENT_NANOS);
+    ReferenceTime time = tryPostpone(delayNanos, Math.max(estimateNoticeNanos(), delayNanos / 2));
     if (time != null) {
       context.metrics.postponements.increment();
       onPostponed.accept(time);
@@ -128,8 +130,8 @@ final class VisibilityPlanner {
     if (reference == null || !reference.isBounded()) {
       return null;
     }
-    long leadNanos = Math.min(decisionNanos + noticeNanos, MAX_LEAD_NANOS);
     long nowNanos = context.loop.getNanoTime();
+    long leadNanos = extendToRound(Math.min(decisionNanos + noticeNanos, MAX_LEAD_NANOS), nowNanos);
     ReferenceTime time =
         new ReferenceTime(
             reference.getReferenceId(),
@@ -139,14 +141,35 @@ final class VisibilityPlanner {
     visibleAt = previous != null && previous.isAfter(time) ? previous : time;
     postponementTimer =
         context.loop.schedule(
-            Math.max(1_000_000, Math.min(decisionNanos, leadNanos * 3 / 4)), this::postponeEntry);
+            Math.max(1_000_000, Math.max(leadNanos - noticeNanos, leadNanos / 4)),
+            this::postponeEntry);
     return visibleAt;
+  }
+
+  /**
+   * The next entry of a relayed shard waits for the next round, or after that for a half round. The
+   * time until then is free to use as a margin for late notices.
+   */
+  private long extendToRound(long leadNanos, long nowNanos) {
+    if (!isRelayed()) {
+      return leadNanos;
+    }
+    long stepNanos = context.links.getRoundPlan().getRelayRoundNanos() / 2;
+    // A sixth of a step is left for building this entry and for applying it.
+    long unusableNanos = nowNanos - phaseStartNanos + stepNanos / 6;
+    return Math.max(2, Math.ceilDiv(leadNanos + unusableNanos, stepNanos)) * stepNanos
+        - unusableNanos;
+  }
+
+  private boolean isRelayed() {
+    return context.links.getRoundPlan().isRelayed(shardId);
   }
 
   /** Returns the time from a decision until every reader knows it. */
   private long estimateNoticeNanos() {
-    long multicastNanos = context.links.estimateMulticastNanos(shardId);
-    return confirmationDurations.estimateNanos()
-        + (multicastNanos > 0 ? multicastNanos : replicationDurations.estimateNanos() / 2);
+    return isRelayed()
+        ? confirmationDurations.getMedianNanos()
+            + context.links.estimateMulticastNanos(shardId) * 7 / 4
+        : confirmationDurations.estimateNanos() + replicationDurations.estimateNanos() / 2;
   }
 }
