@@ -196,7 +196,8 @@ final class CommitTracker {
     planner.handleCommitQuery();
     replica.sendSchedule(nodeId);
     if (replica.isCurrentPrimary()) {
-      context.links.send(nodeId, new CommitReply(shardId, term, queryId, log.getCommitIndex()));
+      context.links.sendForRead(
+          nodeId, new CommitReply(shardId, term, queryId, log.getCommitIndex()));
     } else {
       deferredQueryIds.put(nodeId, queryId);
     }

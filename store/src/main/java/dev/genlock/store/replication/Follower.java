@@ -101,7 +101,7 @@ final class Follower implements ReplicaRole {
 
   void sendCommitQuery(long queryId) {
     context.metrics.commitQueries.increment();
-    context.links.send(primaryId, new CommitQuery(shardId, term, queryId));
+    context.links.sendForRead(primaryId, new CommitQuery(shardId, term, queryId));
   }
 
   /** Returns the index up to which the log is known to equal the primary's. */

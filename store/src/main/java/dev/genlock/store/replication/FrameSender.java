@@ -29,6 +29,7 @@ final class FrameSender {
   private final long nanosPerFrame;
   private final long burstNanos;
   private final Map<String, Link> links = new HashMap<>();
+  private final SequencedSet<Link> unbudgetedLinks = new LinkedHashSet<>();
   private final SequencedSet<Link> promptLinks = new LinkedHashSet<>();
   private final SequencedSet<Link> spacedLinks = new LinkedHashSet<>();
 
@@ -61,11 +62,26 @@ final class FrameSender {
     Link link = links.computeIfAbsent(nodeId, Link::new);
     link.messages.add(message);
     promptLinks.add(link);
+    queueFlush();
+  }
+
+  /** Sends at the end of this loop pass, outside the budget. */
+  void sendUnbudgeted(String nodeId, PeerMessage message) {
+    Link link = links.computeIfAbsent(nodeId, Link::new);
+    link.messages.add(message);
+    unbudgetedLinks.add(link);
+    queueFlush();
+  }
+
+  private void queueFlush() {
     if (!isFlushQueued) {
       isFlushQueued = true;
       loop.execute(
           () -> {
             isFlushQueued = false;
+            while (!unbudgetedLinks.isEmpty()) {
+              flushLink(unbudgetedLinks.getFirst());
+            }
             flushLinks();
           });
     }
@@ -118,6 +134,7 @@ final class FrameSender {
   }
 
   private int flushLink(Link link) {
+    unbudgetedLinks.remove(link);
     promptLinks.remove(link);
     spacedLinks.remove(link);
     if (link.lingerTimer != null) {

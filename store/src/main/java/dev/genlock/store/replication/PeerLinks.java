@@ -105,6 +105,14 @@ public final class PeerLinks {
   }
 
   /**
+   * Sends a query or reply for which reads wait. Within the budget, the replies to all readers of a
+   * shard would take a round or more, and delay the notices whose lateness caused the queries.
+   */
+  void sendForRead(String nodeId, PeerMessage message) {
+    sender.sendUnbudgeted(nodeId, message);
+  }
+
+  /**
    * Sends a message that a primary sends to all its peers. If the shard has many caches, the equal
    * messages of one loop pass reach them through relays.
    */

@@ -78,6 +78,12 @@ final class ReadBarrier {
         release(_ -> isPromised, true) + completeQuery(queryId));
   }
 
+  /** A new primary answers no query until its first entry has committed. */
+  void handleNewTerm() {
+    isPrimaryLate |= log.getLastIndex() > log.getCommitIndex();
+    restartQuery();
+  }
+
   void handleNewWitnesses() {
     if (isPrimaryLate) {
       restartQuery();

@@ -200,7 +200,7 @@ public final class ShardReplica {
       }
       case WitnessQuery query -> {
         sendSchedule(sender.nodeId());
-        answerWitnessQuery(query, reply -> context.links.send(sender.nodeId(), reply));
+        answerWitnessQuery(query, reply -> context.links.sendForRead(sender.nodeId(), reply));
       }
       case WitnessReply reply -> handleWitnessReply(sender, reply);
       case SnapshotRequest request -> snapshotDonor.handleRequest(sender.nodeId(), request);
@@ -243,7 +243,7 @@ public final class ShardReplica {
   void sendSchedule(String nodeId) {
     Schedule schedule = visibility.findSchedule();
     if (schedule != null) {
-      context.links.send(nodeId, schedule);
+      context.links.sendForRead(nodeId, schedule);
     }
   }
 
@@ -308,7 +308,7 @@ public final class ShardReplica {
     endRole(newTerm, primaryId);
     // A former primary served its uncommitted keys without asking; now they are pending.
     publishPendingKeys();
-    readBarrier.restartQuery();
+    readBarrier.handleNewTerm();
   }
 
   private void endRole(long nextTerm, String nextPrimaryId) {
@@ -337,7 +337,7 @@ public final class ShardReplica {
     WitnessQuery query = witnessPoll.createQuery(state.getShardId(), queryId);
     for (CommitWitness witness : witnesses.members()) {
       if (!witness.nodeId().equals(self.nodeId())) {
-        context.links.send(witness.nodeId(), query);
+        context.links.sendForRead(witness.nodeId(), query);
       }
     }
     answerWitnessQuery(query, reply -> handleWitnessReply(self, reply));
