@@ -2,8 +2,8 @@ package dev.genlock.store.materialization;
 
 /** The bytes and time that one step may spend on rows. The row that reaches a limit completes. */
 final class WorkBudget {
-  /** Usual rows with their projections and derived columns stay below this. */
-  private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 4;
+  /** Usual rows with their derived columns stay below this. */
+  private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 2;
 
   private final int maxInputBytes;
   private final long deadlineNanos;

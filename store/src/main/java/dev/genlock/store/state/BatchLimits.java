@@ -11,7 +11,7 @@ package dev.genlock.store.state;
  */
 public record BatchLimits(int writeBytes, int backfillBytes, int chunkBytes, int catchUpBytes) {
   public static final BatchLimits DEFAULT =
-      new BatchLimits(128 << 10, 64 << 10, 256 << 10, 512 << 10);
+      new BatchLimits(256 << 10, 64 << 10, 256 << 10, 512 << 10);
 
   /** Returns these limits with {@code factor} times the writes in a log entry. */
   public BatchLimits scaleWrites(int factor) {

@@ -51,7 +51,7 @@ class DerivedColumnTest {
     for (int i = 0; i < 1000 && !shard.cache.isViewComplete(3, 1); i++) {
       assertThat(shard.producer.hasAllViews()).isFalse();
       shard.runStep();
-      runWorkers();
+      shard.runWorkers();
     }
 
     assertValues(3, 3);
@@ -107,7 +107,7 @@ class DerivedColumnTest {
     }
     shard.retireView(STORED_VIEW_ID);
     shard.runStep();
-    runWorkers();
+    shard.runWorkers();
     shard.runUntilIdle();
 
     assertValues(3, 3);
@@ -136,7 +136,7 @@ class DerivedColumnTest {
     shard.runStep();
     shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(7, 20, 100.0));
     shard.runStep();
-    runWorkers();
+    shard.runWorkers();
     shard.runStep();
     LogEntry entry = shard.log.getLast();
     shard.runUntilIdle();
@@ -187,7 +187,7 @@ class DerivedColumnTest {
     Runnable backfillJob = shard.workerJobs.removeFirst();
     shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(7, shard.nowSeconds + 10, 1.0));
     shard.runStep();
-    runWorkers();
+    shard.runWorkers();
     if (!sharesEntry) {
       shard.runStep();
     }
@@ -195,12 +195,6 @@ class DerivedColumnTest {
     shard.runUntilIdle();
 
     assertThat(shard.readFeature(shard.cache, 3, 7)).isEqualTo(210.0);
-  }
-
-  private void runWorkers() {
-    while (!shard.workerJobs.isEmpty()) {
-      shard.workerJobs.removeFirst().run();
-    }
   }
 
   private void assertValues(int viewId, double factor) {

@@ -77,7 +77,7 @@ final class ShardFixture implements AutoCloseable {
   ShardRole role = ShardRole.STABLE;
   final List<LogEntry> log = new ArrayList<>();
   final ArrayDeque<Runnable> workerJobs = new ArrayDeque<>();
-  final EntryProducer producer;
+  EntryProducer producer;
   BatchLimits limits = BatchLimits.DEFAULT;
   long nowSeconds = 1000;
   boolean isMemoryFull;
@@ -340,6 +340,18 @@ final class ShardFixture implements AutoCloseable {
       cache.apply(log.getLast());
     }
     producer.handleCommit();
+  }
+
+  /** Forgets the progress of background work, as a new primary does. */
+  void restartProducer() {
+    producer.background.close();
+    producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID);
+  }
+
+  void runWorkers() {
+    while (!workerJobs.isEmpty()) {
+      workerJobs.removeFirst().run();
+    }
   }
 
   void setUncommittedBytes(long byteCount) {
