@@ -16,8 +16,8 @@ final class Backfill extends ColumnTask {
   private final long[] sortedColumnIds;
   private final TransformPlan plan;
 
-  Backfill(ShardContext shard, int sourceId, Set<Long> columnIds) {
-    super(shard, sourceId, columnIds, TableCommand.Kind.COMPLETE_COLUMN);
+  Backfill(ShardContext shard, int sourceId, Set<Long> columnIds, BackfillPacer pacer) {
+    super(shard, sourceId, columnIds, TableCommand.Kind.COMPLETE_COLUMN, pacer);
     sortedColumnIds = columnIds.stream().mapToLong(Long::longValue).sorted().toArray();
     plan = shard.node().generations.createBackfillPlan(sourceId, columnIds);
   }

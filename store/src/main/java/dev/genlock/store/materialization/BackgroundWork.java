@@ -33,9 +33,12 @@ final class BackgroundWork {
   /** True if a view has started, or a column has been completed, since the views were checked. */
   private boolean mayCompleteViews;
 
+  private BackfillPacer backfillPacer;
+
   BackgroundWork(ShardContext shard) {
     this.shard = shard;
     node = shard.node();
+    backfillPacer = node.backfillPacer;
     sweeper = new Sweeper(shard);
   }
 
@@ -45,10 +48,11 @@ final class BackgroundWork {
     incompleteViews.clear();
     incompleteViews.addAll(tables.incompleteViews);
     mayCompleteViews = !incompleteViews.isEmpty();
+    backfillPacer = tables.delaysReads ? node.mergePacer : node.backfillPacer;
     updateColumnTasks(
         backfills,
         tables.incompleteColumnIds,
-        (sourceId, columnIds) -> new Backfill(shard, sourceId, columnIds));
+        (sourceId, columnIds) -> new Backfill(shard, sourceId, columnIds, backfillPacer));
     updateColumnTasks(
         removals,
         tables.stoppedColumnIds,
@@ -151,7 +155,7 @@ final class BackgroundWork {
    */
   int addRows(int pageBytes, long maxNanos, long nowMicros) {
     int byteCount =
-        runTasks(backfills, node.backfillPacer, pageBytes, maxNanos, nowMicros)
+        runTasks(backfills, backfillPacer, pageBytes, maxNanos, nowMicros)
             + runTasks(removals, node.sweepPacer, pageBytes, maxNanos, nowMicros);
     mayCompleteViews |= completeFinishedTasks(backfills);
     completeFinishedTasks(removals);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Removes stopped columns from the records. It queues no rows, so it runs on a full node too. */
 final class ColumnRemoval extends ColumnTask {
   ColumnRemoval(ShardContext shard, int sourceId, Set<Long> columnIds) {
-    super(shard, sourceId, columnIds, TableCommand.Kind.DROP_COLUMN);
+    super(shard, sourceId, columnIds, TableCommand.Kind.DROP_COLUMN, null);
   }
 
   @Override

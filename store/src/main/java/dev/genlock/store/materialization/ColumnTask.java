@@ -9,6 +9,7 @@ import dev.genlock.store.state.VersionScan;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One scan of a source's served and staged records that adds or removes derived columns. Writes
@@ -23,8 +24,12 @@ abstract sealed class ColumnTask extends BackgroundTask permits Backfill, Column
   private long scannedRowCount;
 
   ColumnTask(
-      ShardContext shard, int sourceId, Set<Long> columnIds, TableCommand.Kind completionKind) {
-    super(shard, shard.node().backfillPacer);
+      ShardContext shard,
+      int sourceId,
+      Set<Long> columnIds,
+      TableCommand.Kind completionKind,
+      @Nullable BackfillPacer workerPacer) {
+    super(shard, workerPacer);
     this.sourceId = sourceId;
     this.columnIds = columnIds;
     this.completionKind = completionKind;

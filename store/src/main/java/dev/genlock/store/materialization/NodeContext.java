@@ -26,7 +26,7 @@ final class NodeContext {
   final BackfillPacer backfillPacer;
   final BackfillPacer sweepPacer;
 
-  /** A rollback waits for its merge while bad data is served, so it gets the largest share. */
+  /** The largest share, for work that users wait for: a merge, or a backfill of a READY view. */
   final BackfillPacer mergePacer;
 
   /** The costly tasks that have begun and not ended. Each holds a few MiB of rows. */

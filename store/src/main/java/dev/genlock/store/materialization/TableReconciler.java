@@ -36,6 +36,9 @@ final class TableReconciler {
   /** True if a view of the keyspace cannot start yet. */
   boolean awaitsCompilation;
 
+  /** True if reads fail until a backfill ends, as after an upgrade from view tables. */
+  boolean delaysReads;
+
   /** False if the shard maintains a view that this node cannot compute. */
   boolean canCompute = true;
 
@@ -127,6 +130,7 @@ final class TableReconciler {
       addColumn(requiredColumnIds, sourceId, column.getId());
       if (!view.stopping && findColumnState(sourceId, column.getId()) == ColumnState.STARTED) {
         addColumn(incompleteColumnIds, sourceId, column.getId());
+        delaysReads |= state.isViewComplete(view.generation.id(), view.generation.backfillEpoch());
       }
     }
   }
