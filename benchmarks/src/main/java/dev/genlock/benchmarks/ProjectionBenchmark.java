@@ -23,7 +23,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Measures one thread that finds the source rows of a workload's vectors and computes their
@@ -35,9 +34,7 @@ public final class ProjectionBenchmark {
     FIND,
     /** Copies whole rows, as a table of precomputed features would. */
     COPY,
-    PROJECT,
-    BYTECODE,
-    GROUPS
+    PROJECT
   }
 
   private static final long EVENT_TIME_MICROS = 1_800_000_000_000_000L;
@@ -55,9 +52,6 @@ public final class ProjectionBenchmark {
   private final RowProjection projection = new RowProjection(lookups);
   private final byte[] sourceRow = new byte[1 << 20];
   private final byte[] output = new byte[1 << 20];
-  private final GeneratedProjectors.Projector[] generated = new GeneratedProjectors.Projector[1000];
-  private final RowTable[] sourceTables = new RowTable[1000];
-  private @Nullable RecordGroups groups;
   private long rowCount;
 
   private ProjectionBenchmark(Workload workload) {
@@ -74,11 +68,7 @@ public final class ProjectionBenchmark {
     workload.getViews().forEach(this::loadView);
     System.out.printf(
         "%d rows of %.1f bytes%n", rowCount, memory.getUsedBytes() / (double) rowCount);
-    groups = new RecordGroups(workload, sourceTables);
-    System.out.printf(
-        "groups: %.1f bytes per row%n", groups.memory.getUsedBytes() / (double) rowCount);
     sampleLookups();
-    long compilationMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
     long[][] nanos = new long[Stage.values().length][ROUND_COUNT];
     long[] byteCounts = new long[nanos.length];
     int first = 0;
@@ -92,13 +82,7 @@ public final class ProjectionBenchmark {
         nanos[stage.ordinal()][round] = getCpuNanos() - startNanos;
       }
     }
-    System.out.printf(
-        "compilation: %d ms%n",
-        ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - compilationMillis);
     for (Stage stage : Stage.values()) {
-      System.out.printf(
-          "first 10 rounds %d, ",
-          Arrays.stream(nanos[stage.ordinal()], 0, 10).sum() / 10 / LOOKUPS_PER_ROUND);
       long[] sorted = Arrays.stream(nanos[stage.ordinal()]).sorted().toArray();
       System.out.printf(
           "%-7s CPU ns per lookup: least %d, median %d; %d bytes%n",
@@ -124,10 +108,6 @@ public final class ProjectionBenchmark {
     RowWriter row = new RowWriter(transform.getSourceLayout());
     DerivedColumnWriter record = new DerivedColumnWriter();
     RowTable table = memory.createTable(view.getIndex());
-    sourceTables[view.getIndex()] = table;
-    if (Boolean.getBoolean("bytecode")) {
-      generated[view.getIndex()] = GeneratedProjectors.generate(view.createViewDefinition(1));
-    }
     for (long key = 0; key < view.getEntity().spec().keyCount(); key++) {
       if (Oracle.isCovered(view, key)) {
         int length = Oracle.writeRow(row, view, Oracle.SOURCE, key, EVENT_TIME_MICROS);
@@ -167,9 +147,6 @@ public final class ProjectionBenchmark {
 
   /** Returns the bytes that the last stage wrote. */
   private int readWindow(int first, Stage lastStage) {
-    if (lastStage == Stage.GROUPS && groups != null) {
-      return groups.readWindow(viewIndexes, keys, first);
-    }
     for (int i = 0; i < LookupBatch.WINDOW_SIZE; i++) {
       long hash = KeyHash.compute(keys, (first + i) * Long.BYTES, Long.BYTES);
       lookups.setLookup(i, tables, viewIndexes[first + i], 1, hash);
@@ -180,9 +157,6 @@ public final class ProjectionBenchmark {
       int length = lookups.findRow(i, keys, (first + i) * Long.BYTES, Long.BYTES);
       if (length >= 0 && lastStage == Stage.COPY) {
         lookups.copyRange(i, 0, length, sourceRow);
-      } else if (length >= 0 && lastStage == Stage.BYTECODE && generated[0] != null) {
-        lookups.copyRange(i, 0, length, sourceRow);
-        length = generated[viewIndexes[first + i]].project(sourceRow, output, byteCount);
       } else if (length >= 0) {
         ViewProjector projector = projectors[viewIndexes[first + i]];
         length = projection.projectRow(i, length, projector, output, byteCount);
