@@ -45,4 +45,16 @@ MUTATIONS = [
         "core",
         "DerivedColumnsTest",
     ),
+    Mutation(
+        "projector-source-tag",
+        [("ViewProjector", "if (RowHeader.getTag(row, offset) != sourceTag)", "if (false)")],
+        "transform",
+        "ViewProjectorTest",
+    ),
+    Mutation(
+        "projector-absent-column",
+        [("ReadExecutor", "else if (hasUnreadableRow[i])", "else if (false)")],
+        "store",
+        "FeatureSelectionTest",
+    ),
 ]

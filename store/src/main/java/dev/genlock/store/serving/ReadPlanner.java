@@ -2,6 +2,7 @@ package dev.genlock.store.serving;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.security.Principal;
@@ -28,6 +29,9 @@ final class ReadPlanner {
   private static final int TARGET_LOOKUP_COUNT = 256;
   private static final int KEYS_PER_SAMPLE = 61;
 
+  /** Bounds the time of one request. A client names one mask for each view of its manifest. */
+  private static final int MAX_NEW_PROJECTOR_COUNT = 2 * Manifest.MAX_BINDING_COUNT;
+
   // The requests. One that is blocked has no route.
   final int[] requestIds = new int[MAX_REQUEST_COUNT];
   final @Nullable ServingRoute[] routes = new ServingRoute[MAX_REQUEST_COUNT];
@@ -51,6 +55,7 @@ final class ReadPlanner {
   private final ProjectorCache projectorCache = new ProjectorCache();
   private final List<ShardState> blockedShards = new ArrayList<>();
   private int keysUntilSample;
+  private int remainingProjectorCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private long loadSum;
@@ -187,6 +192,7 @@ final class ReadPlanner {
 
   private Plan planGroups(ServingView view, ServingRoute route, byte[] buffer, int start, int end) {
     int lookupLimit = lookupCount + ReadFrames.MAX_ROWS_PER_REQUEST;
+    remainingProjectorCount = MAX_NEW_PROJECTOR_COUNT;
     int position = start;
     while (position < end) {
       if (end - position < 6) {
@@ -270,7 +276,7 @@ final class ReadPlanner {
         return Plan.NOT_COMPILED;
       }
       projector = projectorCache.addProjector(viewId, transform, buffer, maskOffset, wordCount);
-      if (projector == null) {
+      if (projector == null || --remainingProjectorCount < 0) {
         return Plan.MALFORMED;
       }
     }
