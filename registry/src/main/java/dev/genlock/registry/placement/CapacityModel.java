@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * take. Row sizes are always measured; only the tables' own overhead is a constant.
  */
 public final class CapacityModel {
-  /** A record's header and padding, and its share of the index at the lowest load factor. */
-  private static final int OVERHEAD_BYTES_PER_ROW = 32;
+  /** Padding and the index at its lowest load factor, less what a compact record saves. */
+  private static final int OVERHEAD_BYTES_PER_ROW = 16;
 
   /**
    * The heap that a store node needs for each replica. Replicas then take at most a quarter of the
