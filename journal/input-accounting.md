@@ -47,4 +47,7 @@ That costs about 1 µs of CPU per row: validating 5M Parquet rows went from 3.7,
 17.2, 14.3, 14.8 s (same machine; the two builds also differ in the store). In isolation, appending took 3.1 s of CPU and grouping 1.2 s. One appender per 500,000 rows instead of per
 5,000 gained nothing (3.2 s). Sorting a 64-bit hash per row in the heap took 0.7 s, but needs 8 bytes per row without a bound, and a third pass to confirm a tie.
 
+That cost made Parquet loads 12 to 22% slower than the last release, so the hashes were built after all, as a filter before DuckDB. Files without ties, the usual snapshot, never reach DuckDB.
+Files with ties pay a third pass. The hashes are bounded by a quarter of the heap, beyond which every row goes to DuckDB as before.
+
 A training set ranks rows by their position directly. Python splits a frame into requests and does not know the source's types, so its dry run returns each row's identity.

@@ -3,6 +3,7 @@ package dev.genlock.ingest.load;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
@@ -12,10 +13,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * The files of a load, as row blocks. They are read twice, so that nothing is written before all is
- * valid, and no row is held in memory.
+ * valid, and no row is held in memory. Files with ties are read once more.
  */
 final class LoadInput {
   private final SourceGeneration source;
@@ -40,33 +42,39 @@ final class LoadInput {
   /** Runs the first pass, which throws the first error in file order. */
   RowStatistics validateRows(LoadProgress progress) {
     progress.onPhaseStarted(LoadProgress.Phase.VALIDATE, rows.getDeclaredRowCount());
+    // Files that are known to exceed the filter skip it, which saves them a pass.
+    boolean usesFilter = rows.getDeclaredRowCount() <= TieFilter.MAX_ROW_COUNT;
+    TieFilter filter = new TieFilter(TieFilter.MAX_ROW_COUNT);
     encodeRows(
         (block, firstPosition) -> {
           validated.addBlock(block);
-          tiedRows.addRows(block, firstPosition);
+          if (usesFilter) {
+            filter.addRows(block);
+          } else {
+            tiedRows.addRows(block, firstPosition, _ -> true);
+          }
           progress.onRowsProcessed(block.getRowCount());
         });
+    Predicate<RowBlockReader> mayTie = filter.findCandidates();
+    if (mayTie != null) {
+      encodeRowsAgain((block, firstPosition) -> tiedRows.addRows(block, firstPosition, mayTie));
+    }
     tiedRows.findTies();
     return validated;
   }
 
   /**
-   * Runs the second pass, without the rows that tie with a later row. Several threads call {@code
+   * Runs the last pass, without the rows that tie with a later row. Several threads call {@code
    * blockConsumer}, which must not keep the block.
    */
   void readBlocks(Consumer<RowBlockWriter> blockConsumer) {
-    RowStatistics statistics = new RowStatistics();
-    encodeRows(
+    encodeRowsAgain(
         (block, firstPosition) -> {
-          statistics.addBlock(block);
           RowBlockWriter remaining = tiedRows.removeTiedRows(block, firstPosition);
           if (remaining.getRowCount() > 0) {
             blockConsumer.accept(remaining);
           }
         });
-    if (!statistics.hasSameRows(validated)) {
-      throw invalidArgument("the files changed during the load");
-    }
   }
 
   /** Returns how many of the validated rows {@link #readBlocks} omits. */
@@ -84,6 +92,18 @@ final class LoadInput {
 
   List<String> getWarnings() {
     return files.warnings();
+  }
+
+  private void encodeRowsAgain(ObjLongConsumer<RowBlockWriter> onBlock) {
+    RowStatistics statistics = new RowStatistics();
+    encodeRows(
+        (block, firstPosition) -> {
+          statistics.addBlock(block);
+          onBlock.accept(block, firstPosition);
+        });
+    if (!statistics.hasSameRows(validated)) {
+      throw invalidArgument("the files changed during the load");
+    }
   }
 
   private void encodeRows(ObjLongConsumer<RowBlockWriter> onBlock) {

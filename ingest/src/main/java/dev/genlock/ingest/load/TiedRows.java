@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTies;
@@ -9,12 +10,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
 /**
- * Finds the rows of a load that {@linkplain RowTies tie} with a later row. The first pass adds all
- * rows to a DuckDB table, which can spill to disk. The result takes at most a bit per row.
+ * Finds the rows of a load that {@linkplain RowTies tie} with a later row. The rows that may tie go
+ * to a DuckDB table, which can spill to disk. The result takes at most a bit per row.
  */
 final class TiedRows {
   private static final int PAGE_BITS = 16;
@@ -29,14 +31,17 @@ final class TiedRows {
         "CREATE TABLE row_times (key BLOB, event BIGINT, created BIGINT, position BIGINT)");
   }
 
-  /** Adds a block whose first row has {@code firstPosition}. Thread-safe. */
-  void addRows(RowBlockWriter block, long firstPosition) {
+  /** Adds the candidates of a block whose first row has {@code firstPosition}. Thread-safe. */
+  void addRows(RowBlockWriter block, long firstPosition, Predicate<RowBlockReader> isCandidate) {
     byte[] bytes = block.getBuffer();
     long position = firstPosition;
     // An appender belongs to the thread that created it.
     try (DuckDBConnection connection = database.openConnection();
         DuckDBAppender appender = connection.createAppender("row_times")) {
       for (var row = block.createReader(); row.next(); position++) {
+        if (!isCandidate.test(row)) {
+          continue;
+        }
         appender
             .beginRow()
             .append(Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getRowOffset()))

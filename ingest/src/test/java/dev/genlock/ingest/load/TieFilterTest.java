@@ -1,0 +1,56 @@
+package dev.genlock.ingest.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class TieFilterTest {
+  @Test
+  void distinctRowsNeedNoSearch() {
+    assertThat(addKeys(new TieFilter(3), 1, 2, 3).findCandidates()).isNull();
+  }
+
+  @Test
+  void onlyRepeatedRowsAreCandidates() {
+    TieFilter filter = addKeys(addKeys(new TieFilter(6), 1, 2, 3), 3, 4, 3);
+
+    assertThat(testKeys(filter, 1, 3, 4)).containsExactly(false, true, false);
+  }
+
+  @Test
+  void allRowsAreCandidatesBeyondTheLimit() {
+    TieFilter filter = addKeys(addKeys(new TieFilter(3), 1, 2, 3), 4);
+
+    assertThat(testKeys(filter, 1, 4)).containsOnly(true);
+  }
+
+  private static TieFilter addKeys(TieFilter filter, long... keys) {
+    filter.addRows(createBlock(keys));
+    return filter;
+  }
+
+  private static List<Boolean> testKeys(TieFilter filter, long... keys) {
+    Predicate<RowBlockReader> isCandidate = filter.findCandidates();
+    List<Boolean> results = new ArrayList<>();
+    for (RowBlockReader row = createBlock(keys).createReader(); row.next(); ) {
+      results.add(isCandidate.test(row));
+    }
+    return results;
+  }
+
+  private static RowBlockWriter createBlock(long... keys) {
+    RowBlockWriter block = new RowBlockWriter();
+    byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
+    for (long key : keys) {
+      block.append(1, KeyCodec.encodeInt64(key), 0, Long.BYTES, row, 0, row.length);
+    }
+    return block;
+  }
+}
