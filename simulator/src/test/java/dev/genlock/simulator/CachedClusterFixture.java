@@ -210,7 +210,7 @@ final class CachedClusterFixture implements AutoCloseable {
     assertThat(scheduler.getFailure()).isNull();
   }
 
-  private <T> T awaitResult(CompletableFuture<T> call) {
+  <T> T awaitResult(CompletableFuture<T> call) {
     for (int millis = 0; millis < 30_000 && !call.isDone(); millis++) {
       runForMillis(1);
     }
