@@ -3,6 +3,7 @@ package dev.genlock.store.replication;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.lease.ReferenceInterval;
 import dev.genlock.store.replication.PeerMessage.ReferenceTime;
+import dev.genlock.store.round.RoundPlan;
 import dev.genlock.store.state.PendingKeys;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -131,13 +132,14 @@ final class VisibilityPlanner {
       return null;
     }
     long nowNanos = context.loop.getNanoTime();
-    long leadNanos = extendToRound(Math.min(decisionNanos + noticeNanos, MAX_LEAD_NANOS), nowNanos);
+    long referenceNanos = reference.getLatestNanos(nowNanos);
+    long leadNanos =
+        extendToRound(
+            Math.min(decisionNanos + noticeNanos, MAX_LEAD_NANOS), nowNanos, referenceNanos);
     ReferenceTime time =
         new ReferenceTime(
             reference.getReferenceId(),
-            reference.getLatestNanos(nowNanos)
-                + leadNanos
-                + context.visibilitySettings.extraLeadNanos());
+            referenceNanos + leadNanos + context.visibilitySettings.extraLeadNanos());
     visibleAt = previous != null && previous.isAfter(time) ? previous : time;
     postponementTimer =
         context.loop.schedule(
@@ -147,18 +149,19 @@ final class VisibilityPlanner {
   }
 
   /**
-   * The next entry of a relayed shard waits for the next round, or after that for a half round. The
-   * time until then is free to use as a margin for late notices.
+   * The next entry of a relayed shard waits for the next round, or after that for a half round,
+   * which start on a grid of the reference clock. The time until shortly before then is free to use
+   * as a margin for late notices.
    */
-  private long extendToRound(long leadNanos, long nowNanos) {
+  private long extendToRound(long leadNanos, long nowNanos, long referenceNanos) {
     if (!isRelayed()) {
       return leadNanos;
     }
-    long stepNanos = context.links.getRoundPlan().getRelayRoundNanos() / 2;
-    // A sixth of a step is left for building this entry and for applying it.
-    long unusableNanos = nowNanos - phaseStartNanos + stepNanos / 6;
-    return Math.max(2, Math.ceilDiv(leadNanos + unusableNanos, stepNanos)) * stepNanos
-        - unusableNanos;
+    RoundPlan plan = context.links.getRoundPlan();
+    long roundNanos = plan.getRelayRoundNanos();
+    long minLeadNanos = Math.max(leadNanos, roundNanos / 2 - (nowNanos - phaseStartNanos));
+    long gridNanos = plan.getRelayPhaseNanos() - roundNanos / 10;
+    return minLeadNanos + Math.floorMod(gridNanos - referenceNanos - minLeadNanos, roundNanos / 2);
   }
 
   private boolean isRelayed() {
