@@ -313,15 +313,21 @@ MUTATIONS = [
     Mutation(
         "reshard-acknowledged-epoch",
         [("ReshardPlanner", "test(process, reshard.phaseEpoch())", "test(process, 1L)")],
+        "registry",
+        "EpochAcknowledgementTest",
     ),
     Mutation(
         "reshard-acknowledgement-of-every-reader",
         [("ReshardPlanner", ".allMatch(process -> hasAck", ".anyMatch(process -> hasAck")],
+        "registry",
+        "EpochAcknowledgementTest",
     ),
     Mutation(
         "reshard-acknowledgement-of-departing-readers",
         [("ReshardPlanner", "roster.readers().stream(), departing", "roster.readers().stream(), "
           "departing.limit(0)")],
+        "registry",
+        "EpochAcknowledgementTest",
     ),
     Mutation(
         "departing-acknowledged-epoch",
@@ -332,6 +338,8 @@ MUTATIONS = [
              "java.util.OptionalLong.of(image.epoch())"),
             ("EpochAcknowledgements", "mayClearReaders = !processes.isEmpty();", ""),
         ],
+        "registry",
+        "EpochAcknowledgementTest",
     ),
     Mutation(
         "view-revocation",

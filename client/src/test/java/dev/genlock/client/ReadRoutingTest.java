@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.protocol.serving.CacheLocation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,17 @@ class ReadRoutingTest extends ClientFixture {
 
     assertThat(cluster.drainReadNodeIds()).containsExactly("c");
     assertThat(client.getCounters().readMessageCount()).isEqualTo(1);
+  }
+
+  @Test
+  void readsFromCachesOfWholeKeyspacesAndOfSingleShards() {
+    cluster.shards.keySet().forEach(shardId -> cluster.setReaders(shardId, "a"));
+    cluster.caches.put(
+        "d", new CacheLocation("d", List.of(FakeCluster.INT64_KEYSPACE), List.of(3)));
+    cluster.setReaders(3, "b");
+    readVector(openReader());
+
+    assertThat(cluster.drainReadNodeIds()).containsExactly("d");
   }
 
   @Test

@@ -71,6 +71,13 @@ class PeerFaultsEndToEndTest extends CheckedClusterTest {
 
     assertThat(fetchRestaurantKeyspace().path("shard_count").asInt()).isEqualTo(7);
     assertThat(readValue("resharded@1")).isEqualTo(3);
+
+    cluster.runCommand("keyspace", "pin", id, "--shards=0").assertFailure(1, "but is 0");
+    cluster.runForJson("keyspace", "pin", id, "--shards=7", "--caches=none");
+    assertThat(cluster.runCommand("keyspace", "list").stdout()).contains("7 shards, caches NONE");
+    cluster.runCommand("keyspace", "reshard", id, "--shards=8").assertFailure(1, "pinned to 7");
+    cluster.runForJson("keyspace", "pin", id);
+    assertThat(fetchRestaurantKeyspace().hasNonNull("pin")).isFalse();
   }
 
   @Test
