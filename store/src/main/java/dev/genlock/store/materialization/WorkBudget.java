@@ -21,6 +21,10 @@ final class WorkBudget {
     outputBytes += outputByteCount;
   }
 
+  int getMaxInputBytes() {
+    return maxInputBytes;
+  }
+
   void checkTime(long nowNanos) {
     isLate = nowNanos - deadlineNanos >= 0;
   }

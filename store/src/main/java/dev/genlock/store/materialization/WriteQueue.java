@@ -101,7 +101,7 @@ final class WriteQueue {
     try {
       if (isExpanded) {
         addExpandedSlice(expandedSlices.removeFirst(), budget, sink);
-      } else if (!tryStartJob(write)) {
+      } else if (!tryStartJob(write, budget)) {
         RowBlockWriter rows = shard.node().clearExpandedRows();
         int endOffset =
             shard.node().expander.expandRows(write.rows, write.offset, write.plans, budget, rows);
@@ -115,7 +115,7 @@ final class WriteQueue {
     }
     Write ended = write.offset == write.rows.length && !isExpanding ? removeFirst() : null;
     if (isExpanded && expandedSlices.isEmpty() && !writes.isEmpty()) {
-      tryStartJob(writes.getFirst());
+      tryStartJob(writes.getFirst(), budget);
     }
     return ended;
   }
@@ -161,13 +161,17 @@ final class WriteQueue {
   }
 
   /** Returns false if the first write is cheap enough for the protocol loop. */
-  private boolean tryStartJob(Write first) {
+  private boolean tryStartJob(Write first, WorkBudget budget) {
     int sourceId = first.findCostlySourceId();
     if (sourceId == 0) {
       return false;
     }
     shard.node().merger.skipSavedRows(shard.state(), first);
-    List<Slice> slices = planSlices(maxJobBytes);
+    // A job's rows enter one entry, so it follows the size that congestion and long rounds give
+    // that.
+    int scale = pacer == null ? shard.node().entryScale : 1;
+    int jobBytes = Math.min(scale * maxJobBytes, budget.getMaxInputBytes());
+    List<Slice> slices = planSlices(jobBytes);
     LongSupplier clock = shard.node().loop::getNanoTime;
     isExpanding = true;
     shard
@@ -180,7 +184,7 @@ final class WriteQueue {
                 : sourceId,
             () -> {
               long startNanos = clock.getAsLong();
-              expandSlices(slices, maxJobBytes, clock);
+              expandSlices(slices, jobBytes, scale * JOB_NANOS, clock);
               jobNanos = clock.getAsLong() - startNanos;
             },
             () -> {
@@ -213,9 +217,10 @@ final class WriteQueue {
   }
 
   /** Runs on a worker thread. Its budget ends within the rows that {@link #planSlices} covered. */
-  private static void expandSlices(List<Slice> slices, int maxBytes, LongSupplier clock) {
+  private static void expandSlices(
+      List<Slice> slices, int maxBytes, long maxNanos, LongSupplier clock) {
     RowExpander expander = new RowExpander(clock, 1);
-    WorkBudget budget = new WorkBudget(maxBytes, clock.getAsLong() + JOB_NANOS);
+    WorkBudget budget = new WorkBudget(maxBytes, clock.getAsLong() + maxNanos);
     for (Slice slice : slices) {
       try {
         slice.endOffset =
