@@ -126,12 +126,11 @@ final class LinkThrottle {
     long bytesPerSecond = limit.bytesPerSecond;
     long reductionNanos = limit.reductionNanos;
     double usedBytesPerSecond = sample.replyBytesPerSecond;
-    if (delayNanos == NO_SAMPLE) {
-      if (isSurge(limit, sample)) {
-        bytesPerSecond = reduceRate(bytesPerSecond, 1, limit.uncongestedBytesPerSecond);
-        reductionNanos = sample.nowNanos;
-      }
-    } else if (delayNanos <= LOW_DELAY_NANOS || sample.isReplicationAboveShare()) {
+    if (isSurge(limit, sample)) {
+      bytesPerSecond = reduceRate(bytesPerSecond, 1, limit.uncongestedBytesPerSecond);
+      reductionNanos = sample.nowNanos;
+    } else if (delayNanos != NO_SAMPLE
+        && (delayNanos <= LOW_DELAY_NANOS || sample.isReplicationAboveShare())) {
       if (bytesPerSecond < MAX_UNUSED_REPLY_FACTOR * usedBytesPerSecond) {
         double factor =
             delayNanos < IDLE_DELAY_NANOS ? IDLE_REPLY_GROWTH_FACTOR : BUSY_GROWTH_FACTOR;
@@ -152,7 +151,7 @@ final class LinkThrottle {
         isUncongested ? limit.previousBytesPerSecond : limit.uncongestedBytesPerSecond);
   }
 
-  /** A surge can fill the queues so fast that nothing returns for seconds. */
+  /** A surge can fill the queues so fast that reductions in steps come too late. */
   private static boolean isSurge(ReplyLimit limit, Sample sample) {
     return sample.replyBytesPerSecond
             > SURGE_FACTOR * Math.max(limit.uncongestedBytesPerSecond, MIN_REPLY_BYTES_PER_SECOND)

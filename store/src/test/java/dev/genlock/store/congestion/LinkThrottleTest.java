@@ -77,6 +77,7 @@ class LinkThrottleTest {
           old limit is removed            | 500   | 6000      | 1          | 1     | 0          | false      | 500     | 0           |
           growing queue is extrapolated   | 500   | 0         | 200        |       | 300        | false      | 500     | 0           | 400
           surge returns to the last rate  |       | 0         | 1          |       | 300        | true       | 5000    | 0           | 1000
+          also after one late sample      |       | 0         | 130        |       | 300        | true       | 5000    | 0           | 1000
           silent peers alone are no surge |       | 0         | 1          |       | 300        | false      | 5000    | 0           |
           silence at the same rate is not |       | 0         | 1          |       | 300        | true       | 1000    | 0           |
           """)
