@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Recognizes that this node is the one that delays commits. A node with a slow or lossy network
@@ -31,8 +32,11 @@ final class SlownessDetector {
   /** Outlasts the compilation of code that a new kind of load runs. */
   private static final int MIN_BUSY_INTERVAL_COUNT = 40;
 
-  /** One pause can make two consecutive intervals late. */
-  private static final int MIN_LATE_INTERVAL_COUNT = 4;
+  private static final int MIN_LATE_INTERVAL_COUNT = 2;
+  private static final int MIN_SLOW_SYNC_INTERVAL_COUNT = 3;
+
+  /** A report ends this soon after the delays, so that the registry sees how long they lasted. */
+  private static final int RECENT_INTERVAL_COUNT = 3;
 
   /** The newest first. */
   private final ArrayDeque<Interval> history = new ArrayDeque<>();
@@ -77,16 +81,16 @@ final class SlownessDetector {
     }
     Map<SlowCause, Long> delays = new EnumMap<>(SlowCause.class);
     long roundTripNanos = computeMedianOfLongestRoundTrips();
-    if (roundTripNanos > LATE_ROUND_TRIP_NANOS && countLateIntervals() >= MIN_LATE_INTERVAL_COUNT) {
+    if (roundTripNanos > LATE_ROUND_TRIP_NANOS && hasRecurringDelays()) {
       delays.put(SlowCause.NETWORK, roundTripNanos);
     }
     List<Long> syncNanos =
         history.stream()
             .map(Interval::minSyncNanos)
             .filter(nanos -> nanos != NO_SAMPLE)
-            .limit(MIN_LATE_INTERVAL_COUNT)
+            .limit(MIN_SLOW_SYNC_INTERVAL_COUNT)
             .toList();
-    if (syncNanos.size() == MIN_LATE_INTERVAL_COUNT
+    if (syncNanos.size() == MIN_SLOW_SYNC_INTERVAL_COUNT
         && Collections.min(syncNanos) > SLOW_SYNC_NANOS) {
       delays.put(SlowCause.DISK, Collections.min(syncNanos));
     }
@@ -107,20 +111,20 @@ final class SlownessDetector {
     return sorted.size() < 2 ? 0 : sorted.get((sorted.size() - 1) / 2);
   }
 
-  /** Leaves out the peer that is late most often, because that one may be the slow node. */
-  private long countLateIntervals() {
+  /** Must hold without any one peer, because that one may be the slow node. */
+  private boolean hasRecurringDelays() {
     List<Set<String>> lateIdsByInterval =
         history.stream().map(SlownessDetector::listLatePeers).toList();
     Set<String> lateIds = new HashSet<>();
     lateIdsByInterval.forEach(lateIds::addAll);
-    return lateIds.stream()
-        .mapToLong(
-            ignoredId ->
-                lateIdsByInterval.stream()
-                    .filter(ids -> ids.size() > (ids.contains(ignoredId) ? 1 : 0))
-                    .count())
-        .min()
-        .orElse(0);
+    for (String ignoredId : lateIds) {
+      Predicate<Set<String>> isLate = ids -> ids.size() > (ids.contains(ignoredId) ? 1 : 0);
+      if (lateIdsByInterval.stream().filter(isLate).count() < MIN_LATE_INTERVAL_COUNT
+          || lateIdsByInterval.stream().limit(RECENT_INTERVAL_COUNT).noneMatch(isLate)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Set<String> listLatePeers(Interval interval) {

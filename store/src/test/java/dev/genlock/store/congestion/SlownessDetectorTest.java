@@ -15,13 +15,13 @@ class SlownessDetectorTest {
   /** Each word is an interval, with the peers of a to e that were late in it. */
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "own delay, abcde abcde abcde abcde, true",
+    "own delay, - abcde abcde, true",
     "own packet loss, a - bc - d a - e b, true",
     "one slow peer, a a a a a a a a, false",
     "two slow peers, ab ab ab ab ab ab, false",
-    "own pause, - abcde abcde - - -, false",
-    "own pause beside a slow peer, a a abcde abcde a a, false",
-    "recovery, abcde abcde abcde abcde - - - - - - - - -, false"
+    "one late interval, - - abcde, false",
+    "the same beside a slow peer, a a a abcde a, false",
+    "recovery, abcde abcde abcde abcde - - -, false"
   })
   void findsItsOwnNetworkSlow(String name, String intervals, boolean expected) {
     Map<SlowCause, Long> delays = Map.of();
@@ -43,7 +43,7 @@ class SlownessDetectorTest {
     "slow disk with few writes, 100 - 100 - - 100 100, true",
     "one stall, 1 - - - 900 1, false",
     "some fast syncs, 100 100 2 100 100, false",
-    "no more writes, 100 100 100 100 - - - - - - - - -, false"
+    "no more writes, 100 100 100 100 - - - - - - - - - -, false"
   })
   void findsItsDiskSlow(String name, String intervals, boolean expected) {
     Map<SlowCause, Long> delays = Map.of();
