@@ -10,15 +10,18 @@ final class RecentDurations {
   private long addedCount;
   private long estimateNanos;
   private long medianNanos;
+  private long previousNanos;
 
   void add(long nanos) {
     samples[(int) (addedCount++ % SAMPLE_COUNT)] = nanos;
     long[] sorted = Arrays.copyOf(samples, (int) Math.min(addedCount, SAMPLE_COUNT));
     Arrays.sort(sorted);
-    medianNanos = sorted[(sorted.length - 1) / 2];
+    medianNanos = Math.min(sorted[(sorted.length - 1) / 2], Math.max(nanos, previousNanos));
+    previousNanos = nanos;
     estimateNanos = sorted[(sorted.length - 1) * 7 / 8] * 5 / 4;
   }
 
+  /** Returns less once the last two values are less, as after the exclusion of a slow member. */
   long getMedianNanos() {
     return medianNanos;
   }
