@@ -270,6 +270,9 @@ public final class Simulation {
   /** After an exception the history may lack writes in flight, so it is not checked. */
   private List<String> listFailures(History history) {
     Throwable failure = scheduler.getFailure();
+    if (failure == null && scheduler.getCounters().containsKey("store.reads.incomplete")) {
+      return List.of("COLUMNS: a read found a record without a derived column of its READY view");
+    }
     if (failure == null) {
       return HistoryChecker.check(history, schema).stream().map(Violation::toString).toList();
     }

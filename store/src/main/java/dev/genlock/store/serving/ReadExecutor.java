@@ -101,6 +101,7 @@ final class ReadExecutor {
       } else if (!lease.isValid(nowNanos)) {
         sendError(view, planner.requestIds[i], ErrorCode.ROUTE_UNKNOWN, sink);
       } else if (hasUnreadableRow[i]) {
+        metrics.incompleteReads.increment();
         sendError(view, planner.requestIds[i], ErrorCode.UNAVAILABLE, sink);
       } else if (replyEnds[i] > MAX_OUTPUT_BYTES) {
         // A request that shared the limit with others may fit when it is retried.

@@ -16,6 +16,7 @@ final class ServingMetrics {
   final Counter skippedRows;
   final Counter pendingReads;
   final Counter heldReads;
+  final Counter incompleteReads;
   final Counter holdSeconds;
   final Counter writeRequests;
 
@@ -35,6 +36,7 @@ final class ServingMetrics {
     readRows = registry.counter("genlock.store.read.rows");
     deferredReads = registry.counter("genlock.store.reads.deferred");
     pendingReads = registry.counter("genlock.store.reads.pending");
+    incompleteReads = registry.counter("genlock.store.reads.incomplete");
     heldReads = registry.counter("genlock.store.reads.held");
     holdSeconds = registry.counter("genlock.store.reads.hold.seconds");
     skippedRows = registry.counter("genlock.store.read.rows.skipped");
