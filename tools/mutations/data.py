@@ -156,6 +156,8 @@ MUTATIONS = [
     Mutation(
         "staged-backfill",
         [("ColumnTask", "source.getStagedVersionId() != 0", "false")],
+        "store",
+        "DerivedColumnTest",
     ),
     Mutation(
         "merge-new-as-of",
