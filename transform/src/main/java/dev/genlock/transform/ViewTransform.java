@@ -85,7 +85,8 @@ public final class ViewTransform {
   private static boolean isComputedOnRead(FeatureProgram program, ValueType type) {
     return switch (program) {
       case FeatureProgram.Copy _ -> true;
-      case FeatureProgram.Primitive _ -> false;
+      case FeatureProgram.Primitive primitive ->
+          type.isFixedWidth() && primitive.nodeCount() <= MAX_READ_TIME_NODE_COUNT;
       case FeatureProgram.Interpreted _ -> false;
     };
   }
