@@ -34,8 +34,20 @@ MUTATIONS = [
         "DerivedColumnTest",
     ),
     Mutation(
+        "column-outdated-scan",
+        [("EntryProducer", "tables.commands.forEach(background::handleCommand);", "")],
+        "store",
+        "DerivedColumnTest",
+    ),
+    Mutation(
         "column-same-entry",
-        [("EntryBuilder", "&& !tryFindRow(backfilledRows, backfillRows, tableId, keyHash, key)", "")],
+        [
+            (
+                "EntryBuilder",
+                "&& !tryFindRow(backfilledRows, backfillRows, tableId, keyHash, key)",
+                "",
+            )
+        ],
         "store",
         "DerivedColumnTest",
     ),

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,17 @@ final class BackgroundWork {
         .filter(BackgroundTask::holdsRows)
         .forEach(node.costlyTasks::add);
     sweeper.updateSources(role == ShardRole.STABLE ? tables.sources : List.of(), nowNanos);
+  }
+
+  /** Ends the scan of a column that starts or stops, which may now miss the next writes. */
+  void handleCommand(TableCommand command) {
+    if (command.kind() == TableCommand.Kind.START_COLUMN
+        || command.kind() == TableCommand.Kind.STOP_COLUMN) {
+      Predicate<ColumnTask> isOutdated = task -> task.columnIds.contains(command.value());
+      backfills.stream().filter(isOutdated).forEach(Backfill::close);
+      backfills.removeIf(isOutdated);
+      removals.removeIf(isOutdated);
+    }
   }
 
   /** Lets other shards' costly tasks begin. */

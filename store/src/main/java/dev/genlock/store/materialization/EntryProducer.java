@@ -108,6 +108,7 @@ final class EntryProducer {
   private boolean reconcileTables(ShardRole role) {
     TableReconciler tables = new TableReconciler(node.generations, state, keyspaceId);
     tables.commands.forEach(node.entry::addCommand);
+    tables.commands.forEach(background::handleCommand);
     tablesMatchImage = tables.commands.isEmpty();
     awaitsCompilation = tables.awaitsCompilation;
     canCompute = tables.canCompute;

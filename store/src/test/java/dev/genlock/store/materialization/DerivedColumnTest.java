@@ -97,6 +97,21 @@ class DerivedColumnTest {
     assertValues(3, 2);
   }
 
+  /** No entry between the stop and the start is without commands, so no task is updated. */
+  @Test
+  void backfillDoesNotOutliveAStopOfItsColumn() {
+    shard.addView(3, SOURCE_ID, createStoredFeatures(3));
+    shard.runStep();
+    shard.runStep();
+    shard.retireView(3);
+    shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(7, 20, 100.0));
+    shard.runStep();
+    shard.addView(4, SOURCE_ID, createStoredFeatures(3));
+    shard.runUntilIdle();
+
+    assertThat(shard.readFeature(shard.cache, 4, 7)).isEqualTo(300.0);
+  }
+
   @Test
   void backfillsAndARemovalInOneEntryKeepEachOthersChanges() {
     shard.addStoredView();
