@@ -75,7 +75,8 @@ retention. It also assumed that such a primary stops when its lease ends, which 
 exact. Lagging only sweeps and merges failed 2 of 200 seeds: a load's row was ignored, and an older expired row then returned from an archive. Loads lag too. The checker no longer allows any loss of an unexpired saved row.
 
 With slower commits, 2 of 1,000 seeds returned a removed row as `STALE` after a switch. A merge had read its page, a sweep removed the row, the retention was lengthened, and the page then passed the lower floor.
-A merge now restarts when the retention is lengthened.
+A merge now restarts when the retention is lengthened. Another seed served a superseded replay: it had entered the staged version while its successor was only in an archive, and the successor
+expired before the merge. A merge that omits an expired row now removes the written row that loses to it.
 
 ## Speed of a replace and a rollback
 

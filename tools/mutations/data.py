@@ -358,7 +358,7 @@ MUTATIONS = [
     ),
     Mutation(
         "retention-archive-floor",
-        [("VersionMerge", "&& orderMicros >= expiredBeforeMicros", "")],
+        [("VersionMerge", "orderMicros < expiredBeforeMicros ||", "")],
         "store",
         "SweeperTest#rollbackAfterALongerRetentionRestoresNoLoadedRowWhoseTombstoneExpired",
     ),

@@ -44,7 +44,7 @@ final class SimulatedStoreServer implements Server {
   private static final int PEER_PORT = 2;
   private static final int ZONE_COUNT = 3;
 
-  /** The registry goes by a node's last report, which an election can delay for a lease. */
+  /** The registry goes by a live node's last report, which a fault can delay for a lease. */
   private static final long MEMORY_RELEASE_NANOS = LeaseTimes.FENCE_NANOS;
 
   private static final int BALLAST_ROW_BYTES = 32 << 10;

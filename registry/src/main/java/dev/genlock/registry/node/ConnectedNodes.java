@@ -61,6 +61,11 @@ final class ConnectedNodes {
     }
   }
 
+  /** A figure from an earlier term can be arbitrarily old. */
+  void clearMemoryUse() {
+    memoryUsedBytes.clear();
+  }
+
   void recordMemoryUse(String nodeId, long byteCount) {
     memoryUsedBytes.put(nodeId, byteCount);
   }

@@ -97,6 +97,7 @@ final class Leader {
             connectedNodes::getMemoryUsedBytes,
             () -> state.getNodeDirectory().getMinHeapBytes(state.getImage().nodes().keySet()),
             getCatalogReservedBytes);
+    connectedNodes.clearMemoryUse();
     this.tickNanos = loop.getNanoTime();
   }
 

@@ -86,6 +86,25 @@ final class RowMerger {
     }
   }
 
+  /**
+   * Removes the written row of the staged version that loses to {@code expiredRow}, which a merge
+   * omits. The switch would otherwise serve a superseded row.
+   */
+  void removeSupersededStagedRow(
+      ShardState state, IndexedSource source, RowBlockReader expiredRow) {
+    DataVersion staged = source.staged();
+    int tableId = TableIds.toStaged(source.getId());
+    if (staged != null
+        && entry.findCurrentRow(state, tableId, expiredRow.computeKeyHash(), expiredRow)
+        && RowTrailer.getOrderMicros(entry.currentRow, entry.currentOffset, entry.currentLength)
+            > staged.asOfMicros()
+        && compareToCurrentRow(
+                expiredRow.getBuffer(), expiredRow.getRowOffset(), expiredRow.getRowLength())
+            > 0) {
+      entry.removeRow(tableId, expiredRow);
+    }
+  }
+
   private @Nullable IndexedSource findSource(Write write, int id) {
     return write.kind == Write.Kind.COPY || write.kind == Write.Kind.IMPORT
         ? generations.findSourceOfVersion(id)
@@ -126,7 +145,13 @@ final class RowMerger {
     int tableId = getOwnTableId(write, source, RowExpander.getTableId(key.getTableId()));
     return switch (write.kind) {
       case IMPORT -> isRetained(Long.MIN_VALUE) && addToTable(state, tableId, key);
-      case COPY, RESTORE -> isRetained(floorMicros) && addToTable(state, tableId, key);
+      case COPY -> {
+        if (RowTrailer.getOrderMicros(row, offset, length) < floorMicros) {
+          removeSupersededStagedRow(state, source, key);
+        }
+        yield isRetained(floorMicros) && addToTable(state, tableId, key);
+      }
+      case RESTORE -> isRetained(floorMicros) && addToTable(state, tableId, key);
       case SNAPSHOT -> {
         markAsWrittenAfterErasure();
         yield source.staged() != null && isRetained(floorMicros) && addToTable(state, tableId, key);

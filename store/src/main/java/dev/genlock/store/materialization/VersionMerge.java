@@ -126,9 +126,12 @@ final class VersionMerge extends BackgroundTask {
       long orderMicros = getOrderMicros(row);
       boolean isExpiredWrite =
           orderMicros < writeFloorMicros && orderMicros > input.version.asOfMicros();
-      if (orderMicros > input.afterMicros
-          && orderMicros >= expiredBeforeMicros
-          && !isExpiredWrite) {
+      if (orderMicros <= input.afterMicros) {
+        continue;
+      }
+      if (orderMicros < expiredBeforeMicros || isExpiredWrite) {
+        node.merger.removeSupersededStagedRow(shard.state(), source, row);
+      } else {
         copiedRows.append(row.getTableId(), row);
       }
     }

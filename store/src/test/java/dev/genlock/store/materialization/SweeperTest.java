@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SweeperTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -102,6 +104,24 @@ class SweeperTest {
             source.withDefinition(ShardFixture.SOURCE).withExpiredBeforeMicros(1_000_000_000));
     delayedJob.run();
     shard.runUntilIdle();
+    shard.seal();
+
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeThatOmitsAnExpiredRowRemovesTheReplayThatItHadSuperseded(boolean isLengthened) {
+    shard.push(new Row(1, 920, null));
+    shard.replace(950);
+    shard.beginLoad(900);
+    shard.push(new Row(1, 910, 1.0));
+    shard.nowSeconds = 1100;
+    shard.changeSource(
+        source ->
+            isLengthened
+                ? source.withExpiredBeforeMicros(1_000_000_000)
+                : source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
     shard.seal();
 
     assertThat(shard.read(1)).isNull();
