@@ -54,7 +54,7 @@ public final class ReshardParticipant {
     for (ShardWriter writer : materializer.getWriters()) {
       Keyspace keyspace = session.getImage().keyspaces().get(writer.getKeyspaceId());
       Reshard reshard = keyspace == null ? null : keyspace.reshard();
-      if (reshard == null || reshard.phase() == Reshard.Phase.SWITCHED) {
+      if (keyspace == null || reshard == null || reshard.phase() == Reshard.Phase.SWITCHED) {
         writer.exporter = null;
         continue;
       }
@@ -65,7 +65,7 @@ public final class ReshardParticipant {
       boolean ready =
           reshard.idleShardIds().contains(writer.getShardId())
               ? writer.producer.hasAllViews()
-              : export(writer, reshard, sealed);
+              : export(writer, keyspace.shardIds().size(), reshard, sealed);
       if (ready
           && writer.producer.hasExecutedImage()
           && (sealed || tickCount % REPORT_INTERVAL_TICKS == 0)) {
@@ -94,7 +94,7 @@ public final class ReshardParticipant {
     }
   }
 
-  private boolean export(ShardWriter writer, Reshard reshard, boolean sealed) {
+  private boolean export(ShardWriter writer, int oldShardCount, Reshard reshard, boolean sealed) {
     if (writer.exporter == null || !writer.exporter.exportsTo(reshard.idleShardIds())) {
       // An uncommitted entry may still remove expired rows, and removals are not forwarded.
       if (!writer.producer.matchesImage()) {
@@ -103,6 +103,7 @@ public final class ReshardParticipant {
       writer.exporter =
           new ShardExporter(
               writer.getState(),
+              oldShardCount,
               reshard.idleShardIds(),
               session,
               links,

@@ -12,12 +12,12 @@ import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the source rows of an old shard to the new shards of a reshard, whose primaries put them
@@ -29,10 +29,13 @@ final class ShardExporter {
   private static final int RETRY_TICKS = 10;
 
   /**
-   * Each new shard takes one import per round, so the scan runs ahead by up to a chunk for each of
-   * them, and at most by this many. A single chunk would be split into hundreds of small frames.
+   * The chunks that all old shards together may have undelivered for one new shard, which its queue
+   * of waiting writes holds. A smaller window is split into many small frames, or waits for rounds.
    */
+  private static final int CHUNKS_PER_NEW_SHARD = 12;
+
   private static final int MAX_WINDOW_CHUNKS = 32;
+  private static final int MAX_IMPORTS_IN_FLIGHT = 4;
 
   private final ShardState state;
   private final List<Integer> newShardIds;
@@ -40,6 +43,7 @@ final class ShardExporter {
   private final PeerLinks links;
   private final RandomGenerator random;
   private final int chunkBytes;
+  private final long windowBytes;
   private final ExportBacklog nodeBacklog;
   private final Map<Integer, Destination> destinations = new TreeMap<>();
   private final ArrayDeque<VersionScan> scans = new ArrayDeque<>();
@@ -47,13 +51,14 @@ final class ShardExporter {
 
   private static final class Destination {
     final ArrayDeque<RowBlockWriter> blocks = new ArrayDeque<>();
-    @Nullable Import outstanding;
+    final List<Import> inFlight = new ArrayList<>();
     int silentTicks;
   }
 
   /** {@code state} must hold every entry of earlier primaries. */
   ShardExporter(
       ShardState state,
+      int oldShardCount,
       List<Integer> newShardIds,
       RegistrySession session,
       PeerLinks links,
@@ -67,6 +72,10 @@ final class ShardExporter {
     this.links = links;
     this.random = random;
     this.chunkBytes = chunkBytes;
+    windowBytes =
+        (long) chunkBytes
+            * Math.clamp(
+                CHUNKS_PER_NEW_SHARD * newShardIds.size() / oldShardCount, 1, MAX_WINDOW_CHUNKS);
     restart();
   }
 
@@ -82,7 +91,8 @@ final class ShardExporter {
   /** Returns whether sealing the shard would leave at most two rounds of imports. */
   boolean isNearlyDrained() {
     return scans.isEmpty()
-        && destinations.values().stream().allMatch(destination -> destination.blocks.size() <= 1);
+        && destinations.values().stream()
+            .allMatch(destination -> destination.blocks.size() + destination.inFlight.size() <= 2);
   }
 
   /** Returns whether the new shards have saved every committed row. */
@@ -108,10 +118,13 @@ final class ShardExporter {
 
   void handleAck(long importId) {
     for (Destination destination : destinations.values()) {
-      Import outstanding = destination.outstanding;
-      if (outstanding != null && outstanding.importId() == importId) {
-        addBacklog(-outstanding.rows().length);
-        destination.outstanding = null;
+      for (Import message : destination.inFlight) {
+        if (message.importId() == importId) {
+          addBacklog(-message.rows().length);
+          destination.inFlight.remove(message);
+          destination.silentTicks = 0;
+          break;
+        }
       }
     }
     advance();
@@ -119,8 +132,8 @@ final class ShardExporter {
 
   void tick() {
     for (Destination destination : destinations.values()) {
-      if (destination.outstanding != null && ++destination.silentTicks % RETRY_TICKS == 0) {
-        send(destination.outstanding);
+      if (!destination.inFlight.isEmpty() && ++destination.silentTicks % RETRY_TICKS == 0) {
+        destination.inFlight.forEach(this::send);
       }
     }
     advance();
@@ -138,7 +151,7 @@ final class ShardExporter {
     while (!scans.isEmpty()
         && nodeBacklog.allowsScans()
         && scannedRows.size() < chunkBytes
-        && backlogBytes < (long) chunkBytes * Math.min(newShardIds.size(), MAX_WINDOW_CHUNKS)) {
+        && backlogBytes < windowBytes) {
       VersionScan scan = scans.getFirst();
       if (!scan.readPage(chunkBytes, scan.getVersionId(), scannedRows)) {
         break;
@@ -150,21 +163,23 @@ final class ShardExporter {
     for (RowBlockReader rows = scannedRows.createReader(); rows.next(); ) {
       enqueueRow(rows.getTableId(), rows);
     }
-    destinations.forEach(
-        (shardId, destination) -> {
-          if (destination.outstanding == null && !destination.blocks.isEmpty()) {
-            Import message =
-                new Import(
-                    shardId,
-                    state.getShardId(),
-                    random.nextLong(),
-                    session.getImage().epoch(),
-                    destination.blocks.removeFirst().toByteArray());
-            destination.outstanding = message;
-            destination.silentTicks = 0;
-            send(message);
-          }
-        });
+    destinations.forEach(this::sendBlocks);
+  }
+
+  /** The last block keeps growing while an import is in flight. */
+  private void sendBlocks(int shardId, Destination destination) {
+    while (destination.inFlight.size() < MAX_IMPORTS_IN_FLIGHT
+        && destination.blocks.size() > (destination.inFlight.isEmpty() ? 0 : 1)) {
+      Import message =
+          new Import(
+              shardId,
+              state.getShardId(),
+              random.nextLong(),
+              session.getImage().epoch(),
+              destination.blocks.removeFirst().toByteArray());
+      destination.inFlight.add(message);
+      send(message);
+    }
   }
 
   private int getVersionId(int tableId) {
