@@ -177,7 +177,8 @@ final class BackgroundWork {
       return byteCount;
     }
     if (sweeper.hasWork()) {
-      WorkBudget budget = createBudget(pageBytes, maxNanos);
+      // Few of the scanned rows enter the entry, so a longer round may scan more of them.
+      WorkBudget budget = createBudget(node.entryScale * pageBytes, maxNanos);
       sweeper.addRemovals(pageBytes, budget, nowMicros);
       byteCount += budget.getSpentBytes();
     }
