@@ -55,7 +55,7 @@ final class ClientEngine
         new Topology(seeds, address -> new NodeLink(address, linkCount++, context, network, this));
     subscription = new MetadataSubscription(context, topology, this);
     routes = new RouteTable(context, subscription, this);
-    reads = new ReadDispatcher(context, topology, routes);
+    reads = new ReadDispatcher(context, topology, subscription, routes);
     writes = new WriteDispatcher(context, topology, subscription);
     reads.completer.reporter.setLinkFinder(subscription::findLink);
     retrier = new RequestRetrier(context, subscription);

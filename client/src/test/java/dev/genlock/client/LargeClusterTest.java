@@ -107,10 +107,10 @@ class LargeClusterTest extends ClientFixture {
 
     offerReads(10);
     assertThat(summarizeNodes(node -> node.acceptedCount).getSum() - acceptedCount)
-        .isLessThan(10 * READS_PER_SECOND / 3);
+        .isLessThan(10 * READS_PER_SECOND / 8);
 
     cluster.nodes.values().forEach(node -> node.dead = false);
-    loop.runForMillis(150);
+    loop.runForMillis(600);
     ClientCounters counters = client.getCounters();
     assertThat(counters.readCount() + counters.readFailureCount()).isEqualTo(13 * READS_PER_SECOND);
   }

@@ -9,7 +9,7 @@ public enum LinkHealth {
   TRIED,
   /** The node is silent, has no lease or has dropped the connection. */
   SUSPECT,
-  /** Suspect, and too recently disconnected to connect again. */
+  /** Suspect, and either too recently disconnected to connect again or yet to answer a read. */
   UNUSABLE;
 
   public boolean isBetterThan(LinkHealth other) {

@@ -89,7 +89,9 @@ public final class NodeLink {
 
   public LinkHealth getHealth(long nowNanos) {
     if (health.isSuspect()) {
-      return connection.isAwaitingReconnect(nowNanos) ? LinkHealth.UNUSABLE : LinkHealth.SUSPECT;
+      return connection.isAwaitingReconnect(nowNanos) || cost.getInFlightReadCount() > 0
+          ? LinkHealth.UNUSABLE
+          : LinkHealth.SUSPECT;
     }
     return health.isBackingOff(nowNanos) ? LinkHealth.BACKING_OFF : LinkHealth.HEALTHY;
   }
@@ -178,7 +180,7 @@ public final class NodeLink {
     if (context.isClosed()) {
       return;
     }
-    if (getHealth(context.loop.getNanoTime()) == LinkHealth.UNUSABLE) {
+    if (health.isSuspect() && connection.isAwaitingReconnect(context.loop.getNanoTime())) {
       connection.refuseRequest(callback);
     } else {
       connection.sendRequest(body, timeoutNanos, callback);

@@ -6,6 +6,7 @@ import dev.genlock.client.connection.NodeLink;
 import dev.genlock.client.overload.LoadState;
 import dev.genlock.client.overload.OverloadController;
 import dev.genlock.client.overload.RetryReason;
+import dev.genlock.client.topology.MetadataSubscription;
 import dev.genlock.client.topology.RouteEntry;
 import dev.genlock.client.topology.RouteTable;
 import dev.genlock.client.topology.Topology;
@@ -55,7 +56,11 @@ public final class ReadDispatcher implements WaitingReads.Listener {
   public long messageCount;
   public long retryCount;
 
-  public ReadDispatcher(ClientContext context, Topology topology, RouteTable routes) {
+  public ReadDispatcher(
+      ClientContext context,
+      Topology topology,
+      MetadataSubscription subscription,
+      RouteTable routes) {
     this.context = context;
     this.loop = context.loop;
     this.topology = topology;
@@ -64,7 +69,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     completer = new ReadCompleter(context, this::releaseCall);
     overload = new OverloadController(timeoutNanos, loop.getNanoTime());
     selector = new ReaderSelector(this::sendLookups, new ReaderBalancer(context));
-    waiting = new WaitingReads(context, this);
+    waiting = new WaitingReads(context, subscription, this);
     GenlockException shedError =
         new GenlockException(
             ErrorCode.OVERLOADED,

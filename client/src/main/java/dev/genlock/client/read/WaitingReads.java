@@ -4,6 +4,7 @@ import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.EarliestTimer;
 import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
+import dev.genlock.client.topology.MetadataSubscription;
 import dev.genlock.client.topology.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +28,9 @@ final class WaitingReads {
   private static final long MIN_PROBE_DELAY_NANOS = 2_000_000L;
   private static final long MAX_PROBE_DELAY_NANOS = 100_000_000L;
 
+  /** While no node supplies updates, most probes would be connection attempts, which are costly. */
+  private static final long MAX_DISCONNECTED_PROBE_DELAY_NANOS = 800_000_000L;
+
   /** Continues or ends a call that has waited. */
   interface Listener {
     void onRouteResolved(ReadCall call);
@@ -42,6 +46,7 @@ final class WaitingReads {
       Topology.ShardMap shardMap, int version, NodeLink[] readers, Set<ReadCall> calls) {}
 
   private final ClientContext context;
+  private final MetadataSubscription subscription;
   private final Listener listener;
   private final EarliestTimer deadlineTimer;
 
@@ -56,7 +61,8 @@ final class WaitingReads {
   private int probeCount;
   private boolean probeScheduled;
 
-  WaitingReads(ClientContext context, Listener listener) {
+  WaitingReads(ClientContext context, MetadataSubscription subscription, Listener listener) {
+    this.subscription = subscription;
     this.context = context;
     this.listener = listener;
     deadlineTimer = new EarliestTimer(context.loop, unused -> expireCalls());
@@ -132,8 +138,10 @@ final class WaitingReads {
   private void scheduleProbe() {
     if (!probeScheduled) {
       probeScheduled = true;
+      long maxDelayNanos =
+          subscription.isConnected() ? MAX_PROBE_DELAY_NANOS : MAX_DISCONNECTED_PROBE_DELAY_NANOS;
       context.loop.schedule(
-          context.computeBackoffNanos(probeCount++, MIN_PROBE_DELAY_NANOS, MAX_PROBE_DELAY_NANOS),
+          context.computeBackoffNanos(probeCount++, MIN_PROBE_DELAY_NANOS, maxDelayNanos),
           this::probeNextShard);
     }
   }

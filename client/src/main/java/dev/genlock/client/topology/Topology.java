@@ -28,7 +28,7 @@ public final class Topology {
   private static final NodeLink[] NO_LINKS = new NodeLink[0];
 
   /** Bounds the cost of an outage of a large cluster. */
-  private static final int MAX_PROBES_PER_PASS = 4;
+  private static final int MAX_PROBES_PER_PASS = 2;
 
   /** The current location of a shard. It has no readers and no primary while it is unknown. */
   public static final class Shard {

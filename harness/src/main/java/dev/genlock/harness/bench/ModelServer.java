@@ -186,7 +186,8 @@ final class ModelServer implements Target.ReadClient {
         openModel(deployment, activeId)
             .whenComplete(
                 (result, error) -> {
-                  if (error != null) {
+                  // A rollback can revoke a manifest that is still being opened.
+                  if (error != null && activeId.equals(reader.getActiveManifestId())) {
                     events.recordFailure("swapping the model of " + deployment.name(), error);
                   }
                 });
