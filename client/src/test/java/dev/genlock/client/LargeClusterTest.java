@@ -86,6 +86,25 @@ class LargeClusterTest extends ClientFixture {
   }
 
   @Test
+  void subscriptionsSpreadFromTheSeedToAllNodes() {
+    startCluster(10, 0, ClientOptions.DEFAULT);
+    for (int i = 0; i < 100; i++) {
+      client =
+          GenlockClient.create(
+              List.of(getNode("n0").getAddress()), ClientOptions.DEFAULT, cluster, loop);
+      readers.add(openReader());
+    }
+
+    loop.runForMillis(61_000);
+
+    IntSummaryStatistics connections = summarizeNodes(node -> node.connections.size());
+    assertThat(connections.getSum()).isEqualTo(100);
+    assertThat(connections.getMax()).isLessThan(25);
+    assertThat(cluster.nodes.values().stream().flatMap(node -> node.connections.stream()))
+        .allMatch(connection -> connection.routeKeys.size() == 1);
+  }
+
+  @Test
   void silentZoneDelaysNoReadByMoreThanTwoHedges() {
     startCluster(90, 30, ClientOptions.DEFAULT.withZone("zone-0"));
     offerReads(3);

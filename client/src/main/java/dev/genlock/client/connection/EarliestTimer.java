@@ -33,6 +33,14 @@ public final class EarliestTimer {
     timer = loop.schedule(delayNanos, this::fire);
   }
 
+  /** Discards all requested deadlines. */
+  public void cancel() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
   private void fire() {
     timer = null;
     action.accept(dueNanos);

@@ -81,6 +81,14 @@ public final class KeyTable {
         : Objects.requireNonNull(strings[index]);
   }
 
+  /** Returns whether a key equals that of the previous vector, which must be set. */
+  boolean equalsPreviousKey(int vectorIndex, int columnIndex) {
+    int index = getAssignedIndex(vectorIndex, columnIndex);
+    return plan.int64Columns[columnIndex]
+        ? longs[index] == longs[index - columnCount]
+        : Objects.equals(strings[index], strings[index - columnCount]);
+  }
+
   private int getIndex(int vectorIndex, int columnIndex) {
     return Objects.checkIndex(vectorIndex, vectorCount) * columnCount + columnIndex;
   }

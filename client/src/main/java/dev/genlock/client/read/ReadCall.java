@@ -142,11 +142,14 @@ public abstract class ReadCall {
   /** Receives the size of each reply that the call keeps, and may throw to fail the call. */
   protected abstract void onRowsReceived(long byteCount);
 
-  /** Returns true for the shared keys of a ranking call, which need no hashing. */
+  /** Returns true for the shared keys of a ranking call, which need no encoding or hashing. */
   private static boolean repeatsKey(KeyTable keys, int vectorIndex, ReadPlan.KeyGroup group) {
-    return group.singleInt64()
-        && keys.getLong(vectorIndex, group.columnIndexes()[0])
-            == keys.getLong(vectorIndex - 1, group.columnIndexes()[0]);
+    for (int columnIndex : group.columnIndexes()) {
+      if (!keys.equalsPreviousKey(vectorIndex, columnIndex)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static KeyLookup createLookup(

@@ -222,6 +222,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
       link.cost.recordRoundTrip(link.getLastReceivedNanos() - attempt.sentNanos);
     }
     batcher.scheduleCheck();
+    hedger.stopIfIdle();
     if (attempt == null || !attempt.isCurrent()) {
       // Once queues exceed the timeout, such replies are the only sign of them.
       ReadAttempt expired = hedger.findExpiredAttempt(requestId);

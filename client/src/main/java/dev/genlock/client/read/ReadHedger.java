@@ -54,6 +54,14 @@ final class ReadHedger {
         attempt, overload.getHedgeDelayNanos(attempt.call.rowOffsets.length), attempt.sentNanos);
   }
 
+  /** Spares a quiet client the timer's wake-up, which costs as much as that of the reply. */
+  void stopIfIdle() {
+    if (attempts.size() == 0) {
+      timer.cancel();
+      attempts.shrinkIfSparse();
+    }
+  }
+
   /** Returns an attempt that has timed out and was not sent before {@code requestId}, or null. */
   @Nullable ReadAttempt findExpiredAttempt(int requestId) {
     ReadAttempt attempt = expiredAttempt;

@@ -29,6 +29,7 @@ public final class MetadataSubscription {
   private static final long PING_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long CATCH_UP_TIMEOUT_NANOS = 100_000_000L;
   private static final long MAX_SUBSCRIBE_TIMEOUT_NANOS = 8_000_000_000L;
+  private static final long SEED_DURATION_NANOS = 60_000_000_000L;
   private static final long MIN_BACKOFF_NANOS = 20_000_000L;
   private static final long MAX_BACKOFF_NANOS = 1_000_000_000L;
 
@@ -122,11 +123,36 @@ public final class MetadataSubscription {
             failOver(target.describeFailure(message));
             return;
           }
+          if (clusterId == null && !update.nodes().updated().stream().allMatch(topology::isSeed)) {
+            schedule(
+                context.computeBackoffNanos(0, SEED_DURATION_NANOS, SEED_DURATION_NANOS),
+                this::moveToRandomNode);
+          }
           clusterId = update.clusterId();
           context.setClusterRefusal(null);
           applyUpdate(update);
           sendPing(target, /* first= */ true);
         });
+  }
+
+  /**
+   * Without this, all long-lived clients would stay subscribed at the few addresses they were
+   * given.
+   */
+  private void moveToRandomNode() {
+    NodeLink seed = findLink();
+    List<NodeLink> candidates =
+        topology.listMetadataNodeCandidates().stream()
+            .filter(other -> other.isLive() && !other.health.isSuspect())
+            .toList();
+    if (seed == null || candidates.isEmpty()) {
+      return;
+    }
+    NodeLink successor = candidates.get(context.loop.getRandom().nextInt(candidates.size()));
+    if (successor != seed) {
+      endSubscription("the subscription has moved to another node");
+      subscribe(successor);
+    }
   }
 
   private void sendPing(NodeLink target, boolean first) {
@@ -284,14 +310,21 @@ public final class MetadataSubscription {
     if (connected && !context.isClosed()) {
       LOG.info("subscribing at another store node: {}", reason);
     }
+    endSubscription(reason);
+    if (previous != null) {
+      previous.markRefusing(context.loop.getNanoTime());
+    }
+  }
+
+  private void endSubscription(String reason) {
+    NodeLink previous = link;
     subscriptionNumber++;
     link = null;
     connected = false;
     lastFailure = reason;
     if (previous != null) {
       // Closing ends the node's subscription, so that it does not count this process twice.
-      previous.close("it failed as the source of updates");
-      previous.markRefusing(context.loop.getNanoTime());
+      previous.close("it no longer supplies this client's updates");
     }
   }
 }

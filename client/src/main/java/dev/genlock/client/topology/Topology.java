@@ -139,6 +139,10 @@ public final class Topology {
     return link;
   }
 
+  boolean isSeed(NodeInfo node) {
+    return seeds.contains(node.clientAddress());
+  }
+
   /** Returns the links to the live nodes and to the addresses that the client was given. */
   List<NodeLink> listMetadataNodeCandidates() {
     seeds.forEach(this::getReadLink);

@@ -17,7 +17,7 @@ final class OutageRun {
 
   private OutageRun() {}
 
-  /** Leaves the store nodes down, and returns the description of the result. */
+  /** Starts the store nodes again, and returns the description of the result. */
   static String measure(LocalCluster cluster) {
     List<LocalNode> stores = cluster.getNodes(NodeRole.STORE);
     double normalCpuCount = measureCpuCount();
@@ -25,6 +25,7 @@ final class OutageRun {
     double pausedCpuCount = measureCpuCount();
     stores.forEach(node -> cluster.killNode(node.getId()));
     double killedCpuCount = measureCpuCount();
+    cluster.startMissingNodes();
     return String.format(
         Locale.ROOT,
         "the reading loops used %.3f CPUs before the outage, %.3f with all stores paused, and %.3f with all killed",
