@@ -125,6 +125,22 @@ class OverloadTest extends ClientFixture {
   }
 
   @Test
+  void limitThatAFewSlowReadsSetDoesNotDelayLaterTraffic() {
+    getNode("a").serviceNanos = 0;
+    offerReads(1, 1);
+    getNode("a").replyDelayMillis = 200;
+    for (int i = 0; i < 3; i++) {
+      readVector(readers.get(0));
+    }
+    getNode("a").replyDelayMillis = 2;
+
+    Outcomes outcomes = offerReads(5, 1000);
+    loop.runForMillis(3000);
+
+    assertThat(outcomes.latencies).hasSize(5000).allMatch(millis -> millis < 20);
+  }
+
+  @Test
   void clientThatWasIdleSinceAnOverloadShedsNothing() {
     openClients(100);
     offerReads(4, 10_000);

@@ -2,6 +2,7 @@ package dev.genlock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,5 +57,14 @@ class ReadBatchingTest extends ClientFixture {
 
     assertThat(values).containsExactly(1, 50, 1, 50, Float.NaN, 50, 1, Float.NaN);
     assertThat(valid).containsExactly(true, true, true, true, false, true, true, false);
+  }
+
+  @Test
+  void unsetStringKeyAfterASetOneIsRefused() {
+    FeatureReader reader = openReader().select(List.of("zone:amount"));
+    KeyBatch keys = reader.createKeyBatch(2).setString(0, 0, "north");
+
+    assertThat(awaitFailure(reader.getVectorsAsync(keys), ErrorCode.INVALID_ARGUMENT))
+        .hasMessageContaining("vector 1");
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -101,6 +102,76 @@ class ReadRoutingTest extends ClientFixture {
     cluster.drainReadNodeIds();
     assertThat(countSlowReads(reader, 8000, 1, 1)).isZero();
     assertThat(cluster.drainReadNodeIds()).doesNotContain("c");
+  }
+
+  @Test
+  void hedgesTheReadsOfASilentNodeWhenTheBudgetIsSpent() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    List.of("a", "b", "c").forEach(id -> getNode(id).replyDelayMillis = 10);
+    // Each late reply follows one to an earlier read, so each hedge costs a token.
+    countSlowReads(reader, 15, 20, 0);
+    List.of("a", "b", "c").forEach(id -> getNode(id).replyDelayMillis = 0);
+    loop.runForMillis(100);
+    cluster.drainReadNodeIds();
+    readVector(reader);
+
+    getNode(cluster.drainReadNodeIds().get(0)).silent = true;
+
+    assertThat(readVector(reader).getDouble(0)).isEqualTo(1);
+  }
+
+  @Test
+  void movesItsReadsAwayFromTheOnlyOverloadedNode() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    readVector(reader);
+    getNode(cluster.drainReadNodeIds().get(0)).readRefusal = ErrorCode.OVERLOADED;
+
+    assertThat(countSlowReads(reader, 2000, 1, 1)).isZero();
+    assertThat(client.getCounters().readRetryCount()).isLessThan(20);
+  }
+
+  @Test
+  void readsOfAnUnavailableShardLeaveCapacityForOthers() {
+    cluster.setReaders(3, "d");
+    connect(ClientOptions.DEFAULT.withMaxReadsInFlight(100));
+    FeatureReader reader = openReader();
+    getNode("d").kill();
+    for (int i = 0; i < 200; i++) {
+      startReads(reader, 1);
+      loop.runForMillis(1);
+    }
+
+    assertThat(readVector(reader.select(List.of("prep:*"))).getDouble(0)).isEqualTo(1);
+  }
+
+  @Test
+  void sendsTheWaitingReadsAsSoonAsTheirOnlyReaderAnswersAgain() {
+    cluster.setReaders(3, "d");
+    FeatureReader reader = openReader().select(List.of("zone:*"));
+    getNode("d").replyDelayMillis = 500;
+    CompletableFuture<FeatureVector> first = reader.getVectorAsync(KEYS);
+    loop.runForMillis(10);
+    getNode("d").replyDelayMillis = 0;
+    getNode("d").refusesPings = true;
+    List<CompletableFuture<FeatureVector>> waiting = startReads(reader, 100);
+
+    awaitResult(first);
+    loop.runForMillis(2);
+
+    assertThat(waiting).allMatch(CompletableFuture::isDone);
+    assertThat(client.getCounters().readFailureCount()).isZero();
+  }
+
+  @Test
+  void largeCallIsNotHedgedForTheTimeThatItsRowsTake() {
+    FeatureReader reader = openReader().select(List.of("prep:*"));
+    List.of("a", "b", "c").forEach(id -> getNode(id).replyDelayMillis = 5);
+
+    awaitResult(
+        reader.getVectorsAsync(
+            reader.createKeyBatch(5000).setLongs(0, LongStream.range(0, 5000).toArray())));
+
+    assertThat(client.getCounters().hedgeCount()).isZero();
   }
 
   @Test

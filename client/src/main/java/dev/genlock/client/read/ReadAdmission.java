@@ -45,10 +45,6 @@ final class ReadAdmission {
 
   /** Like {@link #tryAdmit}, for a call that was admitted before and has waited since. */
   boolean tryEnterWindow(ReadCall call, long nowNanos) {
-    if (call.hasWaited && overload.shouldShed(nowNanos - call.startNanos, 0)) {
-      shedCall.accept(call);
-      return false;
-    }
     if (queue.isEmpty()) {
       if (overload.tryAcquireWindow(nowNanos)) {
         call.holdsWindow = true;

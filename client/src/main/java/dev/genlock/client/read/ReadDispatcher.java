@@ -176,9 +176,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
   }
 
   private void sendLookups(ReadCall call, NodeLink link, KeyLookup[] lookups, long nowNanos) {
-    // In an overload, hot keys stay pending, and their reads would saturate the primaries.
-    boolean skipsPending =
-        overload.getState(nowNanos) != LoadState.SHEDDING && pendingKeys.maySkipPendingKeys(call);
+    boolean skipsPending = pendingKeys.maySkipPendingKeys(call);
     if (call.rowOffsets.length <= MAX_ROWS_PER_FRAME) {
       sendAttempt(new ReadAttempt(call, link, lookups, skipsPending, nowNanos));
       return;
