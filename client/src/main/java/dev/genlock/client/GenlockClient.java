@@ -6,6 +6,7 @@ import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.client.read.ReadDispatcher;
 import dev.genlock.client.read.ReadPlan;
+import dev.genlock.client.read.ReadPlanCache;
 import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
@@ -165,7 +166,7 @@ public final class GenlockClient implements AutoCloseable {
         () -> {
           Names.checkName("deployment", deployment);
           RouteKey key = new RouteKey(deployment, manifest.id());
-          ReadPlan plan = ReadPlan.create(manifest);
+          ReadPlan plan = ReadPlanCache.getPlan(manifest);
           return context.submit(
               ErrorCode.UNAVAILABLE, future -> engine.openReader(key, plan, future));
         });

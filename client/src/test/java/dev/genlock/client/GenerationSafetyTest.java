@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.manifest.AcceptedGeneration;
+import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
 import dev.genlock.protocol.admin.AdminCodec;
@@ -38,6 +41,26 @@ class GenerationSafetyTest extends ClientFixture {
 
     assertThat(awaitFailure(openReader().getVectorAsync(KEYS), ErrorCode.INTERNAL))
         .hasMessageContainingAll("tag", "prep@1");
+  }
+
+  @Test
+  void manifestThatMisstatesADefinitionDoesNotShareThePlanOfTheGenuineOne() {
+    readVector(openReader());
+    ViewBinding prep = manifest.views().get(0);
+    AcceptedGeneration first = prep.generations().get(0);
+    AcceptedGeneration misstated =
+        new AcceptedGeneration(1, first.fingerprint(), cluster.getView("prep@3").definition());
+    Manifest altered =
+        new Manifest(
+            manifest.id(),
+            manifest.features(),
+            List.of(
+                new ViewBinding(prep.alias(), prep.view(), prep.keyFields(), List.of(misstated)),
+                manifest.views().get(1)));
+
+    FeatureReader reader = awaitResult(client.openReaderAsync("eta", altered));
+
+    awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.INTERNAL);
   }
 
   @Test

@@ -105,19 +105,27 @@ class ReadRoutingTest extends ClientFixture {
   }
 
   @Test
-  void hedgesTheReadsOfASilentNodeWhenTheBudgetIsSpent() {
+  void sheddingClientHedgesOnlyTheReadsOfANodeThatStaysSilent() {
     FeatureReader reader = openReader().select(List.of("prep:*"));
-    List.of("a", "b", "c").forEach(id -> getNode(id).replyDelayMillis = 10);
-    // Each late reply follows one to an earlier read, so each hedge costs a token.
-    countSlowReads(reader, 15, 20, 0);
-    List.of("a", "b", "c").forEach(id -> getNode(id).replyDelayMillis = 0);
+    List<FakeNode> nodes = List.of(getNode("a"), getNode("b"), getNode("c"));
+    countSlowReads(reader, 100, 1, 0);
+    nodes.forEach(node -> node.readRefusal = ErrorCode.OVERLOADED);
+    awaitFailure(reader.getVectorAsync(KEYS), ErrorCode.OVERLOADED);
+    nodes.forEach(node -> node.readRefusal = null);
     loop.runForMillis(100);
-    cluster.drainReadNodeIds();
+
+    nodes.forEach(node -> node.replyDelayMillis = 100);
     readVector(reader);
+    assertThat(client.getCounters().hedgeCount()).isZero();
 
-    getNode(cluster.drainReadNodeIds().get(0)).silent = true;
-
-    assertThat(readVector(reader).getDouble(0)).isEqualTo(1);
+    nodes.forEach(node -> node.replyDelayMillis = 0);
+    cluster.drainReadNodeIds();
+    CompletableFuture<FeatureVector> read = reader.getVectorAsync(KEYS);
+    nodes.forEach(node -> node.silent = true);
+    loop.runForMillis(1);
+    List<String> silentIds = cluster.drainReadNodeIds();
+    nodes.forEach(node -> node.silent = silentIds.contains(node.id));
+    assertThat(awaitResult(read).getDouble(0)).isEqualTo(1);
   }
 
   @Test

@@ -33,6 +33,7 @@ public final class OverloadController {
   private boolean paced;
   private int inFlightCount;
   private long windowFullNanos;
+  private long sheddingEndNanos;
 
   /** The replies that met no queue since the last standing one. Each adds a read to the window. */
   private long slowStartCount;
@@ -49,6 +50,7 @@ public final class OverloadController {
     detector = new QueueDetector(targetNanos, timeoutNanos / 2, nowNanos);
     rate = new CubicRate(nowNanos);
     windowFullNanos = nowNanos;
+    sheddingEndNanos = nowNanos - PACING_DURATION_NANOS;
     hedgeDelay = new HedgeDelay(timeoutNanos);
     historyStartNanos = nowNanos - RATE_HISTORY_NANOS / 2;
   }
@@ -57,6 +59,9 @@ public final class OverloadController {
     if (state != LoadState.NORMAL
         && rate.getAgeNanos(nowNanos) >= (paced ? PACING_DURATION_NANOS : LIMIT_DURATION_NANOS)
         && nowNanos - windowFullNanos >= CubicRate.RECOVERY_NANOS) {
+      if (state == LoadState.SHEDDING) {
+        sheddingEndNanos = nowNanos;
+      }
       state = LoadState.NORMAL;
       paced = false;
     }
@@ -142,7 +147,8 @@ public final class OverloadController {
       long roundTripNanos, int rowCount, long answeredCountAtSend, long nowNanos) {
     answeredCount++;
     if (detector.recordRoundTrip(roundTripNanos - rowCount * NANOS_PER_ROW, nowNanos)) {
-      if (roundTripNanos >= timeoutNanos) {
+      // As in CoDel, a queue that returns soon is the same overload, and not a new burst.
+      if (roundTripNanos >= timeoutNanos || nowNanos - sheddingEndNanos < PACING_DURATION_NANOS) {
         state = LoadState.SHEDDING;
       } else if (getState(nowNanos) == LoadState.NORMAL) {
         state = LoadState.LIMITED;

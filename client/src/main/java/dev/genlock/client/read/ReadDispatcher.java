@@ -222,11 +222,7 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     batcher.scheduleCheck();
     hedger.stopIfIdle();
     if (attempt == null || !attempt.isCurrent()) {
-      // Once queues exceed the timeout, such replies are the only sign of them.
-      ReadAttempt expired = hedger.findExpiredAttempt(requestId);
-      if (expired != null) {
-        recordFailedRoundTrip(expired.call, expired.call.startNanos, link);
-      }
+      recordReplyAfterTimeout(requestId, link.getLastReceivedNanos());
       return;
     }
     ReadCall call = attempt.call;
@@ -240,7 +236,6 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     long leaseMicros = LittleEndian.getInt(frame, offset + ReadFrames.REPLY_LEASE_OFFSET);
     long leaseEndNanos = attempt.sentNanos + leaseMicros * LEASE_NANOS_PER_MICRO;
     if (arrivalNanos - leaseEndNanos >= 0) {
-      recordFailedRoundTrip(call, attempt.sentNanos, link);
       retry(attempt, "the reply arrived after its lease had ended");
       return;
     }
@@ -280,11 +275,17 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     }
   }
 
-  /** Congestion can delay the nodes' leases too, and then no read succeeds that could reveal it. */
-  private void recordFailedRoundTrip(ReadCall call, long sentNanos, NodeLink link) {
-    long arrivalNanos = link.getLastReceivedNanos();
-    overload.recordAnswer(
-        arrivalNanos - sentNanos, call.rowOffsets.length, call.answeredCountAtSend, arrivalNanos);
+  /** Once queues exceed the timeout, replies to expired calls are the only sign of them. */
+  private void recordReplyAfterTimeout(int requestId, long arrivalNanos) {
+    ReadAttempt expired = hedger.findExpiredAttempt(requestId);
+    if (expired != null) {
+      ReadCall call = expired.call;
+      overload.recordAnswer(
+          arrivalNanos - call.startNanos,
+          call.rowOffsets.length,
+          call.answeredCountAtSend,
+          arrivalNanos);
+    }
   }
 
   public boolean isCongested() {
@@ -361,9 +362,6 @@ public final class ReadDispatcher implements WaitingReads.Listener {
         }
       }
       case LEASE_EXPIRED, NOT_READER -> {
-        if (code == ErrorCode.LEASE_EXPIRED) {
-          recordFailedRoundTrip(call, attempt.sentNanos, link);
-        }
         link.markRefusing(link.getLastReceivedNanos());
         retry(attempt, reason);
       }

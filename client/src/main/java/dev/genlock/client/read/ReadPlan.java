@@ -14,6 +14,7 @@ import dev.genlock.core.manifest.ViewBinding;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowLayout;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -64,7 +65,12 @@ public final class ReadPlan {
     features = selections.stream().map(this::describeFeature).toList();
 
     Map<List<?>, Set<Integer>> bindingsByKey = new LinkedHashMap<>();
+    BitSet groupedBindings = new BitSet();
     for (Selection selection : selections) {
+      if (groupedBindings.get(selection.bindingIndex)) {
+        continue;
+      }
+      groupedBindings.set(selection.bindingIndex);
       ViewBinding binding = manifest.views().get(selection.bindingIndex);
       bindingsByKey
           .computeIfAbsent(
@@ -125,7 +131,7 @@ public final class ReadPlan {
     for (ViewBinding binding : manifest.views()) {
       for (AcceptedGeneration generation : binding.generations()) {
         layouts.computeIfAbsent(
-            generation.fingerprint(), unused -> LayoutCache.getLayout(generation));
+            generation.fingerprint(), unused -> ReadPlanCache.getLayout(generation));
       }
     }
     return new ReadPlan(

@@ -16,6 +16,7 @@ import dev.genlock.harness.workload.WorkloadView;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.scheduling.ThreadPriority;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -50,7 +51,12 @@ final class GenlockTarget implements Target {
     this.network = network;
     this.events = events;
     adminClient = GenlockClient.connect(addresses, clientOptions);
-    manifests = new ManifestCache(adminClient);
+    // This client stands for the model files, which a model server reads at a low priority.
+    EventLoop loaderLoop = network.createLoop("bench-manifests");
+    loaderLoop.execute(() -> ThreadPriority.setPriority(ThreadPriority.Role.BACKGROUND));
+    GenlockClient loader = GenlockClient.create(addresses, clientOptions, network, loaderLoop);
+    clients.add(loader);
+    manifests = new ManifestCache(adminClient, loader);
   }
 
   /**

@@ -20,9 +20,12 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class ManifestCache {
   private final GenlockClient client;
+  private final GenlockClient loader;
   private final Map<String, CompletableFuture<Manifest>> manifestsById = new ConcurrentHashMap<>();
 
-  ManifestCache(GenlockClient client) {
+  /** {@code loader} fetches the manifests that model servers ask for. */
+  ManifestCache(GenlockClient client, GenlockClient loader) {
+    this.loader = loader;
     this.client = client;
   }
 
@@ -35,7 +38,7 @@ final class ManifestCache {
         id,
         (key, known) ->
             known == null || known.isCompletedExceptionally()
-                ? client.callAdminAsync(new AdminRequest.GetManifest(id))
+                ? loader.callAdminAsync(new AdminRequest.GetManifest(id))
                 : known);
   }
 

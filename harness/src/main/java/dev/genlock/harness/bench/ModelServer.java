@@ -11,6 +11,7 @@ import dev.genlock.harness.workload.Workload;
 import dev.genlock.harness.workload.WorkloadDeployment;
 import dev.genlock.harness.workload.WorkloadSpec;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.store.scheduling.ThreadPriority;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.HashMap;
@@ -28,10 +29,18 @@ import org.jspecify.annotations.Nullable;
  * manifest is revoked is repeated under the active one. Used only on its loop.
  */
 final class ModelServer implements Target.ReadClient {
-  /** Opening a reader verifies its manifest, which a model server does off its serving threads. */
+  /** A model server loads models off its serving threads, and at a lower priority. */
   private static final ExecutorService MODEL_LOADER =
       Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("bench-model-loader").daemon().factory());
+          task ->
+              Thread.ofPlatform()
+                  .name("bench-model-loader")
+                  .daemon()
+                  .unstarted(
+                      () -> {
+                        ThreadPriority.setPriority(ThreadPriority.Role.BACKGROUND);
+                        task.run();
+                      }));
 
   private final int clientIndex;
   private final Workload workload;

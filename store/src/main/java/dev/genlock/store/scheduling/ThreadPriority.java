@@ -32,7 +32,9 @@ public final class ThreadPriority {
     /** Saturating reads leave the protocol loop a third of a single processor. */
     READ_LOOP(-10, 0, -3, 100_000),
     PROTOCOL_LOOP(-10, 1_000_000, 0, 300_000),
-    LOG_WRITER(-10, 100_000, 0, 100_000);
+    LOG_WRITER(-10, 100_000, 0, 100_000),
+    /** Work that no read waits for. */
+    BACKGROUND(10, 0, 10, 0);
 
     private final int nice;
     private final long timeSliceNanos;
