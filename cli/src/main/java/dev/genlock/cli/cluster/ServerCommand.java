@@ -119,8 +119,7 @@ public final class ServerCommand implements Callable<Integer> {
                 BatchLimits.DEFAULT),
             requireOption(options.dataDirectory, "--data-dir"),
             options.host,
-            Objects.requireNonNullElse(
-                options.threadCount, Math.ceilDiv(3 * resources.processorCount(), 4)),
+            Objects.requireNonNullElse(options.threadCount, resources.getReadLoopCount()),
             credentials);
     PrometheusMeterRegistry meters = MetricsEndpoint.createMeterRegistry();
     Duration warmupLimit = options.getWarmupLimit();

@@ -124,7 +124,7 @@ final class ServerOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Store: the event loops that serve reads. Default: by processor count.")
+      description = "Store: the event loops that serve reads. Default: by processors and heap.")
   @Nullable Integer threadCount;
 
   @Option(

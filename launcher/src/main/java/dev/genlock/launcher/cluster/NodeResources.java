@@ -14,6 +14,7 @@ import java.util.List;
 public record NodeResources(NodeRole role, long memoryBytes, int processorCount) {
   private static final long MIB = 1 << 20;
   private static final long GIB = 1 << 30;
+  private static final String SERIAL_GC_OPTION = "-XX:+UseSerialGC";
   private static final String ZGC_OPTION = "-XX:+UseZGC";
 
   /**
@@ -115,6 +116,13 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
     return Math.clamp(share, 128 * MIB, 8 * GIB);
   }
 
+  /**
+   * Each read loop retains up to 8 MiB of buffers after large reads, so the heap limits them too.
+   */
+  public int getReadLoopCount() {
+    return Math.clamp(getHeapBytes() / (64 * MIB), 1, Math.ceilDiv(3 * processorCount, 4));
+  }
+
   public long getTableMemoryBytes() {
     // Classes, compiled code and prepared pages take about 160 MiB; buffers follow the heap.
     long overheadBytes = Math.max(256 * MIB, 160 * MIB + getHeapBytes() / 6);
@@ -172,6 +180,9 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
               "-Xmn" + Math.max(32, getHeapBytes() / 5 / MIB) + "m",
               "-XX:+AlwaysPreTouch",
               "-XX:+UseTransparentHugePages"));
+    } else if (options.contains(SERIAL_GC_OPTION)) {
+      // With the default third, the live objects of a full catalog would fill the old generation.
+      options.add("-Xmn" + getHeapBytes() / 5 / MIB + "m");
     }
     if (overrides.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
       // The JVM refuses to start if one of these is above the overriding maximum.
@@ -190,7 +201,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
    */
   private String selectGarbageCollector() {
     if (processorCount == 1 || (role == NodeRole.STORE && getHeapBytes() < 256 * MIB)) {
-      return "-XX:+UseSerialGC";
+      return SERIAL_GC_OPTION;
     }
     return role != NodeRole.REGISTRY && getHeapBytes() >= GIB ? ZGC_OPTION : "-XX:+UseG1GC";
   }

@@ -60,4 +60,12 @@ class NodeResourcesTest {
           .noneMatch(option -> option.matches(derivedSize));
     }
   }
+
+  @ParameterizedTest
+  @CsvSource({"512, 32, 2", "512, 1, 1", "16384, 32, 24"})
+  void readLoopsAreLimitedByProcessorsAndHeap(long memoryMib, int processorCount, int expected) {
+    assertThat(
+            new NodeResources(NodeRole.STORE, memoryMib << 20, processorCount).getReadLoopCount())
+        .isEqualTo(expected);
+  }
 }
