@@ -48,7 +48,7 @@ enum Fault {
   NODE_ADDITION,
   /** Drains a store node, or cancels that. */
   DRAIN,
-  /** Gives shards random voters, caches and primaries, as an erratic placement planner would. */
+  /** Gives shards random voters, caches and primaries, as a faulty placement planner would. */
   SHARD_MOVE,
   /** Replaces the shards of a keyspace by another number of them. */
   RESHARD,

@@ -41,7 +41,7 @@ final class FaultInjector {
   private final Scheduler scheduler;
   private final Caller administrator;
   private final RandomGenerator random;
-  private final ErraticPlacement placement;
+  private final RandomPlacement placement;
   private final List<Fault> weightedFaults = new ArrayList<>();
   private final long meanGapNanos;
   private final double followUpProbability;
@@ -60,7 +60,7 @@ final class FaultInjector {
     this.administrator = administrator;
     scheduler = cluster.scheduler;
     random = scheduler.splitRandom();
-    placement = new ErraticPlacement(cluster);
+    placement = new RandomPlacement(cluster);
     while (weightedFaults.isEmpty()) {
       for (Fault fault : Fault.values()) {
         int weight = random.nextBoolean() ? 0 : 1 << random.nextInt(4);

@@ -133,7 +133,7 @@ public final class Simulation {
         runUntilDone(scenario, setup, "the setup");
       }
       if (shape.relaysAllCaches()) {
-        new ErraticPlacement(cluster).addCachesEverywhere();
+        new RandomPlacement(cluster).addCachesEverywhere();
       }
       long faultNanos = random.nextLong(6 * SECOND_NANOS, 22 * SECOND_NANOS);
       injector.start(faultNanos);

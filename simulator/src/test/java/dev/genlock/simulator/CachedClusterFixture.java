@@ -78,7 +78,7 @@ final class CachedClusterFixture implements AutoCloseable {
     int uncachedKeyspaceId =
         awaitResult(operator.getAdminClient().getViewAsync("customer_view", 1)).keyspaceId();
     reshardKeyspaces(uncachedKeyspaceId, storeCount);
-    new ErraticPlacement(cluster)
+    new RandomPlacement(cluster)
         .addCachesEverywhere(roster -> roster.keyspaceId() != uncachedKeyspaceId);
     for (int second = 0; second < 60 && !hasAllCaches(uncachedKeyspaceId, storeCount); second++) {
       runForMillis(1000);
@@ -171,7 +171,7 @@ final class CachedClusterFixture implements AutoCloseable {
     for (int keyspaceId : cluster.getImage().keyspaces().keySet()) {
       int shardCount = keyspaceId == uncachedKeyspaceId ? 2 * storeCount : cachedShardCount;
       if (cluster.getImage().keyspaces().get(keyspaceId).shardIds().size() != shardCount) {
-        new ErraticPlacement(cluster).startReshard(keyspaceId, shardCount);
+        new RandomPlacement(cluster).startReshard(keyspaceId, shardCount);
         runForMillis(1000);
         while (cluster.getImage().keyspaces().get(keyspaceId).reshard() != null) {
           runForMillis(1000);

@@ -19,13 +19,13 @@ import java.util.random.RandomGenerator;
  * Commits the commands of a placement planner with arbitrary goals. Every one must be safe, and the
  * real planner would rarely issue them under a load this small.
  */
-final class ErraticPlacement {
+final class RandomPlacement {
   private static final int MAX_SHARD_COUNT = 8;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
 
-  ErraticPlacement(SimulatedCluster cluster) {
+  RandomPlacement(SimulatedCluster cluster) {
     this.cluster = cluster;
     random = cluster.scheduler.splitRandom();
   }
