@@ -47,3 +47,15 @@ reads for a moment. The price of the suspension is that expired rows take memory
   correction that it may have had. Forgetting the versions that no later rollback restores, and the superseded writes, brought it to 8 s.
 - A rollback that omits a written row below the higher floor also lacks the file's row that it had replaced. The model expected the file's row, in 1 of 2,000 seeds.
   It now applies that floor to every row that a rollback takes from an archive.
+
+## A review of loosened checks
+
+| Check | Finding | Now |
+|---|---|---|
+| An apply, load or write may lack memory | Accepted at any time, and for writes from the first fault on | Only during a memory fault, and for one lease after it. The first 5,000 seeds found that a registry node which led again used the memory figures of its earlier term. A first margin of 1 s was too short for an election. |
+| The final calls | With three promotions, the liveness check passed if any one succeeded | Each must succeed, and the second rollback may fail only as `GENERATION_NOT_MAINTAINED` |
+| `--max-delete-fraction` in the Kafka test | Needed, because the snapshot omits every key | The test first shows the refusal without it |
+| The alert for rejected records | Its term for a source that rejects before the first scrape was no longer reached | A second Prometheus server starts after the rejection |
+| `MemoryBudgetTest` | As strict as before, for the new rule | Unchanged |
+
+A key's model now gets its erasures and switches when it is created, so the order of the checker's passes no longer decides which keys they reach.

@@ -45,4 +45,5 @@ leaves the shard out of its serving view while it lacks an erasure from before t
 shards unreadable during each sweep, and recording the required erasure's epoch would have blocked a shard for ever after `erasures drop`.
 
 ## Open
-- The replay of a row that was dated in the future when it was erased is accepted.
+- The replay of a row that was dated in the future when it was erased is accepted. A correction keeps such times in the key's row, but an erasure must keep no row. The registry would have to learn each
+  such time from the shards before they remove it.

@@ -25,7 +25,7 @@ Bystanders overwrite rows of one size. A stream of new keys is refused once othe
 | Quadratic steps on the loops | In that stall, 55 of 232 samples ended or created backfills. 63 of the registry's 407 compared columns by linear search. | Sets and maps |
 | Thousands of backfills failed at once for lack of memory | Reads through the same gateway waited 3 s for their route, while the registry logged one entry for each | A node reports 32 at a time. This was not measured again. |
 
-Putting rows into the entries of commands would remove the stall altogether. It was not built, because rows are merged against the tables as they were before the entry.
+Putting rows into the entries of commands removes the stall altogether. That was built later, once views had no tables of their own.
 
 Not fixed: writes of about 1 s during a reshard to many shards, and `status`, which waited 30 s behind the type checks of large applies on two overloaded cores.
 Those checks share one thread, which also bounds their memory.
@@ -39,3 +39,22 @@ On seeds 13 and 14, nearly every episode was refused after a few minutes, which 
 535,980 and 405,215 erased keys. The scenario dropped erasures after its apply, which the full catalog refused. One drop by hand let seed 13 continue, so the scenario now drops first.
 With that order, seeds 13 and 14 ran for 9 and 8 minutes on machines of 8 cores and completed 113 and 102 scenarios; 75 and 229 were refused. Both failed on latency alone: 7 and 16
 bystander writes took between 1 s and 2.3 s. Seed 17 ran for 30 minutes with the earlier order and failed likewise, with 9 writes of up to 1.5 s. Seed 16 exhausted a store's heap after 6 minutes.
+
+## Refusals and stalls
+
+Flight recordings of all five processes, cut to the seconds of each slow call, named the causes. These runs shared 11 CPUs with other jobs at a load average of 40 to 90, so they show causes and not times.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| A reshard to hundreds of shards stayed for a day, and made every generation cost 440 KB of the catalog | Seed 16 left 732 shards on 3 nodes. From then on 5 of 6 episodes were refused at their first apply. Thousands of shards had also exhausted the heap. | One replica per MiB of heap. The generator lowers a refused count in steps, so it reshards to the limit. |
+| Erasures filled the catalog's share | 395,652 keys blocked every apply of seed 13 | A share of their own, 1/24 of the heap |
+| Measuring a new view evaluated every column on every sampled row | Costly views over rows of 1 MB held the registry's background thread for over 4 minutes, and every apply timed out | 16 MiB of input for each source |
+| A series of definition changes kept rows out of the entries | Writes of 1.3 s while thousands of views were retired | Writes share an entry with all commands but those that stage or switch a version |
+| Rows of 1 MB are humongous objects in a G1 heap of 128 MiB | 85 full collections in 5 minutes of seed 13, though at most 87 MiB were live | The serial collector below 256 MiB: 17 in a like run |
+| With it, the old generation of 85 MiB was nearly full | 298 full collections in 20 minutes of seed 16, after which 64 to 95 MiB were live, and one stall of 13 s. A heap dump showed 7 MiB of JAR directories, and buffers that each of nine read loops retains. | One read loop per 64 MiB of heap, and a young generation of a fifth |
+
+Refused episodes fell from 40 to 70% to 33% (73 of 223 in 20 minutes of seed 16), and no refusal is permanent any more. Those that remain are the intended end of a scenario that fills a limit,
+or meet the other worker's scenario while it does. Such an episode takes a tenth of a second, so the count overstates their share of the time.
+
+Not fixed: the registry measures and encodes each change on its loop, which takes most of a second for 64 generations of 2,000 columns, and a write through a gateway waits for it. A large row is copied about seven times
+between the socket and the table. Retired generations stay in the registry's catalog for ever, at about 1 KB each.
