@@ -139,7 +139,7 @@ class BenchmarkTest {
       }
     }
 
-    BenchReport report = DistributedBench.merge(files);
+    BenchReport report = DistributedBench.merge(files, 0);
     assertThat(report.wrongAnswerCount()).isZero();
     assertThat(report.runs().getFirst().vectorsPerSecond()).isBetween(150.0, 250.0);
     assertThat(report.peerRuns())
@@ -149,8 +149,9 @@ class BenchmarkTest {
               assertThat(run.successFraction()).isEqualTo(1);
               assertThat(run.writes().rowsPerSecond()).isPositive();
             });
-    assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1)))
+    assertThatThrownBy(() -> DistributedBench.merge(files.subList(0, 1), 0))
         .hasMessageContaining("1 of 2 result files are missing");
+    assertThat(DistributedBench.merge(files.subList(0, 1), 1).runs()).hasSize(1);
   }
 
   private static BenchReport runWithFault(BenchFault fault) {

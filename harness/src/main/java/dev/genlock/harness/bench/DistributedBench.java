@@ -138,8 +138,11 @@ public final class DistributedBench {
     return startNanos;
   }
 
-  /** Combines the result files of all workers of one run, and refuses an incomplete set. */
-  public static BenchReport merge(List<Path> resultFiles) throws IOException {
+  /**
+   * Combines the result files of all workers of one run, and refuses a set that lacks more than
+   * {@code maxMissingCount}.
+   */
+  public static BenchReport merge(List<Path> resultFiles, int maxMissingCount) throws IOException {
     Set<Integer> workerIndexes = new HashSet<>();
     // The histograms of thousands of workers do not fit in memory together.
     List<RunRecord> totals = new ArrayList<>();
@@ -169,7 +172,7 @@ public final class DistributedBench {
             .filter(i -> !workerIndexes.contains(i))
             .boxed()
             .toList();
-    if (!missing.isEmpty()) {
+    if (missing.size() > maxMissingCount) {
       throw GenlockException.invalidArgument(
           "%d of %d result files are missing, of the workers %s"
               .formatted(

@@ -245,9 +245,15 @@ public final class BenchCommand implements ToolCommand {
     @Parameters(paramLabel = "FILE", arity = "1..*", description = "One file for each worker.")
     private List<Path> resultFiles;
 
+    @Option(
+        names = "--max-missing",
+        paramLabel = "N",
+        description = "Permit up to N missing files, of workers whose machines failed. Default: 0.")
+    private int maxMissingCount;
+
     @Override
     public Integer call() throws IOException {
-      return printReport(DistributedBench.merge(resultFiles), output);
+      return printReport(DistributedBench.merge(resultFiles, maxMissingCount), output);
     }
   }
 }

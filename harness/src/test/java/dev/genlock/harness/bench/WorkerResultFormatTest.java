@@ -12,7 +12,7 @@ class WorkerResultFormatTest {
   @Test
   void mergesAResultOfFormatVersionOne() throws IOException {
     BenchReport report =
-        DistributedBench.merge(List.of(Path.of("src/test/resources/worker-result-v1.json")));
+        DistributedBench.merge(List.of(Path.of("src/test/resources/worker-result-v1.json")), 0);
 
     assertThat(report.runs())
         .singleElement()

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 
 /** Ninety nodes cache the 20 shards of two keyspaces. Node n9 is no voter. */
 class CacheMembershipTest {
-  private static final int NODE_COUNT = 90;
+  private static final int STORE_COUNT = 90;
   private static final String CACHE_ID = "n9";
 
-  private final TestRegistry registry = new TestRegistry(NODE_COUNT);
+  private final TestRegistry registry = new TestRegistry(STORE_COUNT);
 
   @BeforeEach
   void cacheKeyspaces() {
@@ -27,7 +27,7 @@ class CacheMembershipTest {
       registry.createCompactKeyspace(keyspaceId);
       registry.pinLayout(keyspaceId, new Keyspace.Pin(null, CacheMode.ALL_NODES));
     }
-    registry.loop.runUntil(10_000, () -> hasReaderCount(NODE_COUNT));
+    registry.loop.runUntil(10_000, () -> hasReaderCount(STORE_COUNT));
     registry.stores.values().forEach(store -> store.followsTargets = false);
     assertThat(registry.getRosters()).hasSize(20).allMatch(r -> r.findVoter(CACHE_ID) == null);
   }
@@ -36,7 +36,7 @@ class CacheMembershipTest {
   void nodeLeavesAndJoinsAllShardsInOneSmallChangeEach() {
     ClusterImage complete = registry.getImage();
     registry.stores.get(CACHE_ID).silent = true;
-    registry.loop.runUntil(2000, () -> hasReaderCount(NODE_COUNT - 1));
+    registry.loop.runUntil(2000, () -> hasReaderCount(STORE_COUNT - 1));
     assertOneSmallChangeSince(complete);
 
     registry.loop.runForMillis(4000);
@@ -52,7 +52,7 @@ class CacheMembershipTest {
       registry.loop.runForMillis(20);
     }
 
-    assertThat(hasReaderCount(NODE_COUNT)).isTrue();
+    assertThat(hasReaderCount(STORE_COUNT)).isTrue();
     assertOneSmallChangeSince(returned);
   }
 
