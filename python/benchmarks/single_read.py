@@ -1,7 +1,7 @@
 """Times reads of one vector of 80 features into NumPy, and checks each answer.
 
-Genlock is at GENLOCK_URL. With --valkey-port, a Valkey server on loopback gets the same rows, and
-the two alternate; that needs the packages redis and hiredis.
+Genlock is at GENLOCK_URL. Each --valkey-port names a Valkey server or cluster on loopback that
+gets the same rows, and the systems alternate; that needs the packages redis and hiredis.
 """
 
 import argparse
@@ -59,20 +59,27 @@ def create_valkey_read(port):
     import redis
 
     client = redis.Redis("127.0.0.1", port)
+    mget, mset = client.mget, client.mset
+    if client.info("cluster")["cluster_enabled"]:
+        # The hash tag puts an entity's rows in one slot, and the slots' commands are pipelined.
+        cluster = redis.RedisCluster("127.0.0.1", port)
+        mget, mset = cluster.mget_nonatomic, cluster.mset_nonatomic
     layout = struct.Struct("<iq6f2d2q")
     now_micros = time.time_ns() // 1000
     for view in range(len(ENTITIES)):
         values = range(view * len(TYPES), (view + 1) * len(TYPES))
-        client.mset(
+        mset(
             {
-                b"%d:%d" % (view, key): layout.pack(view, now_micros, *(key + v for v in values))
+                b"{%d:%d}%d" % (view % 4, key, view): layout.pack(
+                    view, now_micros, *(key + v for v in values)
+                )
                 for key in range(KEY_COUNT)
             }
         )
     missing = (np.nan,) * len(TYPES)
 
     def read_vector(keys):
-        rows = client.mget([b"%d:%d" % pair for pair in enumerate(keys * 2)])
+        rows = mget([b"{%d:%d}%d" % (view % 4, key, view) for view, key in enumerate(keys * 2)])
         oldest_micros = time.time_ns() // 1000 - MAX_STALENESS_MICROS
         values = []
         for view, row in enumerate(rows):
@@ -107,17 +114,16 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=5, help="for each system and round")
     parser.add_argument("--rounds", type=int, default=8, help="the first ones warm up the gateway")
-    parser.add_argument("--valkey-port", type=int)
+    parser.add_argument("--valkey-port", type=int, action="append", default=[])
     options = parser.parse_args()
     with genlock.connect() as client:
         reads = {"genlock": create_genlock_read(client, "single_read")}
-        if options.valkey_port:
-            reads["valkey"] = create_valkey_read(options.valkey_port)
+        reads |= {f"valkey:{port}": create_valkey_read(port) for port in options.valkey_port}
         for _ in range(options.rounds):
             for name, read_vector in reads.items():
                 median, p99, cpu = measure_reads(read_vector, options.seconds)
                 print(
-                    f"{name:8} p50 {median:.3f} ms, p99 {p99:.3f} ms, CPU {cpu:.3f} ms", flush=True
+                    f"{name:12} p50 {median:.3f} ms, p99 {p99:.3f} ms, CPU {cpu:.3f} ms", flush=True
                 )
 
 

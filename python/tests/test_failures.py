@@ -116,8 +116,9 @@ def test_http_response_that_outlives_its_lease_is_read_again(gateway, monkeypatc
     assert read_blocking(gateway.url).epoch == 2
 
 
-def test_read_uses_grpc_where_only_that_passes(gateway):
+@pytest.mark.parametrize("read", [read_blocking, read_async])
+def test_read_uses_grpc_where_only_that_passes(gateway, read):
     gateway.description = messages.DescribeReaderResponse(serves_http_reads=True)
     gateway.delays = [0]
 
-    assert read_blocking(gateway.url).epoch == 1
+    assert read(gateway.url).epoch == 1

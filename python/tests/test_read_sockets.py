@@ -1,5 +1,7 @@
-"""The HTTP connections of blocking reads, against a server that echoes each body."""
+"""The HTTP connections of reads, against a server that echoes each body."""
 
+import asyncio
+import contextlib
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -17,11 +19,15 @@ class EchoHandler(BaseHTTPRequestHandler):
         self.server.client_ports.append(self.client_address[1])
         if body == b"late":
             self.server.may_answer.wait()
+        self.close_connection = body in (b"close", b"cut", b"late")
+        with contextlib.suppress(ConnectionError):
+            self.send_body(body)
+
+    def send_body(self, body):
         self.send_response(200)
         self.send_header("Content-Length", str(len(body) + (body == b"cut")))
         self.end_headers()
         self.wfile.write(body)
-        self.close_connection = body in (b"close", b"cut")
 
 
 @pytest.fixture
@@ -35,12 +41,20 @@ def server():
         server.shutdown()
 
 
-@pytest.fixture
-def post(server):
+@pytest.fixture(params=["blocking", "async"])
+def post(server, request):
     sockets = ReadSockets("127.0.0.1", server.server_port, None)
     sockets.set_headers({})
-    yield lambda body, timeout=60: sockets.post(body, time.monotonic() + timeout)[1]
-    sockets.close()
+    with asyncio.Runner() as runner:
+
+        def post_body(body, timeout=60):
+            deadline = time.monotonic() + timeout
+            if request.param == "blocking":
+                return sockets.post(body, deadline)[1]
+            return runner.run(sockets.post_async(body, deadline))[1]
+
+        yield post_body
+        sockets.close()
 
 
 def test_connection_is_reused_and_replaced_once_the_server_closes_it(server, post):

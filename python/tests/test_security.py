@@ -1,3 +1,4 @@
+import asyncio
 from datetime import UTC, datetime
 
 import pytest
@@ -41,6 +42,23 @@ def test_each_token_permits_only_its_role(secure_cluster, manifest):
         assert client.open_reader("model", manifest).get_vectors({}).to_numpy().tolist() == [[5]]
         with pytest.raises(genlock.GenlockError, match="PERMISSION_DENIED"):
             client.write_rows("levels@1", ROWS)
+
+
+def test_reads_over_tls_need_no_grpc_call(secure_cluster, manifest, monkeypatch):
+    token = secure_cluster.issue_token("reader:model")
+    ca_file = secure_cluster.environment["GENLOCK_CA_FILE"]
+
+    async def read():
+        async with genlock.connect_async(
+            secure_cluster.url, token=token, ca_file=ca_file
+        ) as client:
+            async_reader = await client.open_reader("model", manifest)
+            monkeypatch.delattr("genlock._connection.Connection.call")
+            return await async_reader.get_vectors({})
+
+    with connect(secure_cluster, token) as client:
+        reader = client.open_reader("model", manifest)
+        assert asyncio.run(read()).generations == reader.get_vectors({}).generations == [1]
 
 
 def test_call_without_a_token_is_unauthenticated(secure_cluster, manifest):

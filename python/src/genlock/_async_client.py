@@ -64,7 +64,7 @@ class AsyncFeatureReader:
         may_use_http = self._serves_http_reads
         while (send_time := time.monotonic()) < deadline:
             if may_use_http:
-                response = self._connection.try_http_read(request, deadline - send_time)
+                response = await self._connection.try_http_read(request, deadline - send_time)
                 if response is None:
                     may_use_http = False
                     continue

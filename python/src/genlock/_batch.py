@@ -25,6 +25,7 @@ class FeatureStatus(enum.StrEnum):
     TRANSFORM_ERROR = "TRANSFORM_ERROR"
 
 
+_PRESENT = np.uint8(messages.FEATURE_STATUS_PRESENT)
 _STATUSES_BY_WIRE_NUMBER = np.empty(len(FeatureStatus) + 1, object)
 for _status in FeatureStatus:
     _STATUSES_BY_WIRE_NUMBER[messages.FeatureStatus.Value(f"FEATURE_STATUS_{_status}")] = _status
@@ -144,10 +145,11 @@ class FeatureBatch:
         if matrix.dtype.kind != "f":
             raise create_argument_error(f"dtype {matrix.dtype} has no NaN for missing values")
         for values in self._response.values:
-            indexes = self._layout.indexes_by_type[values.type]
-            numbers = np.frombuffer(values.data, NUMERIC_DTYPES[values.type])
-            matrix[indexes] = numbers.reshape(len(indexes), len(self))
-        np.putmask(matrix, self._wire_statuses != messages.FEATURE_STATUS_PRESENT, np.nan)
+            type_name = values.type
+            indexes = self._layout.indexes_by_type[type_name]
+            shape = (len(indexes), self._shape[1])
+            matrix[indexes] = np.ndarray(shape, NUMERIC_DTYPES[type_name], values.data)
+        np.putmask(matrix, self._wire_statuses != _PRESENT, np.nan)
         return matrix.T
 
     def _build_object_matrix(self) -> npt.NDArray[np.object_]:

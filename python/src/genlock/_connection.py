@@ -97,13 +97,17 @@ class Connection:
             return self._metadata != sent
         return False
 
-    def try_http_read(self, request: Any, timeout: float) -> Any:
+    async def try_http_read(self, request: Any, timeout: float) -> Any:
         """Returns the response, or None if the read should go through ``call`` instead."""
         now = time.monotonic()
-        if not self._is_blocking or now < self._http_read_resume_time:
+        if now < self._http_read_resume_time or not self._read_sockets.has_free_stream():
             return None
         try:
-            status, body = self._read_sockets.post(request.SerializeToString(), now + timeout)
+            message = request.SerializeToString()
+            if self._is_blocking:
+                status, body = self._read_sockets.post(message, now + timeout)
+            else:
+                status, body = await self._read_sockets.post_async(message, now + timeout)
             if status == 200:
                 return messages.GetVectorsResponse.FromString(body)
             failure = parse_http_error(body)

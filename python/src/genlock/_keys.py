@@ -26,7 +26,7 @@ class KeyEncoder:
     def encode_request(self, entities: Columns) -> messages.GetVectorsRequest:
         request = messages.GetVectorsRequest()
         request.CopyFrom(self._template)
-        if type(entities) is dict and self._key_names:
+        if type(entities) in (dict, pd.DataFrame) and self._key_names:
             counts = {
                 _pack_plain_keys(entities.get(name), column.values)
                 for name, column in zip(self._key_names, request.keys, strict=True)
@@ -48,6 +48,8 @@ def _pack_plain_keys(keys: Any, values: messages.Values) -> int:
 
     These need no conversion, and Arrow would take longer than the read.
     """
+    if type(keys) is pd.Series and keys.dtype == _INT64:
+        keys = keys.to_numpy()
     if type(keys) is np.ndarray and keys.dtype == _INT64 and keys.ndim == 1:
         values.data = keys.tobytes()
         return len(keys)

@@ -1,5 +1,7 @@
-"""Blocking reads over HTTP/1.1. grpcio and http.client each cost more than the read itself."""
+"""Reads over HTTP/1.1. grpcio and http.client each cost more than the read itself."""
 
+import asyncio
+import contextlib
 import random
 import re
 import socket
@@ -14,13 +16,18 @@ _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)\r\n", re.IGNORECASE)
 
 
 class ReadSockets:
-    """A pool of connections to a gateway, each with one request at a time. Thread-safe."""
+    """A pool of connections to a gateway, each with one request at a time. Thread-safe.
+
+    A client uses either ``post``, or ``post_async`` from one event loop.
+    """
 
     def __init__(self, host: str, port: int, tls: ssl.SSLContext | None) -> None:
         self._host = host
         self._port = port
         self._tls = tls
         self._idle: list[socket.socket] = []
+        self._idle_streams: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
+        self._busy_stream_count = 0
         self._head = b""
         self._is_closed = False
 
@@ -44,13 +51,37 @@ class ReadSockets:
                 # The gateway has closed this idle connection.
                 continue
 
+    def has_free_stream(self) -> bool:
+        return self._busy_stream_count < _MAX_IDLE_COUNT
+
+    async def post_async(self, body: bytes, deadline: float) -> tuple[int, bytes]:
+        request = b"%b%d\r\n\r\n%b" % (self._head, len(body), body)
+        self._busy_stream_count += 1
+        try:
+            async with asyncio.timeout(_get_timeout(deadline)):
+                while self._idle_streams:
+                    with contextlib.suppress(ConnectionError, ssl.SSLError):
+                        return await self._exchange_async(*self._idle_streams.pop(), request)
+                return await self._exchange_async(*await self._connect_async(deadline), request)
+        finally:
+            self._busy_stream_count -= 1
+
     def close(self) -> None:
         self._is_closed = True
         idle, self._idle = self._idle, []
         for connection in idle:
             connection.close()
+        while self._idle_streams:
+            self._idle_streams.pop()[1].transport.abort()
 
     def _connect(self, deadline: float) -> socket.socket:
+        connection = self._connect_tcp(deadline)
+        if self._tls is None:
+            return connection
+        with connection:
+            return self._tls.wrap_socket(connection, server_hostname=self._host)
+
+    def _connect_tcp(self, deadline: float) -> socket.socket:
         if self._is_closed:
             raise ConnectionError("the client is closed")
         addresses = socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
@@ -61,9 +92,7 @@ class ReadSockets:
                 connection.settimeout(min(_MAX_CONNECT_SECONDS, _get_timeout(deadline) / 2))
                 connection.connect(address)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                if self._tls is None:
-                    return connection
-                return self._tls.wrap_socket(connection, server_hostname=self._host)
+                return connection
             except OSError:
                 connection.close()
                 if index == len(addresses) - 1:
@@ -80,11 +109,9 @@ class ReadSockets:
             while (head_end := data.find(b"\r\n\r\n")) < 0 and len(data) < _RECEIVE_BYTES:
                 connection.settimeout(_get_timeout(deadline))
                 data += _receive(connection, _RECEIVE_BYTES)
-            length = _CONTENT_LENGTH.search(data, 0, head_end + 2)
-            if length is None or not data.startswith(b"HTTP/1.1 ") or not data[9:12].isdigit():
-                raise OSError("the reply is not HTTP/1.1 with a Content-Length")
+            status, length = _parse_head(data, head_end)
             parts = [data[head_end + 4 :]]
-            missing_count = int(length[1]) - len(parts[0])
+            missing_count = length - len(parts[0])
             while missing_count > 0:
                 connection.settimeout(_get_timeout(deadline))
                 parts.append(_receive(connection, min(missing_count, 1 << 20)))
@@ -93,12 +120,45 @@ class ReadSockets:
             # The reply may still arrive, and must not answer the next request.
             connection.close()
             raise
-        status = int(data[9:12])
         if status == 200 and missing_count == 0 and len(self._idle) < _MAX_IDLE_COUNT:
             self._idle.append(connection)
         else:
             connection.close()
         return status, b"".join(parts)
+
+    async def _connect_async(
+        self, deadline: float
+    ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        connection = await asyncio.to_thread(self._connect_tcp, deadline)
+        host = self._host if self._tls else None
+        return await asyncio.open_connection(sock=connection, ssl=self._tls, server_hostname=host)
+
+    async def _exchange_async(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, request: bytes
+    ) -> tuple[int, bytes]:
+        is_reusable = False
+        try:
+            writer.write(request)
+            head = await reader.readuntil(b"\r\n\r\n")
+            status, length = _parse_head(head, len(head) - 4)
+            body = await reader.readexactly(length)
+            is_reusable = status == 200 and not self._is_closed
+            return status, body
+        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError) as error:
+            raise ConnectionError("the reply is incomplete") from error
+        finally:
+            if is_reusable:
+                self._idle_streams.append((reader, writer))
+            else:
+                writer.transport.abort()
+
+
+def _parse_head(data: bytes, head_end: int) -> tuple[int, int]:
+    """Returns the status, and the length of the body."""
+    length = _CONTENT_LENGTH.search(data, 0, head_end + 2)
+    if length is None or not data.startswith(b"HTTP/1.1 ") or not data[9:12].isdigit():
+        raise OSError("the reply is not HTTP/1.1 with a Content-Length")
+    return int(data[9:12]), int(length[1])
 
 
 def _get_timeout(deadline: float) -> float:

@@ -4,9 +4,12 @@ import static dev.genlock.cli.TestCluster.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.CodedOutputStream;
+import com.sun.net.httpserver.HttpServer;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.json.JsonCodec;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.Timestamps;
@@ -14,6 +17,11 @@ import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.launcher.cluster.NodeRole;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -27,7 +35,9 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -387,6 +397,70 @@ class KafkaEndToEndTest extends KafkaFixture {
         .contains("5.0");
     assertThat(cluster.runCommand("status").stdout()).doesNotContain("rejected 1 record");
     cluster.runCommand("rollback", topic).assertSuccess();
+  }
+
+  @Test
+  void protobufRecordsAreReadWithTheirOwnSchemasAndAKeyWithASchemaDeletes() throws Exception {
+    createTopic(1, Map.of());
+    String schema =
+        "syntax = 'proto3'; message Stats { int64 restaurant_id = 1; int64 event_time = 2; optional double prep_seconds = %s; }";
+    HttpServer registry =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    registry.createContext(
+        "/schemas/ids/",
+        exchange -> {
+          String id = Path.of(exchange.getRequestURI().getPath()).getFileName().toString();
+          exchange.sendResponseHeaders(200, 0);
+          JsonCodec.getMapper()
+              .writeValue(
+                  exchange.getResponseBody(),
+                  Map.of("schemaType", "PROTOBUF", "schema", schema.formatted(id)));
+        });
+    registry.start();
+    try (var bytes =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+            new ByteArraySerializer(),
+            new ByteArraySerializer())) {
+      bytes.send(new ProducerRecord<>(topic, encodeProtobuf(3, 1, 0.0)));
+      bytes.send(new ProducerRecord<>(topic, encodeProtobuf(4, 2, 19.99)));
+      bytes.send(new ProducerRecord<>(topic, encodeProtobuf(4, 3, null)));
+      bytes.send(new ProducerRecord<>(topic, encodeProtobuf(3, 4, 1.0)));
+      bytes.send(new ProducerRecord<>(topic, encodeProtobuf(3, 4, null), null)).get();
+      IngestSettings settings =
+          new IngestSettings(
+              new GenerationName(topic + "_stats", 1),
+              null,
+              "kafka",
+              topic,
+              EpochUnit.S,
+              0,
+              Map.of("bootstrap.servers", broker.getAddress()),
+              RecordFormat.PROTOBUF,
+              URI.create("http://127.0.0.1:" + registry.getAddress().getPort()),
+              null);
+      ingesters.add(KafkaIngester.start(client, settings, meters));
+      waitUntilCaughtUp(5);
+    } finally {
+      registry.stop(0);
+    }
+
+    assertThat(List.of(readValue(1), readValue(2), readValue(3), readValue(4)))
+        .containsExactly(0.0, 19.99, FeatureStatus.NULL, FeatureStatus.NOT_FOUND);
+  }
+
+  /** Schema N gives {@code prep_seconds} the field number N. */
+  private byte[] encodeProtobuf(int schemaId, long key, @Nullable Double value) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(new byte[] {0, 0, 0, 0, (byte) schemaId, 0});
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    output.writeInt64(1, key);
+    output.writeInt64(2, now.getEpochSecond() - 1);
+    if (value != null) {
+      output.writeDouble(schemaId, value);
+    }
+    output.flush();
+    return bytes.toByteArray();
   }
 
   @Test
