@@ -60,6 +60,7 @@ final class KafkaSecurity {
         });
     Map<String, String> merged = new HashMap<>(properties);
     merged.putAll(prefixed);
+    merged.replaceAll((_, value) -> value.strip());
     Supplier<@Nullable String> authorization = createAuthorization(merged, properties);
     return new SchemaRegistryClient(
         url,
@@ -125,7 +126,8 @@ final class KafkaSecurity {
   }
 
   private static void setDefaultList(String systemProperty, Stream<@Nullable String> values) {
-    String list = values.filter(Objects::nonNull).collect(Collectors.joining(","));
+    String list =
+        values.filter(Objects::nonNull).map(String::strip).collect(Collectors.joining(","));
     if (!list.isEmpty()) {
       System.getProperties().putIfAbsent(systemProperty, list);
     }

@@ -135,7 +135,7 @@ function createDetailPage(name) {
   const lookupLink = createElement("a", { href: `#/lookup/${name}` }, "Look up an entity");
   const tables = [health, reads, statuses, manifests, rollback, history];
   return {
-    elements: [createElement("h1", {}, name), lookupLink, ...tables.map((table) => table.element)],
+    elements: [createElement("h1", {}, name), createElement("p", {}, lookupLink), ...tables.map((table) => table.element)],
     async load() {
       const [status] = await Promise.all([fetchJson("status"), history.load(name)]);
       const deployments = listDeployments(status).filter((d) => d.name === name);

@@ -1,7 +1,7 @@
 // Reads one entity as a model would, and explains its missing values. Keys stay out of the URL.
 
 import { fetchJson, postVectors } from "./api.js";
-import { createBadge, createCode, createElement, createNote, formatTime } from "./elements.js";
+import { createBadge, createCode, createElement, formatTime } from "./elements.js";
 import { createTable } from "./table.js";
 
 const STATUS_STYLES = { PRESENT: "success", NULL: "muted", TRANSFORM_ERROR: "failure" };
@@ -90,7 +90,7 @@ export function createLookupPage(deploymentName) {
   return {
     elements: [
       createElement("h1", {}, "Look up an entity"),
-      createNote("The token needs the reader role of the deployment."),
+      createElement("p", { className: "muted" }, "The token needs the reader role of the deployment."),
       form,
       message,
       table.element,
