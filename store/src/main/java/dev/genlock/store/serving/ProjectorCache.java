@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The projectors that one loop has used, by view generation and feature mask, in an open-addressing
- * table. A full table is emptied, which also removes the projectors of retired generations.
+ * table. At its size limit it is emptied, which also removes the projectors of retired generations.
  *
  * <p>A mask is {@code wordCount} longs at {@code offset} in a request. No words mean all features.
  */
@@ -45,23 +45,41 @@ final class ProjectorCache {
     if (features.isEmpty() || features.length() > featureCount) {
       return null;
     }
-    if (2 * entryCount >= projectors.length || byteCount > MAX_BYTES) {
-      clear(
-          Math.min(
-              MAX_CAPACITY, Math.max(projectors.length, 8 * Integer.highestOneBit(entryCount))));
+    if (2 * entryCount >= MAX_CAPACITY || byteCount > MAX_BYTES) {
+      allocateEntries(projectors.length);
+    } else if (2 * entryCount >= projectors.length) {
+      doubleCapacity();
     }
     ViewProjector projector = transform.createProjector(features);
-    int index = findIndex(viewId, request, offset, wordCount);
+    putEntry(viewId, mask, projector);
+    return projector;
+  }
+
+  private void putEntry(int viewId, byte[] mask, ViewProjector projector) {
+    int wordCount = mask.length / Long.BYTES;
+    int index = findIndex(viewId, mask, 0, wordCount);
     keys[2 * index] = encodeKey(viewId, wordCount);
     keys[2 * index + 1] = wordCount == 0 ? 0 : LittleEndian.getLong(mask, 0);
     masks[index] = mask;
     projectors[index] = projector;
     entryCount++;
     byteCount += projector.getByteCount() + mask.length;
-    return projector;
   }
 
-  private void clear(int capacity) {
+  private void doubleCapacity() {
+    long[] oldKeys = keys;
+    byte[][] oldMasks = masks;
+    @Nullable ViewProjector[] oldProjectors = projectors;
+    allocateEntries(2 * oldProjectors.length);
+    for (int index = 0; index < oldProjectors.length; index++) {
+      ViewProjector projector = oldProjectors[index];
+      if (projector != null) {
+        putEntry((int) oldKeys[2 * index], oldMasks[index], projector);
+      }
+    }
+  }
+
+  private void allocateEntries(int capacity) {
     keys = new long[2 * capacity];
     projectors = new ViewProjector[capacity];
     masks = new byte[capacity][];

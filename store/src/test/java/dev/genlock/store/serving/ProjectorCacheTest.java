@@ -46,7 +46,7 @@ class ProjectorCacheTest {
         hitCount++;
       }
     }
-    assertThat(hitCount).isGreaterThan(20_000 - 2 * added.size());
+    assertThat(hitCount).isEqualTo(20_000 - added.size());
   }
 
   private static ViewTransform compileView() {
