@@ -23,7 +23,7 @@ public final class LookupBatch {
   private long[] segments = new long[WINDOW_SIZE];
 
   private int[] positions = new int[WINDOW_SIZE];
-  private int[] tags = new int[WINDOW_SIZE];
+  private long[] templates = new long[WINDOW_SIZE];
   private long[] records = new long[WINDOW_SIZE];
   private final long[] offsets = new long[2 * WINDOW_SIZE];
 
@@ -34,7 +34,7 @@ public final class LookupBatch {
     if (count > segments.length) {
       segments = Arrays.copyOf(segments, count);
       positions = Arrays.copyOf(positions, count);
-      tags = Arrays.copyOf(tags, count);
+      templates = Arrays.copyOf(templates, count);
       records = Arrays.copyOf(records, count);
     }
   }
@@ -51,9 +51,9 @@ public final class LookupBatch {
       return false;
     }
     segments[index] = TableDirectory.getField(entries, offset + TableDirectory.ROOT_INDEX);
-    long seedAndTag = entries[offset + TableDirectory.SEED_AND_TAG_INDEX];
-    positions[index] = RowTable.computePosition((int) seedAndTag, hash);
-    tags[index] = (int) (seedAndTag >>> Integer.SIZE);
+    templates[index] = entries[offset + TableDirectory.TEMPLATE_INDEX];
+    int seed = (int) (entries[offset + TableDirectory.KEY_INDEX] >>> Integer.SIZE);
+    positions[index] = RowTable.computePosition(seed, hash);
     return true;
   }
 
@@ -106,7 +106,7 @@ public final class LookupBatch {
    * includes either all or none of the row's header.
    */
   public void copyRange(int index, int start, int end, byte[] output) {
-    Records.copyRange(records[index], tags[index], start, end, output, 0);
+    Records.copyRange(records[index], templates[index], start, end, output, 0);
   }
 
   /** Loads the records of the first {@code slotCount} slots into the CPU cache. */

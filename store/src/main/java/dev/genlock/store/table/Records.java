@@ -17,17 +17,19 @@ import java.nio.ByteOrder;
  * <pre>
  * compact   10 bits  size of the record
  *            6 bits  0 to 8: a key of 8 bytes, stored without its final zeros; else 9 + its length
- *            4 bits  the row's flags
- *            4 bits  0 to 7: the bytes of the created time; 8: it is zero
- *           the key, 7 bytes of event time, the zigzag difference to the created time, and the row
- *           after its {@link RowHeader}. The tag is the table's.
+ *            3 bits  the row's flags, except that of a source row
+ *            2 bits  the bytes of the event time, less 4
+ *            3 bits  0 to 6: the bytes of the created time; 7: it is zero
+ *           the key, the differences from the template's time to the event time and from that to
+ *           the created time, and the row after its {@link RowHeader}
  * verbatim  10 bits  0
  *           14 bits  length of the key
  *           24 bits  length of the row
  *           the key and the row
  * </pre>
  *
- * A <i>header</i> is a long whose low bits are those of either layout.
+ * A <i>header</i> is a long whose low bits are those of either layout. A table's <i>template</i>
+ * holds the tag of all its compact records, and the high bits of its first row's event time.
  */
 final class Records {
   private static final int COMPACT_HEADER_SIZE = 3;
@@ -38,10 +40,12 @@ final class Records {
   private static final int MAX_KEY_CODE = 63;
   private static final int FLAGS_SHIFT = 16;
   private static final int MAX_FLAGS = 15;
-  private static final int CREATED_SHIFT = 20;
-  private static final int ZERO_CREATED_CODE = 8;
+  private static final int EVENT_SHIFT = 19;
+  private static final int MIN_EVENT_SIZE = 4;
+  private static final int CREATED_SHIFT = 21;
+  private static final int ZERO_CREATED_CODE = 7;
   private static final int ROW_LENGTH_SHIFT = 24;
-  private static final int EVENT_TIME_SIZE = 7;
+  private static final int TEMPLATE_TIME_SHIFT = 28;
   private static final int MAX_WORD_COPY_BYTES = 256;
 
   private static final ValueLayout.OfLong WORD =
@@ -49,9 +53,20 @@ final class Records {
 
   private Records() {}
 
+  static long createTemplate(byte[] row, int rowOffset, int rowLength) {
+    return rowLength < RowHeader.SOURCE_HEADER_SIZE
+        ? 0
+        : RowHeader.getEventTimeMicros(row, rowOffset) >> TEMPLATE_TIME_SHIFT << Integer.SIZE
+            | Integer.toUnsignedLong(RowHeader.getTag(row, rowOffset));
+  }
+
+  private static long getTemplateTime(long template) {
+    return template >> Integer.SIZE << TEMPLATE_TIME_SHIFT;
+  }
+
   /** Returns the header of the smallest layout that holds the key and row. */
   static long encodeHeader(
-      int tableTag,
+      long template,
       byte[] key,
       int keyOffset,
       int keyLength,
@@ -59,7 +74,8 @@ final class Records {
       int rowOffset,
       int rowLength) {
     long verbatim = (long) rowLength << ROW_LENGTH_SHIFT | keyLength << KEY_SHIFT;
-    if (rowLength < RowHeader.SOURCE_HEADER_SIZE || RowHeader.getTag(row, rowOffset) != tableTag) {
+    if (rowLength < RowHeader.SOURCE_HEADER_SIZE
+        || RowHeader.getTag(row, rowOffset) != (int) template) {
       return verbatim;
     }
     int keyCode =
@@ -70,21 +86,31 @@ final class Records {
     long eventTime = RowHeader.getEventTimeMicros(row, rowOffset);
     long createdTime = LittleEndian.getLong(row, rowOffset + RowHeader.CREATED_TIME_OFFSET);
     int createdSize = createdTime == 0 ? 0 : countBytes(encodeZigzag(createdTime - eventTime));
+    // Fields are accessed as words, which must lie within the record.
+    int eventSize =
+        Math.max(
+            countBytes(encodeZigzag(eventTime - getTemplateTime(template))),
+            getKeySize(keyCode) == 0 ? MIN_EVENT_SIZE + 1 : MIN_EVENT_SIZE);
     int size =
         COMPACT_HEADER_SIZE
             + getKeySize(keyCode)
-            + EVENT_TIME_SIZE
+            + eventSize
             + createdSize
             + (rowLength - RowHeader.SOURCE_HEADER_SIZE);
-    if (size > MAX_COMPACT_SIZE
+    if (size <= Long.BYTES
+        || size > MAX_COMPACT_SIZE
         || keyCode > MAX_KEY_CODE
         || flags > MAX_FLAGS
-        || eventTime << Byte.SIZE >> Byte.SIZE != eventTime
-        || createdSize == Long.BYTES) {
+        || (flags & RowHeader.SOURCE_FLAG) == 0
+        || eventSize == Long.BYTES
+        || createdSize >= ZERO_CREATED_CODE) {
       return verbatim;
     }
-    int createdCode = createdTime == 0 ? ZERO_CREATED_CODE : createdSize;
-    return size | keyCode << KEY_SHIFT | flags << FLAGS_SHIFT | createdCode << CREATED_SHIFT;
+    return size
+        | keyCode << KEY_SHIFT
+        | (flags >>> 2 << 1 | (flags & RowHeader.TOMBSTONE_FLAG)) << FLAGS_SHIFT
+        | (eventSize - MIN_EVENT_SIZE) << EVENT_SHIFT
+        | (createdTime == 0 ? ZERO_CREATED_CODE : createdSize) << CREATED_SHIFT;
   }
 
   /** Every record has at least 8 bytes, because sizes are rounded. */
@@ -114,20 +140,26 @@ final class Records {
 
   /** Writes a record that no other thread can read. {@code header} is that of the key and row. */
   static void writeRecord(
-      long record, long header, byte[] key, int keyOffset, byte[] row, int rowOffset) {
+      long record,
+      long header,
+      long template,
+      byte[] key,
+      int keyOffset,
+      byte[] row,
+      int rowOffset) {
     if (hasShortenedKey(header)) {
       MEMORY.set(WORD, record + COMPACT_HEADER_SIZE, LittleEndian.getLong(key, keyOffset));
     } else {
       writeBytes(key, keyOffset, record + getHeaderSize(header), getKeyLength(header));
     }
-    writeRow(record, header, row, rowOffset);
+    writeRow(record, header, template, row, rowOffset);
   }
 
   /**
    * Writes all but the key, and keeps the layout. Every store leaves the key and its length as they
    * are, because a reader of another key with the same position may be comparing them.
    */
-  static void writeRow(long record, long header, byte[] row, int rowOffset) {
+  static void writeRow(long record, long header, long template, byte[] row, int rowOffset) {
     MEMORY.set(
         WORD, record, readHeader(record) & -1L << (Byte.SIZE * getHeaderSize(header)) | header);
     int rowLength = getRowLength(header);
@@ -139,7 +171,10 @@ final class Records {
     long createdTime = LittleEndian.getLong(row, rowOffset + RowHeader.CREATED_TIME_OFFSET);
     long body = record + getBodyOffset(header);
     int createdSize = getCreatedSize(header);
-    writeTimeField(body - createdSize, eventTime, EVENT_TIME_SIZE);
+    writeTimeField(
+        body - createdSize,
+        encodeZigzag(eventTime - getTemplateTime(template)),
+        getEventSize(header));
     if (createdSize > 0) {
       writeTimeField(body, encodeZigzag(createdTime - eventTime), createdSize);
     }
@@ -157,7 +192,7 @@ final class Records {
   }
 
   /** As {@link RowTable#copyRow}, with a {@code record} of 0 for an absent key. */
-  static int copyRow(long record, int tableTag, byte[] output, int outputOffset) {
+  static int copyRow(long record, long template, byte[] output, int outputOffset) {
     if (record == 0) {
       return -1;
     }
@@ -166,7 +201,7 @@ final class Records {
     if (rowLength > output.length - outputOffset) {
       return rowLength;
     }
-    copyRange(record, tableTag, 0, rowLength, output, outputOffset);
+    copyRange(record, template, 0, rowLength, output, outputOffset);
     return rowLength;
   }
 
@@ -175,11 +210,11 @@ final class Records {
    * outputOffset}. A range that starts within the {@link RowHeader} must include all of it.
    */
   static void copyRange(
-      long record, int tableTag, int start, int end, byte[] output, int outputOffset) {
+      long record, long template, int start, int end, byte[] output, int outputOffset) {
     long header = readHeader(record);
     int bodyStart = start;
     if (isCompact(header) && start == 0) {
-      copyRowHeader(record, header, tableTag, output, outputOffset);
+      copyRowHeader(record, header, template, output, outputOffset);
       bodyStart = RowHeader.SOURCE_HEADER_SIZE;
     }
     long row = record + getSize(header) - getRowLength(header);
@@ -187,20 +222,28 @@ final class Records {
   }
 
   private static void copyRowHeader(
-      long record, long header, int tableTag, byte[] output, int outputOffset) {
-    long lastWord = record + getBodyOffset(header) - Long.BYTES;
+      long record, long header, long template, byte[] output, int outputOffset) {
+    long body = record + getBodyOffset(header);
     int createdSize = getCreatedSize(header);
-    long eventTime = MEMORY.get(WORD, lastWord - createdSize) >> Byte.SIZE;
-    // Two shifts, because one of 64 bits would do nothing.
-    long zigzag = MEMORY.get(WORD, lastWord) >>> 1 >>> (Long.SIZE - 1 - Byte.SIZE * createdSize);
-    boolean isCreatedZero = (header >>> CREATED_SHIFT & ZERO_CREATED_CODE) != 0;
-    LittleEndian.putInt(output, outputOffset + RowHeader.TAG_OFFSET, tableTag);
+    long eventTime =
+        getTemplateTime(template) + readTimeField(body - createdSize, getEventSize(header));
+    long createdTime = eventTime + readTimeField(body, createdSize);
+    int flags = (int) header >>> FLAGS_SHIFT & 7;
+    LittleEndian.putInt(output, outputOffset + RowHeader.TAG_OFFSET, (int) template);
     LittleEndian.putLong(output, outputOffset + RowHeader.EVENT_TIME_OFFSET, eventTime);
-    output[outputOffset + RowHeader.FLAGS_OFFSET] = (byte) (header >>> FLAGS_SHIFT & MAX_FLAGS);
+    output[outputOffset + RowHeader.FLAGS_OFFSET] =
+        (byte) (flags >>> 1 << 2 | RowHeader.SOURCE_FLAG | (flags & RowHeader.TOMBSTONE_FLAG));
     LittleEndian.putLong(
         output,
         outputOffset + RowHeader.CREATED_TIME_OFFSET,
-        isCreatedZero ? 0 : eventTime + ((zigzag >>> 1) ^ -(zigzag & 1)));
+        getCreatedCode(header) == ZERO_CREATED_CODE ? 0 : createdTime);
+  }
+
+  /** Returns the zigzag number in the {@code size} bytes before {@code end}. */
+  private static long readTimeField(long end, int size) {
+    // Two shifts, because one of 64 bits would do nothing.
+    long zigzag = MEMORY.get(WORD, end - Long.BYTES) >>> 1 >>> (Long.SIZE - 1 - Byte.SIZE * size);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   /** Copies the key to the start of {@code output}. */
@@ -262,15 +305,23 @@ final class Records {
     return keyCode < FIRST_LENGTH_CODE ? keyCode : keyCode - FIRST_LENGTH_CODE;
   }
 
+  private static int getEventSize(long header) {
+    return MIN_EVENT_SIZE + ((int) header >>> EVENT_SHIFT & 3);
+  }
+
+  private static int getCreatedCode(long header) {
+    return (int) header >>> CREATED_SHIFT & ZERO_CREATED_CODE;
+  }
+
   private static int getCreatedSize(long header) {
-    return (int) header >>> CREATED_SHIFT & (ZERO_CREATED_CODE - 1);
+    return getCreatedCode(header) == ZERO_CREATED_CODE ? 0 : getCreatedCode(header);
   }
 
   /** Returns where a compact record's copy of the row starts. */
   private static int getBodyOffset(long header) {
     return COMPACT_HEADER_SIZE
         + getKeySize(getKeyCode(header))
-        + EVENT_TIME_SIZE
+        + getEventSize(header)
         + getCreatedSize(header);
   }
 

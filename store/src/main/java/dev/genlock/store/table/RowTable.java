@@ -4,7 +4,6 @@ import static dev.genlock.store.table.AddressSpace.MEMORY;
 
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowHeader;
 import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.Objects;
@@ -44,10 +43,10 @@ public final class RowTable implements SourceTable {
   private boolean compactionScheduled;
   private boolean hasRemovedDuringCompaction;
 
-  /** The tag of the first row. It is set before the index has a root, and never changes. */
-  private int tag;
+  /** See {@link Records}. It is set before the index has a root, and never changes. */
+  private long template;
 
-  private boolean hasTag;
+  private boolean hasTemplate;
   private long rowCount;
   private long byteCount;
   private volatile boolean dropped;
@@ -75,7 +74,7 @@ public final class RowTable implements SourceTable {
     int position = computePosition(hash);
     RecordHeap target = selectHeap(position);
     long record = target.allocateRecord(Records.getSize(header));
-    Records.writeRecord(record, header, key, keyOffset, row, rowOffset);
+    Records.writeRecord(record, header, template, key, keyOffset, row, rowOffset);
     long replaced = index.putRecord(position, key, keyOffset, keyLength, record);
     if (replaced == 0) {
       rowCount++;
@@ -100,11 +99,11 @@ public final class RowTable implements SourceTable {
           "keyLength %d or rowLength %d exceeds its limit (%d and %d)"
               .formatted(keyLength, rowLength, MAX_KEY_LENGTH, MAX_ROW_LENGTH));
     }
-    if (!hasTag) {
-      hasTag = true;
-      tag = rowLength < Integer.BYTES ? 0 : RowHeader.getTag(row, rowOffset);
+    if (!hasTemplate) {
+      hasTemplate = true;
+      template = Records.createTemplate(row, rowOffset, rowLength);
     }
-    return Records.encodeHeader(tag, key, keyOffset, keyLength, row, rowOffset, rowLength);
+    return Records.encodeHeader(template, key, keyOffset, keyLength, row, rowOffset, rowLength);
   }
 
   private void addByteCount(int growth) {
@@ -169,7 +168,7 @@ public final class RowTable implements SourceTable {
       put(hash, key, keyOffset, keyLength, row, rowOffset, rowLength);
       return;
     }
-    Records.writeRow(record, header, row, rowOffset);
+    Records.writeRow(record, header, template, row, rowOffset);
     addByteCount(rowLength - Records.getRowLength(oldHeader));
   }
 
@@ -178,7 +177,7 @@ public final class RowTable implements SourceTable {
       long hash, byte[] key, int keyOffset, int keyLength, byte[] output, int outputOffset) {
     return Records.copyRow(
         index.findRecord(computePosition(hash), key, keyOffset, keyLength),
-        tag,
+        template,
         output,
         outputOffset);
   }
@@ -199,7 +198,7 @@ public final class RowTable implements SourceTable {
             (int) cursor,
             maxBytes,
             scratch,
-            slot -> scratch.copyRecord(slot, tag, tableId, output));
+            slot -> scratch.copyRecord(slot, template, tableId, output));
     return position == SlotIndex.POSITION_LIMIT ? SCAN_END : position;
   }
 
@@ -212,7 +211,7 @@ public final class RowTable implements SourceTable {
     Scratch scratch = SCRATCH.get();
     if (rowCount <= count) {
       visitSlots(
-          0, Long.MAX_VALUE, scratch, slot -> scratch.copyRecord(slot, tag, tableId, output));
+          0, Long.MAX_VALUE, scratch, slot -> scratch.copyRecord(slot, template, tableId, output));
       return;
     }
     Set<Long> chosenSlots = new HashSet<>();
@@ -220,7 +219,7 @@ public final class RowTable implements SourceTable {
     while (chosenSlots.size() < count) {
       long slot = SlotIndex.pickSlot(segments, random);
       if (chosenSlots.add(slot)) {
-        scratch.copyRecord(slot, tag, tableId, output);
+        scratch.copyRecord(slot, template, tableId, output);
       }
     }
   }
@@ -328,9 +327,13 @@ public final class RowTable implements SourceTable {
     directory.publish(tableId, this, version);
   }
 
-  /** Returns the seed in the low half and the tag in the high half. Read it after the root. */
-  long getSeedAndTag() {
-    return (long) tag << Integer.SIZE | Integer.toUnsignedLong(seed);
+  int getSeed() {
+    return seed;
+  }
+
+  /** Is valid once the root is not 0. */
+  long getTemplate() {
+    return template;
   }
 
   long getRoot() {
@@ -366,7 +369,7 @@ public final class RowTable implements SourceTable {
     final LookupBatch lookups = new LookupBatch();
     private byte[] bytes = new byte[256];
 
-    void copyRecord(long slot, int tag, int tableId, RowBlockWriter output) {
+    void copyRecord(long slot, long template, int tableId, RowBlockWriter output) {
       long record = SlotIndex.getRecord(slot);
       long header = Records.readHeader(record);
       int keyLength = Records.getKeyLength(header);
@@ -375,7 +378,7 @@ public final class RowTable implements SourceTable {
         bytes = new byte[2 * (keyLength + rowLength)];
       }
       Records.copyKey(record, bytes);
-      Records.copyRow(record, tag, bytes, keyLength);
+      Records.copyRow(record, template, bytes, keyLength);
       output.append(tableId, bytes, 0, keyLength, bytes, keyLength, rowLength);
     }
   }

@@ -17,11 +17,11 @@ import java.util.function.LongConsumer;
  */
 public final class TableDirectory {
   static final int VERSION_INDEX = 1;
-  static final int SEED_AND_TAG_INDEX = 2;
+  static final int TEMPLATE_INDEX = 2;
   static final int ROOT_INDEX = 3;
 
-  /** Holds the complement of the table id, or 0 in an empty entry. */
-  private static final int KEY_INDEX = 0;
+  /** Holds the seed and, in the low half, the complement of the table id; 0 in an empty entry. */
+  static final int KEY_INDEX = 0;
 
   private static final int ENTRY_LENGTH = 4;
   private static final VarHandle FIELDS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -45,7 +45,7 @@ public final class TableDirectory {
 
     @Override
     public void accept(long root) {
-      FIELDS.setRelease(entries, offset + SEED_AND_TAG_INDEX, table.getSeedAndTag());
+      FIELDS.setRelease(entries, offset + TEMPLATE_INDEX, table.getTemplate());
       FIELDS.setRelease(entries, offset + ROOT_INDEX, root);
     }
   }
@@ -101,10 +101,10 @@ public final class TableDirectory {
     int hash = (tableId * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
     for (int offset = hash & -ENTRY_LENGTH; ; offset = (offset + ENTRY_LENGTH) & mask) {
       long key = getField(entries, offset + KEY_INDEX);
-      if (key == ~(long) tableId) {
-        return offset;
-      } else if (key == 0) {
+      if (key == 0) {
         return ~offset;
+      } else if ((int) key == ~tableId) {
+        return offset;
       }
     }
   }
@@ -124,8 +124,11 @@ public final class TableDirectory {
   private static void addEntry(long[] entries, int tableId, Publication publication) {
     publication.offset = ~findEntry(entries, tableId);
     entries[publication.offset + VERSION_INDEX] = publication.version;
-    entries[publication.offset + SEED_AND_TAG_INDEX] = publication.table.getSeedAndTag();
+    entries[publication.offset + TEMPLATE_INDEX] = publication.table.getTemplate();
     entries[publication.offset + ROOT_INDEX] = publication.table.getRoot();
-    FIELDS.setRelease(entries, publication.offset + KEY_INDEX, ~(long) tableId);
+    FIELDS.setRelease(
+        entries,
+        publication.offset + KEY_INDEX,
+        (long) publication.table.getSeed() << Integer.SIZE | Integer.toUnsignedLong(~tableId));
   }
 }

@@ -9,6 +9,7 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -81,8 +82,9 @@ class RecordLayoutTest {
   void fortyEightBytesOfKeyAndValuesTakeAtMostEightySix() {
     byte[] key = new byte[Long.BYTES];
     for (int rowCount = 1; rowCount <= 400_000; rowCount++) {
+      long eventTime = NOW_MICROS - random.nextLong(Duration.ofDays(365).toNanos() / 1000);
       LittleEndian.putLong(key, 0, random.nextLong());
-      byte[] row = createRow(NOW_MICROS, NOW_MICROS + random.nextInt(), 2 + 40);
+      byte[] row = createRow(eventTime, eventTime + random.nextInt(), 2 + 40);
       table.put(KeyHash.compute(key, 0, key.length), key, 0, key.length, row, 0, row.length);
       memory.reclaim();
       if (rowCount % 20_000 == 0) {
@@ -124,11 +126,12 @@ class RecordLayoutTest {
   }
 
   private byte[] generateRow() {
-    long eventTime = generateNumber();
+    long eventTime = NOW_MICROS + generateNumber();
     long createdTime = random.nextInt(4) == 0 ? 0 : eventTime + generateNumber();
     int bodyLength = random.nextInt(8) == 0 ? random.nextInt(940, 1030) : random.nextInt(12);
     byte[] row = createRow(eventTime, createdTime, bodyLength);
-    row[RowHeader.FLAGS_OFFSET] = (byte) (random.nextInt(18) - 1);
+    row[RowHeader.FLAGS_OFFSET] =
+        (byte) (random.nextInt(-1, 17) | (random.nextInt(8) == 0 ? 0 : RowHeader.SOURCE_FLAG));
     row[RowHeader.TAG_OFFSET] ^= (byte) (random.nextInt(20) == 0 ? 1 : 0);
     return random.nextInt(20) == 0 ? Arrays.copyOf(row, random.nextInt(row.length)) : row;
   }
