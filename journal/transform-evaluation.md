@@ -33,3 +33,5 @@ an expression that reads a null, survives it through `&&` or `||`, and then fail
 
 **Cost.** The runtime's iteration limit does not bound `xs.map(x, x + x).map(x, x + x)...`, which doubles at each step. Loop bodies therefore
 cannot concatenate, and reads of variable-length columns count against a budget.
+
+The closures have since become an opcode loop, which also runs on reads; see [read-time-evaluation.md](read-time-evaluation.md).

@@ -124,7 +124,7 @@ public record NodeResources(NodeRole role, long memoryBytes, int processorCount)
   }
 
   public long getTableMemoryBytes() {
-    // Classes, compiled code and prepared pages take about 160 MiB; buffers follow the heap.
+    // Classes, code and prepared pages take about 245 MiB. Buffer limits follow the heap.
     long overheadBytes = Math.max(256 * MIB, 160 * MIB + getHeapBytes() / 6);
     return Math.max(memoryBytes / 2, memoryBytes - getHeapBytes() - overheadBytes);
   }
