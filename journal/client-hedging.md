@@ -44,3 +44,16 @@ No answer was wrong, and no read failed during a fault. With 100 clients on one 
 Where the driver recorded it, the loop itself had stalled. It spent about 10 ms of CPU in one pass at a first fault, probably because
 every client ran its failure code before that was compiled; a second pause in the same process cost less. The 51.8 ms window held
 one gap of 111 ms with 11 ms of CPU, whose cause was not found.
+
+## The delay on small machines
+
+On one-core machines with 75,000 rows/s, three delays ran side by side on 16 client machines each, once. The figures are quartiles of the machines' median window p99.
+
+| Delay | p99, ms |
+|---|---|
+| Twice the 95th percentile | 8.8, 9.1, 10.8 |
+| The 95th percentile, at least 3 ms (chosen) | 6.1, 7.2, 7.9 |
+| 0.7 times that percentile | 6.1, 6.7, 9.1 |
+
+Up to one read in 17 is now hedged where that percentile exceeds 3 ms. The delay has a margin of a sixteenth, the estimate's own step;
+without it a constant round trip would be hedged as often.

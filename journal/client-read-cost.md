@@ -38,3 +38,28 @@ The first came from a wrong guess: Flight Recorder attributed 20% of samples to 
 
 Not tried: pooling the call objects, and decoding into the caller's array straight from the socket buffer. The second would write
 values before the lease and route of the whole vector are known to be valid.
+
+## Other traffic
+
+Shares of the reading loop in async-profiler samples, from one run each of `small.yaml` on 3 busy CPUs. The rest is the benchmark's generator and checker.
+
+| Traffic | Largest parts |
+|---|---|
+| 40 clients at 75 vectors/s each | System calls 51%: the send 30%, of which half is the loopback delivery, and waiting in `epoll` 19%. No method of the client has over about 2% by itself. |
+| Ranking, 100 vectors per call | Typed getters and statuses 25%, `copyTo` 10%, starting the call 8%, checking the reply 4% |
+| The same with composite keys | Starting the call 24%, of which encoding keys is 18% |
+| 40,000 vectors/s with TLS and string keys | TLS about 12%, starting the call 14%, the send 7%, `copyTo` 7%, checking the reply 7% |
+
+A quiet client's floor is one send, one receive and two wake-ups per read: one for the call and one for the reply. It had a third, for a hedge timer
+that found nothing to do. A ranking call encoded its shared keys for every vector unless they were single integers.
+
+Three alternated runs of a throwaway driver with one client, on a machine at a load average of 60:
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The timer is cancelled when no read is in flight | Wake-ups of the loop per blocking read, at 100 reads/s | 2.91, 3.02, 3.01 | 2.05, 2.04, 2.05 |
+| | Loop CPU per read, µs | 618, 575, 549 | 592, 449, 519 |
+| A key equal to the previous vector's is not encoded | µs to start a call of 100 vectors with composite keys | 91, 130, 92 | 47, 41, 40 |
+
+Not tried: sending from the caller's thread, which would save the first wake-up, and resolving a feature's row once per vector instead of in each getter.
+Mixed batch sizes and bursts were not profiled.

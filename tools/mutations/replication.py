@@ -104,6 +104,7 @@ MUTATIONS = [
         "client-lease-check",
         [("ReadDispatcher", "leaseMicros * LEASE_NANOS_PER_MICRO", "3_600_000_000_000L")],
     ),
+    Mutation("admission-fence", [("AdmissionFence", "if (delayNanos > 0)", "if (false)")]),
     Mutation(
         "barrier",
         [
