@@ -24,7 +24,17 @@ A proposal that only adds caches waits up to 500 ms for the other shards that th
 The simulator ran the production classes for 330 idle stores: 660 shards of one keyspace, and 19 of each of three that are cached everywhere. Nodes were killed and restarted 8 s later. One run; bytes are for one store, summed over the
 event. "Whole rosters" is what the same changes would have taken in the old encoding.
 
-TABLE
+| Event | Epochs | Deltas | As whole rosters | First version: epochs, deltas |
+|---|---:|---:|---:|---|
+| One node fails | 2 | 2.1 kB | 1,597 kB | 2, 3.3 kB |
+| It returns | 6 | 3.3 kB | 800 kB | 8, 5.4 kB |
+| 16 nodes fail | 2 | 26 kB | 1,654 kB | 2, 48 kB |
+| They return | 7 | 23 kB | 1,679 kB | 38, 73 kB |
+| A zone of 110 fails | 3 | 174 kB | 2,855 kB | 3, 328 kB |
+| It returns | 15 | 152 kB | 2,036 kB | 182, 448 kB |
+
+The whole image has 370 kB, against 1,094 kB for its rosters alone before. Every event settled within about a second of the kill or the restart. The first version listed `durable` per shard, so that a zone's
+loss needed a transfer in parts, and committed each registration and proposal as it came. The leader now batches those for 50 ms per 100 nodes. 1,000 stores were not simulated.
 
 A profile of the first run showed three costs that grew with the square of the nodes or with their product with the shards:
 
@@ -49,5 +59,7 @@ On 48 one-core machines, 45 caches of 350 MB took 150 s, because only the 7 prim
 
 The primary only says that it will not send the missing entries, which it also does for a cache that lacks more than 64. A donor's copy is as good as the primary's: it has applied only decided entries, and a joiner is proposed only when it holds
 all of those. The donor ends a transfer when its term changes or its own tables are erased.
+
+On 48 machines, with a million entities, all caches were then complete after 46 s (one run; rows had become smaller in between, and the restaurants now fitted too).
 
 The threshold of 64 applies only until the joiner's first acknowledgement. Otherwise a transfer that outlasts 64 entries would lead to the next one forever.

@@ -20,6 +20,7 @@ The same message lets a slow node and a moved replica leave without a fence wait
 ## Result
 
 The longest write, in the simulator with links of up to 1 ms and syncs of up to 2 ms (`WriteStallTest`, one seed): 59 ms over six planned stops, and 137 ms over a reshard of each keyspace.
-On 48 one-core machines, the registry's log showed 376 ms from the seal of a reshard from 7 to 96 shards to its end, of which 96 ms followed the switch (one reshard).
+On 48 one-core machines, the registry's log showed 376 ms from the seal of a reshard from 7 to 96 shards to its end, of which 96 ms followed the switch (one reshard of 200,000 entities).
+With a million entities and the load running at full speed it was 1,045 ms: 617 ms to drain the imports, and 428 ms for the acknowledgements, which include saving the layout on busy cores. That misses the 500 ms aimed for.
 
 RESULTS

@@ -35,7 +35,7 @@ The reference workload's hot set drifts by a key a second, while a cache takes s
 ## The reshard during the load was slow
 
 The first run on 48 one-core machines took 115 s to spread the customers. An old primary scanned only while it had less than one chunk of 256 KiB undelivered. That chunk was split among 96 new shards, cost a frame
-for each node, and waited for the slowest shard's round, which allows about 1 MB/s. The scan now runs ahead by up to 32 chunks, and the blocks grow by themselves while an import waits. In the next run the whole load, with that reshard, took 70 s; other changes came in between.
+for each node, and waited for the slowest shard's round, which allows about 1 MB/s. The scan now runs ahead by up to 32 chunks, and the blocks grow by themselves while an import waits. In a later run the same reshard took 14 s, and the whole load 70 s; other changes came in between.
 
 Two of 5,000 simulator seeds then failed for liveness: with tiny chunks, few new shards and relayed rounds, one import per pair of shards and round made a reshard take 40 s. Up to four are now in flight, within 12 chunks per new shard from all old ones together.
 

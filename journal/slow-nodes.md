@@ -21,8 +21,10 @@ Nodes report only themselves ([relay groups](relay-groups.md) has the detector).
 - A node was readmitted when a shard lost its other voter, and excluded again at once: it was live but not yet durable, so no shard counted as needing it. Every voter now counts.
 - On 48 one-core machines, two nodes reported slow syncs at the first writes. Each was then excluded four more times, mostly for round trips of 105 to 259 ms within 5 s of its return, which was its own catch-up. Each exclusion cost a failover.
   Reports now do not count while a node is joining, for up to 30 s, and must last 2.5 s instead of 1.5 s, because the detector repeats one episode for two seconds.
+- In a later run, one machine that lost 22% of its time to the host stalled commits without reporting itself, and was excluded for 2, 4, 8 and 16 s within a minute. Each return delayed every shard again. The back-off
+  now grows by a quarter of the node count, which on 48 nodes gives 2, 24 and 64 s. That was not measured on machines.
 
 ## Limits
 
-An excluded node has no disk samples, so a disk that stays slow delays writes again for a few seconds after each back-off, at intervals that double from 10 s to 320 s.
+An excluded node has no disk samples, so a disk that stays slow delays writes again for a few seconds after each back-off, at intervals that grow from 10 s to 320 s.
 A new registry leader forgets the back-offs, but readmits no node that is still reporting.

@@ -18,12 +18,12 @@ final class Exclusions {
   }
 
   /** Returns the duration of the exclusion. */
-  long excludeNode(String nodeId, String reason, long nowNanos) {
+  long excludeNode(String nodeId, String reason, int nodeCount, long nowNanos) {
     Exclusion previous = exclusionsByNodeId.get(nodeId);
     long backoffNanos =
         previous == null
             ? backoff.minNanos()
-            : Math.min(backoff.maxNanos(), 2 * previous.backoffNanos);
+            : backoff.computeNextNanos(previous.backoffNanos, nodeCount);
     exclusionsByNodeId.put(nodeId, new Exclusion(reason, backoffNanos, nowNanos + backoffNanos));
     return backoffNanos;
   }

@@ -73,8 +73,13 @@ record FailureTimeouts(
   private static final int TOLERATED_RECOVERY_COUNT = 3;
   private static final long CONGESTED_DELAY_MICROS = 100_000;
 
-  /** The first exclusion of a node lasts {@code minNanos}, and each repetition twice as long. */
-  record Backoff(long minNanos, long maxNanos) {}
+  /** The first exclusion of a node lasts {@code minNanos}. */
+  record Backoff(long minNanos, long maxNanos) {
+    /** The larger the cluster, the less it needs one node, and the more its stalls delay. */
+    long computeNextNanos(long previousNanos, int nodeCount) {
+      return Math.min(maxNanos, previousNanos * Math.max(2, nodeCount / 4));
+    }
+  }
 
   /**
    * What makes a shared cause more likely than the failure of one node.

@@ -130,7 +130,8 @@ final class SlowNodeTracker {
             report.describe(),
             report.lastNanos + FailureTimeouts.SLOW_REPORT_LIFETIME_NANOS);
       } else if (report != null && isPersistent(report) && !isExplainedByJoin(report)) {
-        long backoffNanos = exclusions.excludeNode(nodeId, report.describe(), nowNanos);
+        long backoffNanos =
+            exclusions.excludeNode(nodeId, report.describe(), image.nodes().size(), nowNanos);
         LOG.warn(
             "Excluding store node {} for at least {} s; {}",
             nodeId,

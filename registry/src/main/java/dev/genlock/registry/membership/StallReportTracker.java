@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each report is an edge between two nodes that cannot work together, and excluding either end
  * resolves it. A greedy vertex cover approximates the fewest exclusions, so a primary that reaches
- * nobody is excluded instead of its peers. An excluded node stays failed for a back-off that
- * doubles with each repetition. At most a third of the nodes are excluded at once.
+ * nobody is excluded instead of its peers. An excluded node stays failed for a back-off that grows
+ * with each repetition. At most a third of the nodes are excluded at once.
  *
  * <p>Exclusion resolves a local fault, but worsens an overload. Reports that neither a few nodes
  * nor one zone explain therefore count only after a much longer time. A cut link stays reported
@@ -123,7 +123,7 @@ final class StallReportTracker {
         if (nodeId == null) {
           break;
         }
-        excludeNode(nodeId, reports, nowNanos);
+        excludeNode(nodeId, reports, image.nodes().size(), nowNanos);
         excludedIds.add(nodeId);
         reports.removeIf(report -> report.involves(nodeId));
       }
@@ -240,14 +240,14 @@ final class StallReportTracker {
     return isExclusionDeferred ? null : nodeId;
   }
 
-  private void excludeNode(String nodeId, List<Report> reports, long nowNanos) {
+  private void excludeNode(String nodeId, List<Report> reports, int nodeCount, long nowNanos) {
     List<String> stalls =
         reports.stream()
             .filter(report -> report.involves(nodeId))
             .map(report -> report.primary + " waits for " + report.suspect)
             .toList();
     long backoffNanos =
-        exclusions.excludeNode(nodeId, "commits stall: " + stalls.getFirst(), nowNanos);
+        exclusions.excludeNode(nodeId, "commits stall: " + stalls.getFirst(), nodeCount, nowNanos);
     LOG.warn(
         "Excluding store node {} for {} s because commits stall: {}",
         nodeId,

@@ -125,6 +125,19 @@ class CongestionTest {
     assertThat(evictedIds).containsExactlyInAnyOrderElementsOf(cutOffIds);
   }
 
+  @Test
+  void nodeThatStallsAgainStaysOutSixTimesAsLong() {
+    for (int backoffMillis : new int[] {2000, 12_000}) {
+      cutOffFromPeers(List.of("n4"));
+      registry.loop.runUntil(1000, () -> !registry.isLive("n4"));
+      cutOffFromPeers(List.of());
+      registry.loop.runForMillis(backoffMillis - 200);
+      assertThat(registry.isLive("n4")).isFalse();
+      registry.loop.runForMillis(4000);
+      assertThat(registry.isLive("n4")).isTrue();
+    }
+  }
+
   private void cutOffFromPeers(List<String> cutOffIds) {
     registry.stores.forEach(
         (id, store) ->
