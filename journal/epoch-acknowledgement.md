@@ -23,4 +23,5 @@ The longest write, in the simulator with links of up to 1 ms and syncs of up to 
 On 48 one-core machines, the registry's log showed 376 ms from the seal of a reshard from 7 to 96 shards to its end, of which 96 ms followed the switch (one reshard of 200,000 entities).
 With a million entities and the load running at full speed it was 1,045 ms: 617 ms to drain the imports, and 428 ms for the acknowledgements, which include saving the layout on busy cores. That misses the 500 ms aimed for.
 
-RESULTS
+On 330 simulated one-core stores under 60,000 rows/s, a reshard from 19 to 660 shards was sealed for 1.0 s, because each old primary needs a frame for every node, and ended 10 ms after its switch. The seal's timeout of 2 s
+now grows by 5 ms per new shard. Sealing the old shards one at a time would not shorten this: all of them must stay sealed until the switch.

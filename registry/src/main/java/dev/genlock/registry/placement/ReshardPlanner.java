@@ -25,6 +25,9 @@ final class ReshardPlanner {
   private static final long REPORT_LIFETIME_NANOS = 1_000_000_000L;
   private static final long SEAL_TIMEOUT_NANOS = 2_000_000_000L;
 
+  /** Each old primary must still reach every new shard, within its budget of frames. */
+  private static final long SEAL_TIMEOUT_PER_NEW_SHARD_NANOS = 5_000_000L;
+
   private record Report(long phaseEpoch, long receivedNanos) {}
 
   /**
@@ -61,7 +64,9 @@ final class ReshardPlanner {
             case SEALED ->
                 ready
                     ? Reshard.Phase.SWITCHED
-                    : elapsedNanos > SEAL_TIMEOUT_NANOS
+                    : elapsedNanos
+                            > SEAL_TIMEOUT_NANOS
+                                + SEAL_TIMEOUT_PER_NEW_SHARD_NANOS * reshard.idleShardIds().size()
                         ? Reshard.Phase.COPYING
                         : Reshard.Phase.SEALED;
             case SWITCHED ->
