@@ -15,9 +15,11 @@ import java.util.stream.IntStream;
 final class Ports {
   static final String HOST = "127.0.0.1";
 
-  // Below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-  private static final int SEARCH_START = 18_000;
-  private static final int SEARCH_END = 32_000;
+  // Above the default ports, and below common ephemeral ranges, so that no outgoing connection
+  // takes
+  // a stopped node's port.
+  private static final int SEARCH_START = 8_100;
+  private static final int SEARCH_END = 16_384;
 
   /** Keeps the sockets from being collected, which would close them. */
   @SuppressWarnings("ModifiedButNotUsed")
