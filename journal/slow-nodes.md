@@ -24,6 +24,18 @@ Nodes report only themselves ([relay groups](relay-groups.md) has the detector).
 - In a later run, one machine that lost 22% of its time to the host stalled commits without reporting itself, and was excluded for 2, 4, 8 and 16 s within a minute. Each return delayed every shard again. The back-off
   now grows by a quarter of the node count, which on 48 nodes gives 2, 24 and 64 s. That was not measured on machines.
 
+## On 48 one-core machines
+
+One run of each fault, under the full reference load, with steady windows at p99 9 to 11 ms:
+
+| Fault | Outcome |
+|---|---|
+| 150 ms of delay | Excluded after 3.3 s and named by `status`. One window had 14.4 ms, the next 10 to 11.8. |
+| 10% packet loss for 20 s | Reads stayed at 10 to 11 ms, but the node never reported itself. It was finally excluded for a stall, with a window of 104 ms. **Missed.** |
+| A disk of 20 IOPS | Excluded for a stall after 1.5 s, before its own reports counted. The window had 481 ms, and 650 reads of rows in flight at that primary failed. **Missed.** |
+
+In the last case the node was back after 2 s, and `status` said nothing 16 s later. It now names a node for 2 minutes after any exclusion.
+
 ## Limits
 
 An excluded node has no disk samples, so a disk that stays slow delays writes again for a few seconds after each back-off, at intervals that grow from 10 s to 320 s.

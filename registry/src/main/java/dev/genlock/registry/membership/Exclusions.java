@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that stay marked failed although they reach the registry, each for a back-off. */
@@ -45,6 +46,19 @@ final class Exclusions {
   @Nullable String findReason(String nodeId, long nowNanos) {
     Exclusion exclusion = exclusionsByNodeId.get(nodeId);
     return exclusion != null && nowNanos < exclusion.endNanos ? exclusion.reason : null;
+  }
+
+  /** Returns why the node is excluded, or was until recently, or null. */
+  @Nullable String describeExclusion(String nodeId, long nowNanos) {
+    Exclusion exclusion = exclusionsByNodeId.get(nodeId);
+    if (exclusion == null) {
+      return null;
+    }
+    return nowNanos < exclusion.endNanos
+        ? exclusion.reason
+        : "it was excluded until %d s ago; %s"
+            .formatted(
+                TimeUnit.NANOSECONDS.toSeconds(nowNanos - exclusion.endNanos), exclusion.reason);
   }
 
   SortedSet<String> listExcludedIds(long nowNanos) {

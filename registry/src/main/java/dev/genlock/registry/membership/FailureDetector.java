@@ -83,7 +83,7 @@ public final class FailureDetector {
   /** Returns why a node that reaches the registry is slow or excluded, or null. */
   public @Nullable String describeProblem(String nodeId) {
     String slowness = slowNodes.describeProblem(nodeId, nowNanos);
-    return slowness != null ? slowness : stalls.findExclusionReason(nodeId, nowNanos);
+    return slowness != null ? slowness : stalls.describeExclusion(nodeId, nowNanos);
   }
 
   public void onDisconnected(NodeInfo node) {

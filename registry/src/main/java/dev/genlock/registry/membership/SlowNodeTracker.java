@@ -88,7 +88,7 @@ final class SlowNodeTracker {
         return report.describe();
       }
     }
-    return null;
+    return exclusions.describeExclusion(nodeId, nowNanos);
   }
 
   /**

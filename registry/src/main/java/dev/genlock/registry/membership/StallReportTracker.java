@@ -89,6 +89,11 @@ final class StallReportTracker {
     return exclusions.findReason(nodeId, nowNanos);
   }
 
+  /** Also describes an exclusion that ended recently, because its cause may have lasted. */
+  @Nullable String describeExclusion(String nodeId, long nowNanos) {
+    return exclusions.describeExclusion(nodeId, nowNanos);
+  }
+
   int countRecentExclusions(long nowNanos) {
     return exclusions.countRecent(nowNanos);
   }

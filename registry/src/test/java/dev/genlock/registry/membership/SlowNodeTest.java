@@ -131,6 +131,12 @@ class SlowNodeTest {
     assertThat(collectExcludedIds(6000)).isEmpty();
     assertThat(collectExcludedIds(1000)).containsExactly(peerId);
     assertThat(describeNode(peerId).problem()).contains(primaryId + " waits for " + peerId);
+
+    registry.stores.get(primaryId).suspects = List.of();
+    registry.loop.runForMillis(20_000);
+    assertThat(describeNode(peerId).problem()).contains("was excluded until", "commits stall");
+    registry.loop.runForMillis(110_000);
+    assertThat(describeNode(peerId).problem()).isNull();
   }
 
   private void setDelay(String nodeId, SlowCause cause, long millis) {

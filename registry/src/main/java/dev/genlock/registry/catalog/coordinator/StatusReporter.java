@@ -122,7 +122,7 @@ final class StatusReporter {
         warnings.add(
             "store node %s %s; %s"
                 .formatted(
-                    node.id(), node.live() ? "delays writes" : "is excluded", node.problem()));
+                    node.id(), node.live() ? "may delay writes" : "is excluded", node.problem()));
       }
     }
     if (editor.isRestoring()) {
