@@ -61,6 +61,9 @@ The price of not shedding early is a slower start of a real overload. The runs o
 The first second includes the cold generator and checker. The client warms nothing up: synthetic reads need a fake node in the library, and real ones would count as use of the deployment.
 On 3 busy CPUs shared with the cluster no read failed either, but p99 was 102 ms in the second second.
 
+The margin is the cold CPU time. In three new JVMs on a busy machine, the first read cost 18 to 21 ms, the next 100 about 290 µs each, the next 400 120 to 190 µs, the next 1,500
+54 to 84 µs and the next 8,000 28 to 38 µs. By that sum one thread falls 150 ms behind at about 25,000 vectors/s, which was not run. A warm-up of 2,000 reads during `connect` would be the next step.
+
 `--fault outage` with 600 clients and 50,000 vectors/s, in CPUs of the reading loops, generator included:
 
 | Version | Before the outage | Stores paused | Killed |
@@ -68,4 +71,5 @@ On 3 busy CPUs shared with the cluster no read failed either, but p99 was 102 ms
 | Probes to any suspect node, up to 13 a second (20,000 vectors/s, saturated machine, one run) | 1.19 | 1.82 | 1.57 |
 | No second probe to a silent node, and under 2 a second while disconnected | 4.59, 4.81, 4.71 | 2.40, 2.57, 2.56 | 2.20, 2.31, 2.48 |
 
-With 40 clients on 3 busy CPUs the figures were 0.40, 0.38 and 0.37. Both predate the cancelled hedge timer, which lowers only the first column.
+With 40 clients on 3 busy CPUs the figures were 0.40, 0.38 and 0.37. Both predate the cancelled hedge timer, which lowers the first column.
+With it, one more run of the 40 clients gave 0.33, 0.31 and 0.32. Each blocked read still wakes the loop at its deadline; expiring them in batches was not tried.
