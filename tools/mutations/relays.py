@@ -6,7 +6,7 @@ from mutations import Mutation
 EARLY_ACKNOWLEDGEMENT = """
 PeerFrames.Frame frame = PeerFrames.decode(forward.frame(), 0, forward.frame().length);
 PeerMessage message = frame.messages().getFirst();
-if (forward.isAck()) {
+if (forward.content() == Content.ACK) {
   lastAcks.put(new Member(message.shardId(), frame.sender().nodeId()), frame);
 }
 for (String nodeId : forward.destinationIds()) {

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -46,6 +47,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** The usual gap between the acknowledgements of a connection with little traffic. */
   private static final long ACK_GRACE_MILLIS = 100;
 
+  private static final IntegerUnixChannelOption SO_MAX_PACING_RATE =
+      new IntegerUnixChannelOption("SO_MAX_PACING_RATE", 1, 47);
+
   private static final byte[] NO_BYTES = new byte[0];
 
   private final NettyEventLoop loop;
@@ -61,6 +65,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private long budgetedBytes;
   private @Nullable Principal principal;
   private volatile boolean unauthenticated;
+  private int sendBytesPerSecond;
   private boolean established;
   private volatile @Nullable String closeReason;
 
@@ -244,6 +249,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             ? Math.min(info.lastDataSent(), info.lastAckRecv() - ACK_GRACE_MILLIS)
             : 0;
     return Math.max(info.rtt() * 1000, overdueMillis * 1_000_000);
+  }
+
+  @Override
+  public void limitSendRate(int bytesPerSecond) {
+    if (bytesPerSecond != sendBytesPerSecond
+        && channel instanceof EpollSocketChannel socket
+        && socket.isActive()) {
+      sendBytesPerSecond = bytesPerSecond;
+      socket.config().setOption(SO_MAX_PACING_RATE, bytesPerSecond);
+    }
   }
 
   @Override

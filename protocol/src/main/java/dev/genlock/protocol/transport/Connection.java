@@ -56,6 +56,12 @@ public interface Connection {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Makes the kernel space the packets of a large frame, where it can. Must be called on the
+   * connection's loop.
+   */
+  default void limitSendRate(int bytesPerSecond) {}
+
   /** Closes the connection, which later calls {@link FrameHandler#onClosed}. Thread-safe. */
   void close();
 

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,6 @@ final class FrameSender {
 
   private final EventLoop loop;
   private final Output output;
-  private final LongSupplier frameGapNanos;
   private final long nanosPerFrame;
   private final long burstNanos;
   private final Map<String, Link> links = new HashMap<>();
@@ -47,10 +45,9 @@ final class FrameSender {
     int writeFrames(String nodeId, List<PeerMessage> messages);
   }
 
-  FrameSender(EventLoop loop, FrameBudget budget, LongSupplier frameGapNanos, Output output) {
+  FrameSender(EventLoop loop, FrameBudget budget, Output output) {
     this.loop = loop;
     this.output = output;
-    this.frameGapNanos = frameGapNanos;
     nanosPerFrame = (long) (1e9 / (SUSTAINED_SHARE * budget.framesPerSecond()));
     burstNanos = (long) (BURST_SHARE * budget.framesPerSecond() - 1) * nanosPerFrame;
     refilledNanos = loop.getNanoTime();
@@ -89,9 +86,9 @@ final class FrameSender {
 
   /**
    * Sends with the next frame to the node, which is due at most {@code lingerNanos} from now. Such
-   * frames leave one frame gap apart.
+   * frames leave one by one, each followed by the longest {@code gapNanos} of its messages.
    */
-  void sendLater(String nodeId, PeerMessage message, long lingerNanos) {
+  void sendLater(String nodeId, PeerMessage message, long lingerNanos, long gapNanos) {
     Link link = links.computeIfAbsent(nodeId, Link::new);
     if (link.messages.isEmpty()) {
       link.lingerTimer =
@@ -103,6 +100,7 @@ final class FrameSender {
               });
     }
     link.messages.add(message);
+    link.gapNanos = Math.max(link.gapNanos, gapNanos);
   }
 
   private void flushLinks() {
@@ -126,7 +124,7 @@ final class FrameSender {
           promptLinks.isEmpty() || (isGapOver && !spacedLinks.isEmpty() && !wasLastSpaced);
       wasLastSpaced = takesSpaced;
       if (takesSpaced) {
-        gapEndNanos = nowNanos + frameGapNanos.getAsLong();
+        gapEndNanos = nowNanos + spacedLinks.getFirst().gapNanos;
       }
       int frameCount = flushLink((takesSpaced ? spacedLinks : promptLinks).getFirst());
       refilledNanos = nowNanos + Math.max(0, refilledNanos - nowNanos) + frameCount * nanosPerFrame;
@@ -143,6 +141,7 @@ final class FrameSender {
     }
     List<PeerMessage> messages = link.messages;
     link.messages = new ArrayList<>();
+    link.gapNanos = 0;
     return output.writeFrames(link.nodeId, messages);
   }
 
@@ -150,6 +149,7 @@ final class FrameSender {
     final String nodeId;
     List<PeerMessage> messages = new ArrayList<>();
     EventLoop.@Nullable Timer lingerTimer;
+    long gapNanos;
 
     Link(String nodeId) {
       this.nodeId = nodeId;

@@ -70,6 +70,9 @@ public final class PeerFrames {
   private static final byte SNAPSHOT_NEEDED = 40;
   private static final byte SNAPSHOT_REQUEST = 41;
   private static final byte SNAPSHOT_END = 42;
+  private static final List<Forward.Content> FORWARD_CONTENTS =
+      List.of(Forward.Content.ENTRIES, Forward.Content.NOTICE, Forward.Content.ACK);
+
   private static final int MAX_FIXED_BYTES = 128;
   private static final long MAX_RETAINED_BYTES =
       Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 128);
@@ -195,7 +198,7 @@ public final class PeerFrames {
       case Forward forward -> {
         putHeader(FORWARD, message).putInt(forward.destinationIds().size());
         forward.destinationIds().forEach(nodeId -> putBytes(nodeId.getBytes(UTF_8)));
-        output.put(toByte(forward.isAck()));
+        output.put((byte) FORWARD_CONTENTS.indexOf(forward.content()));
         putBytes(forward.frame());
       }
       case Forwarded forwarded -> {
@@ -302,7 +305,8 @@ public final class PeerFrames {
       case IMPORT_ACK -> new ImportAck(shardId, input.getLong());
       case PING -> new Ping();
       case PONG -> new Pong();
-      case FORWARD -> new Forward(getTexts(input), input.get() != 0, getBytes(input));
+      case FORWARD ->
+          new Forward(getTexts(input), FORWARD_CONTENTS.get(input.get()), getBytes(input));
       case FORWARDED -> getRelayed(input);
       case LOG_QUERY -> new LogQuery(shardId, term);
       case LOG_REPLY ->

@@ -62,7 +62,7 @@ public final class PeerLinks {
     this.listener = listener;
     plan = new RoundPlan(ClusterImage.EMPTY, "", budget);
     connections = new PeerConnections(loop, network, session, this::receiveFrame);
-    sender = new FrameSender(loop, budget, () -> plan.getFrameGapNanos(), this::writeFrames);
+    sender = new FrameSender(loop, budget, this::writeFrames);
     router =
         new RelayRouter(
             loop, sender, this::getRoundPlan, this::encodeFrame, listener::onMessage, meters);
@@ -152,6 +152,9 @@ public final class PeerLinks {
     Connection connection = connections.findOrOpen(nodeId);
     if (node == null || connection == null) {
       return 0;
+    }
+    if (plan.hasRelayedShards()) {
+      connection.limitSendRate(budget.getRelayBytesPerSecond());
     }
     int frameCount = 0;
     for (int next = 0; next < messages.size(); frameCount++) {

@@ -60,13 +60,17 @@ public sealed interface PeerMessage {
   /** The answer to a {@link Ping}. */
   record Pong() implements PeerMessage {}
 
-  /**
-   * Asks a relay to pass {@code frame} on.
-   *
-   * @param isAck whether the frame is a cache's answer, which waits for those of its group
-   */
+  /** Asks a relay to pass {@code frame} on. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Forward(List<String> destinationIds, boolean isAck, byte[] frame) implements PeerMessage {
+  record Forward(List<String> destinationIds, Content content, byte[] frame)
+      implements PeerMessage {
+    /** All that a relay knows of a frame. It decides how long the frame waits for others. */
+    enum Content {
+      ENTRIES,
+      NOTICE,
+      ACK
+    }
+
     @Override
     public String toString() {
       return "Forward to " + destinationIds + ": " + PeerFrames.formatFrame(frame);

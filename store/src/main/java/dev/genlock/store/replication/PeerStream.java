@@ -26,6 +26,7 @@ final class PeerStream {
   static final long UNKNOWN_INDEX = -1;
 
   private static final int PROBE_TICKS = 3;
+  private static final int RELAYED_PROBE_TICKS = 6;
   private static final int CHUNK_RETRY_TICKS = 10;
   private static final int ABANDON_TICKS = 60;
 
@@ -241,7 +242,7 @@ final class PeerStream {
     }
     silentTicks++;
     if (snapshot == null) {
-      if (silentTicks % PROBE_TICKS == 0) {
+      if (silentTicks % getProbeTicks() == 0) {
         probe();
       }
     } else if (silentTicks >= ABANDON_TICKS) {
@@ -271,6 +272,13 @@ final class PeerStream {
     resendBackoffTicks = Math.min(MAX_RESEND_BACKOFF_TICKS, 2 * resendBackoffTicks);
     remainingBackoffTicks = resendBackoffTicks;
     return true;
+  }
+
+  /** Relays repeat a message themselves, and answer later. */
+  private int getProbeTicks() {
+    return context.links.getRoundPlan().isRelayed(state.getShardId())
+        ? RELAYED_PROBE_TICKS
+        : PROBE_TICKS;
   }
 
   private boolean isBusy() {

@@ -5,6 +5,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.replication.PeerMessage.Ack;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.Forward;
+import dev.genlock.store.replication.PeerMessage.Forward.Content;
 import dev.genlock.store.replication.PeerMessage.Forwarded;
 import dev.genlock.store.replication.PeerMessage.Relayed;
 import dev.genlock.store.round.RelayGroups;
@@ -122,7 +123,7 @@ final class RelayRouter {
     if (route == null || !route.primaryId.equals(primaryId)) {
       sender.send(primaryId, ack);
     } else {
-      sender.send(route.relayId, new Forward(List.of(primaryId), true, encoder.apply(ack)));
+      sender.send(route.relayId, new Forward(List.of(primaryId), Content.ACK, encoder.apply(ack)));
     }
   }
 
@@ -140,9 +141,16 @@ final class RelayRouter {
 
   private void forwardFrame(Forward forward) {
     RoundPlan plan = currentPlan.get();
-    long lingerNanos = forward.isAck() ? plan.getAckLingerNanos() : plan.getRelayLingerNanos();
+    long lingerNanos =
+        forward.content() == Content.ACK ? plan.getAckLingerNanos() : plan.getRelayLingerNanos();
+    long gapNanos =
+        forward.content() == Content.ENTRIES
+            ? plan.getRelayEntryGapNanos()
+            : plan.getFrameGapNanos();
     Forwarded forwarded = new Forwarded(forward.frame());
-    forward.destinationIds().forEach(nodeId -> sender.sendLater(nodeId, forwarded, lingerNanos));
+    forward
+        .destinationIds()
+        .forEach(nodeId -> sender.sendLater(nodeId, forwarded, lingerNanos, gapNanos));
     forwardedMessages.increment(forward.destinationIds().size());
   }
 
@@ -198,8 +206,14 @@ final class RelayRouter {
               unacknowledged.remove(new Member(multicast.message.shardId(), nodeId), multicast);
             }
           } else {
-            Forward forward = new Forward(nodeIds, false, multicast.frame);
-            sender.sendLater(relayId, forward, plan.getPrimaryLingerNanos());
+            boolean hasEntries =
+                multicast.message instanceof Append append && !append.entries().isEmpty();
+            sender.sendLater(
+                relayId,
+                new Forward(
+                    nodeIds, hasEntries ? Content.ENTRIES : Content.NOTICE, multicast.frame),
+                plan.getPrimaryLingerNanos(),
+                hasEntries ? plan.getPrimaryEntryGapNanos() : plan.getFrameGapNanos());
           }
         });
     if (relayId != null

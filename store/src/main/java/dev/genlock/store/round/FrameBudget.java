@@ -11,6 +11,9 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
   /** A primary sends each peer an append and a commit, and answers those of the peer's shards. */
   static final int FRAMES_PER_DIRECT_PEER = 4;
 
+  /** Gives 50 MB/s with one processor, a little above the rate of a relay's spread frames. */
+  private static final int BYTES_PER_FRAME = 125_000;
+
   /** The rest is for probes, queries and joiners. */
   private static final double ROUND_SHARE = 0.8;
 
@@ -33,6 +36,11 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
     double framesPerRound = ROUND_SHARE * framesPerSecond * MAX_DIRECT_ROUND_NANOS / 1e9;
     return new FrameBudget(
         framesPerSecond, (int) (framesPerRound / FRAMES_PER_DIRECT_PEER), MIN_RELAY_ROUND_NANOS);
+  }
+
+  /** Returns the rate at which the packets of one frame leave on a cluster with relays. */
+  public int getRelayBytesPerSecond() {
+    return framesPerSecond * BYTES_PER_FRAME;
   }
 
   double getRoundFramesPerSecond() {

@@ -29,6 +29,14 @@ public final class RoundPlan {
   /** Relay frames leave one by one, so that replies to reads pass between them. */
   private static final int FRAME_GAPS_PER_MIN_ROUND = 200;
 
+  /**
+   * The parts of a round over which a primary and a relay spread their frames with entries. A relay
+   * sends a whole round's rows, and replies to reads would queue behind them in one burst.
+   */
+  private static final double PRIMARY_SPREAD_SHARE = 1 / 12.0;
+
+  private static final double RELAY_SPREAD_SHARE = 1 / 5.0;
+
   /** The frame gaps for which a primary waits for its other shards. */
   private static final int PRIMARY_LINGER_GAPS = 3;
 
@@ -166,7 +174,7 @@ public final class RoundPlan {
     return roundUp(nanos);
   }
 
-  /** Returns the time between two frames to or from relays. */
+  /** Returns the time between two small frames to or from relays. */
   public long getFrameGapNanos() {
     return frameGapNanos;
   }
@@ -179,12 +187,27 @@ public final class RoundPlan {
     return RELAY_LINGER_GAPS * frameGapNanos;
   }
 
-  /** Returns how long after a group's first acknowledgement its last one arrives. */
-  public long getAckLingerNanos() {
-    return (groups.getMeanGroupSize() + HOP_GAPS) * frameGapNanos;
+  /** Returns the time that a primary leaves after each frame with entries. */
+  public long getPrimaryEntryGapNanos() {
+    return Math.max(
+        frameGapNanos,
+        (long) (PRIMARY_SPREAD_SHARE * relayRoundNanos / Math.max(1, groups.getGroupCount())));
   }
 
-  /** Returns the time in which a message normally reaches the last cache of a relayed shard. */
+  /** Returns the time that a relay leaves after each frame with entries. */
+  public long getRelayEntryGapNanos() {
+    return Math.max(
+        frameGapNanos,
+        (long) (RELAY_SPREAD_SHARE * relayRoundNanos / Math.max(1, groups.getMeanGroupSize())));
+  }
+
+  /** Returns how long after a group's first acknowledgement its last one arrives. */
+  public long getAckLingerNanos() {
+    return Math.max(0, groups.getMeanGroupSize() - 1) * getRelayEntryGapNanos()
+        + 2 * HOP_GAPS * frameGapNanos;
+  }
+
+  /** Returns the time in which a notice normally reaches the last cache of a relayed shard. */
   public long getMulticastNanos() {
     return getPrimaryLingerNanos()
         + getRelayLingerNanos()
@@ -193,7 +216,11 @@ public final class RoundPlan {
 
   /** Returns the time after which a message without an acknowledgement takes another route. */
   public long getBypassTimeoutNanos() {
-    return getMulticastNanos() + (2 * HOP_GAPS + BYPASS_MARGIN_GAPS) * frameGapNanos;
+    return getPrimaryLingerNanos()
+        + groups.getGroupCount() * getPrimaryEntryGapNanos()
+        + getRelayLingerNanos()
+        + getAckLingerNanos()
+        + (2 * HOP_GAPS + BYPASS_MARGIN_GAPS) * frameGapNanos;
   }
 
   private static long roundUp(double nanos) {

@@ -18,7 +18,6 @@ class FrameSenderTest {
       new FrameSender(
           loop,
           FrameBudget.ONE_PROCESSOR,
-          () -> MILLIS,
           (nodeId, messages) -> {
             frames.add(new SentFrame(loop.getNanoTime() / MILLIS, nodeId, messages.size()));
             return 1;
@@ -38,7 +37,7 @@ class FrameSenderTest {
             if (isPrompt) {
               sender.send(nodeId, new Ping());
             } else {
-              sender.sendLater(nodeId, new Ping(), MILLIS);
+              sender.sendLater(nodeId, new Ping(), MILLIS, MILLIS);
             }
           });
     }
@@ -55,8 +54,8 @@ class FrameSenderTest {
   @Test
   void lingeringMessagesShareFramesThatLeaveOneByOne() {
     for (String nodeId : List.of("a", "b", "c")) {
-      sender.sendLater(nodeId, new Ping(), 10 * MILLIS);
-      loop.schedule(5 * MILLIS, () -> sender.sendLater(nodeId, new Ping(), 10 * MILLIS));
+      sender.sendLater(nodeId, new Ping(), 10 * MILLIS, MILLIS);
+      loop.schedule(5 * MILLIS, () -> sender.sendLater(nodeId, new Ping(), 10 * MILLIS, MILLIS));
     }
     loop.schedule(7 * MILLIS, () -> sender.send("c", new Ping()));
     loop.runUntil(() -> frames.size() == 3);

@@ -59,11 +59,11 @@ class RelayRouterTest {
 
     replicateEntry();
     assertThat(acknowledgers).containsExactlyInAnyOrderElementsOf(listProcesses(otherIds));
-    assertThat(lastAckMillis).isBetween(90L, 150L);
+    assertThat(lastAckMillis).isBetween(150L, 250L);
 
     replicateEntry();
     assertThat(acknowledgers).hasSize(otherIds.size());
-    assertThat(lastAckMillis).isLessThan(50);
+    assertThat(lastAckMillis).isLessThan(110);
   }
 
   @Test
@@ -111,8 +111,7 @@ class RelayRouterTest {
     Node(String nodeId) {
       process = new Roster.Reader(nodeId, 1);
       RoundPlan plan = new RoundPlan(IMAGE, nodeId, FrameBudget.ONE_PROCESSOR);
-      FrameSender sender =
-          new FrameSender(loop, FrameBudget.ONE_PROCESSOR, plan::getFrameGapNanos, this::sendFrame);
+      FrameSender sender = new FrameSender(loop, FrameBudget.ONE_PROCESSOR, this::sendFrame);
       router =
           new RelayRouter(
               loop,
