@@ -146,7 +146,7 @@ final class RelayRouter {
     long gapNanos =
         forward.content() == Content.ENTRIES
             ? plan.getRelayEntryGapNanos()
-            : plan.getFrameGapNanos();
+            : plan.getNoticeGapNanos();
     Forwarded forwarded = new Forwarded(forward.frame());
     forward
         .destinationIds()
@@ -213,7 +213,7 @@ final class RelayRouter {
                 new Forward(
                     nodeIds, hasEntries ? Content.ENTRIES : Content.NOTICE, multicast.frame),
                 plan.getPrimaryLingerNanos(),
-                hasEntries ? plan.getPrimaryEntryGapNanos() : plan.getFrameGapNanos());
+                hasEntries ? plan.getPrimaryEntryGapNanos() : plan.getNoticeGapNanos());
           }
         });
     if (relayId != null
@@ -223,7 +223,7 @@ final class RelayRouter {
           plan.getBypassTimeoutNanos(),
           () ->
               loop.schedule(
-                  plan.getFrameGapNanos(), () -> checkDelivery(delivery, relayId, triedRelayIds)));
+                  plan.getNoticeGapNanos(), () -> checkDelivery(delivery, relayId, triedRelayIds)));
     }
   }
 

@@ -30,12 +30,12 @@ public final class RoundPlan {
   private static final int FRAME_GAPS_PER_MIN_ROUND = 200;
 
   /**
-   * The parts of a round over which a primary and a relay spread their frames with entries. A relay
-   * sends a whole round's rows, and replies to reads would queue behind them in one burst.
+   * The frame gaps over which a primary and a relay spread their frames with entries. A relay sends
+   * a whole round's rows, and replies to reads would queue behind them in one burst.
    */
-  private static final double PRIMARY_SPREAD_SHARE = 1 / 12.0;
+  private static final int PRIMARY_SPREAD_GAPS = 16;
 
-  private static final double RELAY_SPREAD_SHARE = 1 / 5.0;
+  private static final int RELAY_SPREAD_GAPS = 40;
 
   /** The frame gaps for which a primary waits for its other shards. */
   private static final int PRIMARY_LINGER_GAPS = 3;
@@ -49,8 +49,8 @@ public final class RoundPlan {
   /** The frame gaps by which an acknowledgement may be late before its relay is bypassed. */
   private static final int BYPASS_MARGIN_GAPS = 40;
 
-  /** An entry is visible after its own multicast, the acknowledgements and the decision's. */
-  private static final double MULTICASTS_PER_ROUND = 4.25;
+  /** A round covers an entry's spread frames, their acknowledgements, the decision and a margin. */
+  private static final double MULTICASTS_PER_ROUND = 6.25;
 
   /** A node is a voter with two others for uncached shards, and for the shards that it leads. */
   private static final int VOTER_FRAMES_PER_ROUND = 3 * FrameBudget.FRAMES_PER_DIRECT_PEER;
@@ -175,8 +175,8 @@ public final class RoundPlan {
   }
 
   /** Returns the time between two small frames to or from relays. */
-  public long getFrameGapNanos() {
-    return frameGapNanos;
+  public long getNoticeGapNanos() {
+    return frameGapNanos / 2;
   }
 
   public long getPrimaryLingerNanos() {
@@ -190,15 +190,13 @@ public final class RoundPlan {
   /** Returns the time that a primary leaves after each frame with entries. */
   public long getPrimaryEntryGapNanos() {
     return Math.max(
-        frameGapNanos,
-        (long) (PRIMARY_SPREAD_SHARE * relayRoundNanos / Math.max(1, groups.getGroupCount())));
+        frameGapNanos, PRIMARY_SPREAD_GAPS * frameGapNanos / Math.max(1, groups.getGroupCount()));
   }
 
   /** Returns the time that a relay leaves after each frame with entries. */
   public long getRelayEntryGapNanos() {
     return Math.max(
-        frameGapNanos,
-        (long) (RELAY_SPREAD_SHARE * relayRoundNanos / Math.max(1, groups.getMeanGroupSize())));
+        frameGapNanos, RELAY_SPREAD_GAPS * frameGapNanos / Math.max(1, groups.getMeanGroupSize()));
   }
 
   /** Returns how long after a group's first acknowledgement its last one arrives. */
@@ -211,7 +209,8 @@ public final class RoundPlan {
   public long getMulticastNanos() {
     return getPrimaryLingerNanos()
         + getRelayLingerNanos()
-        + (groups.getGroupCount() + groups.getMeanGroupSize() + 2L * HOP_GAPS) * frameGapNanos;
+        + (groups.getGroupCount() + groups.getMeanGroupSize()) * getNoticeGapNanos()
+        + 2 * HOP_GAPS * frameGapNanos;
   }
 
   /** Returns the time after which a message without an acknowledgement takes another route. */
