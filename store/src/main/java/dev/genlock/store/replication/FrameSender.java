@@ -2,12 +2,14 @@ package dev.genlock.store.replication;
 
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.round.RoundPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ final class FrameSender {
 
   private final EventLoop loop;
   private final Output output;
+  private final Supplier<RoundPlan> currentPlan;
   private final long nanosPerFrame;
   private final long burstNanos;
   private final Map<String, Link> links = new HashMap<>();
@@ -45,9 +48,10 @@ final class FrameSender {
     int writeFrames(String nodeId, List<PeerMessage> messages);
   }
 
-  FrameSender(EventLoop loop, FrameBudget budget, Output output) {
+  FrameSender(EventLoop loop, FrameBudget budget, Supplier<RoundPlan> currentPlan, Output output) {
     this.loop = loop;
     this.output = output;
+    this.currentPlan = currentPlan;
     nanosPerFrame = (long) (1e9 / (SUSTAINED_SHARE * budget.framesPerSecond()));
     burstNanos = (long) (BURST_SHARE * budget.framesPerSecond() - 1) * nanosPerFrame;
     refilledNanos = loop.getNanoTime();
@@ -86,7 +90,8 @@ final class FrameSender {
 
   /**
    * Sends with the next frame to the node, which is due at most {@code lingerNanos} from now. Such
-   * frames leave one by one, each followed by the longest {@code gapNanos} of its messages.
+   * frames leave one by one, each followed by the sum of its messages' {@code gapNanos}, within the
+   * limits of the plan.
    */
   void sendLater(String nodeId, PeerMessage message, long lingerNanos, long gapNanos) {
     Link link = links.computeIfAbsent(nodeId, Link::new);
@@ -100,7 +105,7 @@ final class FrameSender {
               });
     }
     link.messages.add(message);
-    link.gapNanos = Math.max(link.gapNanos, gapNanos);
+    link.gapNanos += gapNanos;
   }
 
   private void flushLinks() {
@@ -124,7 +129,11 @@ final class FrameSender {
           promptLinks.isEmpty() || (isGapOver && !spacedLinks.isEmpty() && !wasLastSpaced);
       wasLastSpaced = takesSpaced;
       if (takesSpaced) {
-        gapEndNanos = nowNanos + spacedLinks.getFirst().gapNanos;
+        RoundPlan plan = currentPlan.get();
+        long gapNanos =
+            Math.clamp(
+                spacedLinks.getFirst().gapNanos, plan.getNoticeGapNanos(), plan.getMaxGapNanos());
+        gapEndNanos = nowNanos + gapNanos;
       }
       int frameCount = flushLink((takesSpaced ? spacedLinks : promptLinks).getFirst());
       refilledNanos = nowNanos + Math.max(0, refilledNanos - nowNanos) + frameCount * nanosPerFrame;

@@ -62,7 +62,7 @@ public final class PeerLinks {
     this.listener = listener;
     plan = new RoundPlan(ClusterImage.EMPTY, "", budget);
     connections = new PeerConnections(loop, network, session, this::receiveFrame);
-    sender = new FrameSender(loop, budget, this::writeFrames);
+    sender = new FrameSender(loop, budget, this::getRoundPlan, this::writeFrames);
     router =
         new RelayRouter(
             loop, sender, this::getRoundPlan, this::encodeFrame, listener::onMessage, meters);

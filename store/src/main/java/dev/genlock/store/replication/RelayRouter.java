@@ -63,6 +63,9 @@ final class RelayRouter {
   /** The way by which the newest append of each shard arrived, unless it came directly. */
   private final Map<Integer, ReturnRoute> returnRoutesByShardId = new HashMap<>();
 
+  /** The members whose acknowledgements this relay still expects. It only times the answer. */
+  private final Map<String, Set<String>> awaitedIdsByPrimaryId = new HashMap<>();
+
   private record Member(int shardId, String nodeId) {}
 
   private record ReturnRoute(String primaryId, String relayId) {}
@@ -130,7 +133,7 @@ final class RelayRouter {
   /** Handles a message that arrived in a frame of {@code peer}. */
   void receive(Roster.Reader peer, PeerMessage message) {
     switch (message) {
-      case Forward forward -> forwardFrame(forward);
+      case Forward forward -> forwardFrame(peer.nodeId(), forward);
       case Forwarded own ->
           receive(peer, PeerFrames.decodeRelayed(own.frame(), 0, own.frame().length));
       case Relayed relayed ->
@@ -139,19 +142,38 @@ final class RelayRouter {
     }
   }
 
-  private void forwardFrame(Forward forward) {
+  private void forwardFrame(String senderId, Forward forward) {
     RoundPlan plan = currentPlan.get();
-    long lingerNanos =
-        forward.content() == Content.ACK ? plan.getAckLingerNanos() : plan.getRelayLingerNanos();
-    long gapNanos =
-        forward.content() == Content.ENTRIES
-            ? plan.getRelayEntryGapNanos()
-            : plan.getNoticeGapNanos();
     Forwarded forwarded = new Forwarded(forward.frame());
-    forward
-        .destinationIds()
-        .forEach(nodeId -> sender.sendLater(nodeId, forwarded, lingerNanos, gapNanos));
+    if (forward.content() == Content.ENTRIES) {
+      awaitedIdsByPrimaryId.put(senderId, new HashSet<>(forward.destinationIds()));
+    }
+    for (String nodeId : forward.destinationIds()) {
+      if (forward.content() == Content.ACK) {
+        forwardAck(senderId, nodeId, forwarded);
+      } else {
+        sender.sendLater(
+            nodeId,
+            forwarded,
+            plan.getRelayLingerNanos(),
+            plan.computeRelayGapNanos(forward.frame().length));
+      }
+    }
     forwardedMessages.increment(forward.destinationIds().size());
+  }
+
+  /** The last acknowledgement of a group ends the wait of the others. */
+  private void forwardAck(String memberId, String primaryId, Forwarded ack) {
+    RoundPlan plan = currentPlan.get();
+    Set<String> awaitedIds = awaitedIdsByPrimaryId.get(primaryId);
+    if (awaitedIds == null) {
+      sender.sendLater(primaryId, ack, plan.getRelayLingerNanos(), 0);
+    } else if (awaitedIds.remove(memberId) && awaitedIds.isEmpty()) {
+      awaitedIdsByPrimaryId.remove(primaryId);
+      sender.send(primaryId, ack);
+    } else {
+      sender.sendLater(primaryId, ack, plan.getAckLingerNanos(), 0);
+    }
   }
 
   private void deliverMessage(Roster.Reader origin, Roster.Reader peer, PeerMessage message) {
@@ -213,7 +235,7 @@ final class RelayRouter {
                 new Forward(
                     nodeIds, hasEntries ? Content.ENTRIES : Content.NOTICE, multicast.frame),
                 plan.getPrimaryLingerNanos(),
-                hasEntries ? plan.getPrimaryEntryGapNanos() : plan.getNoticeGapNanos());
+                hasEntries ? plan.getPrimaryEntryGapNanos() : 0);
           }
         });
     if (relayId != null

@@ -11,7 +11,7 @@ public record FrameBudget(int framesPerSecond, int maxDirectPeerCount, long minR
   /** A primary sends each peer an append and a commit, and answers those of the peer's shards. */
   static final int FRAMES_PER_DIRECT_PEER = 4;
 
-  /** Gives 50 MB/s with one processor, a little above the rate of a relay's spread frames. */
+  /** Gives 50 MB/s with one processor. */
   private static final int BYTES_PER_FRAME = 125_000;
 
   /** The rest is for probes, queries and joiners. */

@@ -46,8 +46,11 @@ public final class RoundPlan {
   /** The frame gaps that are allowed for one frame's way through the network. */
   private static final int HOP_GAPS = 3;
 
-  /** The frame gaps by which an acknowledgement may be late before its relay is bypassed. */
-  private static final int BYPASS_MARGIN_GAPS = 40;
+  /**
+   * The frame gaps by which an acknowledgement may be late before its relay is bypassed. A needless
+   * bypass repeats the entries, which makes the next ones late too.
+   */
+  private static final int BYPASS_MARGIN_GAPS = 110;
 
   /** A round covers an entry's spread frames, their acknowledgements, the decision and a margin. */
   private static final double MULTICASTS_PER_ROUND = 6.25;
@@ -65,6 +68,7 @@ public final class RoundPlan {
   private final int stripe;
   private final long relayRoundNanos;
   private final long frameGapNanos;
+  private final int relayBytesPerSecond;
   private final double directFramesPerSecond;
 
   public RoundPlan(ClusterImage image, String selfId, FrameBudget budget) {
@@ -96,6 +100,7 @@ public final class RoundPlan {
     groups = new RelayGroups(members, primaryIds);
     leadsRelayedShard = primaryIds.contains(selfId);
     stripe = primaryIds.headSet(selfId).size() % groups.getStripeCount();
+    relayBytesPerSecond = budget.getRelayBytesPerSecond();
     frameGapNanos = budget.minRelayRoundNanos() / FRAME_GAPS_PER_MIN_ROUND;
 
     int ackFrames = Math.min(primaryIds.size(), groups.getStripeCount());
@@ -193,15 +198,20 @@ public final class RoundPlan {
         frameGapNanos, PRIMARY_SPREAD_GAPS * frameGapNanos / Math.max(1, groups.getGroupCount()));
   }
 
-  /** Returns the time that a relay leaves after each frame with entries. */
-  public long getRelayEntryGapNanos() {
+  /** Returns the time that a relay allows for the bytes of one message. */
+  public long computeRelayGapNanos(int byteCount) {
+    return byteCount * 1_000_000_000L / relayBytesPerSecond;
+  }
+
+  /** Returns the longest time that a relay leaves after a frame. */
+  public long getMaxGapNanos() {
     return Math.max(
         frameGapNanos, RELAY_SPREAD_GAPS * frameGapNanos / Math.max(1, groups.getMeanGroupSize()));
   }
 
-  /** Returns how long after a group's first acknowledgement its last one arrives. */
+  /** Returns how long a group's first acknowledgement waits for one that is missing. */
   public long getAckLingerNanos() {
-    return Math.max(0, groups.getMeanGroupSize() - 1) * getRelayEntryGapNanos()
+    return Math.max(0, groups.getMeanGroupSize() - 1) * getMaxGapNanos()
         + 2 * HOP_GAPS * frameGapNanos;
   }
 

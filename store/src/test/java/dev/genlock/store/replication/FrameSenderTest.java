@@ -2,8 +2,10 @@ package dev.genlock.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.round.FrameBudget;
+import dev.genlock.store.round.RoundPlan;
 import dev.genlock.store.testing.TestLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class FrameSenderTest {
   private static final long MILLIS = 1_000_000;
+  private static final RoundPlan PLAN =
+      new RoundPlan(ClusterImage.EMPTY, "self", FrameBudget.ONE_PROCESSOR);
 
   private final TestLoop loop = new TestLoop();
   private final List<SentFrame> frames = new ArrayList<>();
@@ -18,6 +22,7 @@ class FrameSenderTest {
       new FrameSender(
           loop,
           FrameBudget.ONE_PROCESSOR,
+          () -> PLAN,
           (nodeId, messages) -> {
             frames.add(new SentFrame(loop.getNanoTime() / MILLIS, nodeId, messages.size()));
             return 1;
@@ -37,7 +42,7 @@ class FrameSenderTest {
             if (isPrompt) {
               sender.send(nodeId, new Ping());
             } else {
-              sender.sendLater(nodeId, new Ping(), MILLIS, MILLIS);
+              sender.sendLater(nodeId, new Ping(), MILLIS, 0);
             }
           });
     }
@@ -60,7 +65,7 @@ class FrameSenderTest {
     loop.schedule(7 * MILLIS, () -> sender.send("c", new Ping()));
     loop.runUntil(() -> frames.size() == 3);
 
-    assertThat(frames).extracting(SentFrame::millis).containsExactly(7L, 10L, 11L);
+    assertThat(frames).extracting(SentFrame::millis).containsExactly(7L, 10L, 12L);
     assertThat(frames).extracting(SentFrame::messageCount).containsExactly(3, 2, 2);
   }
 }

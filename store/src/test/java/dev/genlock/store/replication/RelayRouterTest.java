@@ -46,6 +46,7 @@ class RelayRouterTest {
   void primaryExchangesOneFrameWithEachGroup() {
     replicateEntry();
 
+    assertThat(lastAckMillis).isLessThan(primaryPlan.getAckLingerNanos() / MILLIS);
     assertThat(frameSenderIds).filteredOn(PRIMARY_ID::equals).hasSize(5);
     assertThat(frameReceiverIds).filteredOn(PRIMARY_ID::equals).hasSize(5);
     assertThat(acknowledgers).containsExactlyInAnyOrderElementsOf(listProcesses(CACHE_IDS));
@@ -59,7 +60,7 @@ class RelayRouterTest {
 
     replicateEntry();
     assertThat(acknowledgers).containsExactlyInAnyOrderElementsOf(listProcesses(otherIds));
-    assertThat(lastAckMillis).isBetween(150L, 250L);
+    assertThat(lastAckMillis).isBetween(220L, 300L);
 
     replicateEntry();
     assertThat(acknowledgers).hasSize(otherIds.size());
@@ -95,8 +96,8 @@ class RelayRouterTest {
     primary.startNanos = loop.getNanoTime();
     CACHE_IDS.forEach(
         id -> primary.router.tryMulticast(id, new Append(0, 1, 0, 0, 0, true, List.of())));
-    loop.schedule(500 * MILLIS, () -> {});
-    loop.runUntil(() -> loop.getNanoTime() >= primary.startNanos + 500 * MILLIS);
+    loop.schedule(800 * MILLIS, () -> {});
+    loop.runUntil(() -> loop.getNanoTime() >= primary.startNanos + 800 * MILLIS);
   }
 
   private static List<Roster.Reader> listProcesses(List<String> nodeIds) {
@@ -111,7 +112,8 @@ class RelayRouterTest {
     Node(String nodeId) {
       process = new Roster.Reader(nodeId, 1);
       RoundPlan plan = new RoundPlan(IMAGE, nodeId, FrameBudget.ONE_PROCESSOR);
-      FrameSender sender = new FrameSender(loop, FrameBudget.ONE_PROCESSOR, this::sendFrame);
+      FrameSender sender =
+          new FrameSender(loop, FrameBudget.ONE_PROCESSOR, () -> plan, this::sendFrame);
       router =
           new RelayRouter(
               loop,
