@@ -59,6 +59,36 @@ Wrong guess: that the gateway's two thread switches were the gRPC gap. Removing 
 itself uses about 1.5 ms of CPU per call, nearly all inside grpcio. `grpc.enable_retries=0` gave 2.6, 2.2 and 2.7 ms against 3.1, 2.6 and 2.6 ms; it is not set, because
 it also ends the transparent retry of a call that meets a closing connection. Turning off bandwidth probing gained nothing. That gap remains.
 
+## One vector in half a millisecond
+
+The goal was 0.5 ms for 80 features into NumPy, and to beat a Valkey client. The first is met at the median, barely; the second is missed. All figures are from 3 cores of a machine at
+load 35 to 90, where the same read varied from 0.41 to 1.5 ms, so only alternated runs are compared. The benchmark is `python/benchmarks/single_read.py`.
+
+**Roofline.** A reply has 656 bytes, so bytes cost nothing; wake-ups and interpreter time do. Valkey's read takes 0.16 ms, of which 0.10 is Python and 0.06 one loopback round trip with the server's work.
+Through a gateway there are two round trips, so the floor is about 0.22 ms with equal Python time. No gateway design beats one Valkey server unless Python spends under 0.04 ms. It could beat Valkey Cluster, whose client alone takes 0.27 ms.
+
+| Step | p50 in three alternated runs, ms | Python's CPU, ms |
+|---|---|---|
+| The released client: keys through Arrow, grpcio | 3.8, 1.6, 1.6 | 1.53, 0.97, 0.94 |
+| Plain keys packed with `struct` | 1.3, 1.9, 0.96 | 0.71, 0.95, 0.56 |
+| And the same Protobuf messages over HTTP/1.1 on a socket | 0.42, 0.51, 0.46 | 0.12, 0.17, 0.16 |
+
+The lease rule and the gateway's generation check are unchanged, because only the transport differs. A connection whose read timed out is closed, so its late reply cannot answer the next read.
+
+**What remains**, in CPU per read: Python 0.17 ms, the gateway's HTTP loop 0.20, its client loop 0.125 and the store's read loop 0.08. The gateway's profile is flat, with no method above 4%, and each of its two threads
+wakes twice. In a tight loop, Python's encoding takes 10 µs, parsing 1 µs and `to_numpy` 12 µs.
+
+| Tried | Result |
+|---|---|
+| Armeria's unary exchange type for small requests | Wrong guess. In eight alternated pairs the HTTP loop's CPU was 1.1 to 1.4 times Python's, with and without it. Reverted. |
+| `np.ndarray` over the buffer instead of `frombuffer` and `reshape` | 13 to 12 µs |
+
+| Not built | Why |
+|---|---|
+| Frames on the Java client's own loop | It would remove the HTTP loop's third of the time, and still not reach Valkey. It needs a second port, or taking a connection from Armeria with its checks of origin, token and memory. |
+| Reading the store nodes from Python | The only way to one round trip, but a second implementation of routing, pending rows and staleness |
+| Warming up the gateway | A cold one took 1 to 4 ms for its first thousands of reads. The client's half of the path needs a route to read. |
+
 ## The example's model
 
 `HistGradientBoostingRegressor` used 17 cores for 10 minutes on the loaded machine without finishing its second fit of 4,000 rows, presumably in OpenMP's spin waits.

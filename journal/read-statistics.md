@@ -14,6 +14,8 @@ A call costs one histogram increment and one comparison. Statuses are counted pe
 exactly, and then with a stride that doubles after every 32 samples and weights them. A reader with 5,000 vectors a period samples about 200, and one with 5 million about 520.
 A fixed stride would have shown nothing for a canary. The later samples weigh most, so one reader's rate in one period is as precise as about 100 samples; a minute has 12 periods for each process.
 
+With true shares of 33.3%, 33.3%, 16.7% and 16.7% over 3,570 vectors, the console showed 33.8%, 33.8%, 16.5% and 15.9%. The cost to a saturated client was not measured.
+
 The nodes keep a minute and not totals, because a sum of counters over nodes that restart and clients that move is not a counter.
 
 ## Explanations
