@@ -15,7 +15,8 @@ class SlowStoreTest {
   enum Cause {
     DELAY,
     PACKET_LOSS,
-    SLOW_DISK
+    SLOW_DISK,
+    VERY_SLOW_DISK
   }
 
   @ParameterizedTest
@@ -38,6 +39,7 @@ class SlowStoreTest {
                             TimeUnit.HOURS.toNanos(1),
                             DELAY_NANOS));
         case PACKET_LOSS -> fixture.cluster.network.losePackets(slow.getHost(), 0.1);
+        case VERY_SLOW_DISK -> slow.getDisk().slowDown(4 * DELAY_NANOS);
         case SLOW_DISK -> slow.getDisk().slowDown(DELAY_NANOS);
       }
       Measurement during = fixture.measureWrites(2000, 10, 5);

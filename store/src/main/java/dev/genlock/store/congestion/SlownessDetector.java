@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 
 /**
  * Recognizes that this node is the one that delays commits. A node with a slow or lossy network
- * sees late round trips to most of its peers, and each of them sees late ones to it alone. Only
+ * sees late round trips to many of its peers, and each of them sees late ones to it alone. Only
  * direct links count, so a slow relay names itself and not its group. The delays must recur, which
  * those of a single pause do not. A busy loop delays round trips and syncs too, so these count only
  * while it is punctual, and it is reported itself only after a longer time. See
@@ -80,7 +80,7 @@ final class SlownessDetector {
       history.removeLast();
     }
     Map<SlowCause, Long> delays = new EnumMap<>(SlowCause.class);
-    long roundTripNanos = computeMedianOfLongestRoundTrips();
+    long roundTripNanos = computeWidespreadRoundTripNanos();
     if (roundTripNanos > LATE_ROUND_TRIP_NANOS && hasRecurringDelays()) {
       delays.put(SlowCause.NETWORK, roundTripNanos);
     }
@@ -100,15 +100,20 @@ final class SlownessDetector {
     return delays;
   }
 
-  /** Returns the delay that more than half of the peers have shown, or 0 with a single peer. */
-  private long computeMedianOfLongestRoundTrips() {
+  /**
+   * Returns the delay that most of a few peers have shown, or over a third of many, because a lossy
+   * link is late only now and then. With a single peer it returns 0.
+   */
+  private long computeWidespreadRoundTripNanos() {
     Map<String, Long> longestByNodeId = new HashMap<>();
     for (Interval interval : history) {
       interval.maxRoundTripNanosByNodeId.forEach(
           (nodeId, nanos) -> longestByNodeId.merge(nodeId, nanos, Math::max));
     }
     List<Long> sorted = longestByNodeId.values().stream().sorted().toList();
-    return sorted.size() < 2 ? 0 : sorted.get((sorted.size() - 1) / 2);
+    int peerCount = sorted.size();
+    int requiredCount = Math.min(peerCount / 2 + 1, Math.max(3, peerCount / 3 + 1));
+    return peerCount < 2 ? 0 : sorted.get(peerCount - requiredCount);
   }
 
   /** Must hold without any one peer, because that one may be the slow node. */

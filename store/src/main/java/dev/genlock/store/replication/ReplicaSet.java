@@ -82,11 +82,21 @@ public final class ReplicaSet {
         .anyMatch(roster -> roster != null && !roster.hasReader(self.nodeId(), self.incarnation()));
   }
 
-  /** Returns the fastest append to the disk since the last call, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns the fastest append to the disk since the last call. If none has ended, it returns the
+   * longest wait so far, or {@link Long#MAX_VALUE} without any.
+   */
   public long takeMinSyncNanos() {
     long syncNanos = context.minSyncNanos;
     context.minSyncNanos = Long.MAX_VALUE;
-    return syncNanos;
+    if (syncNanos != Long.MAX_VALUE) {
+      return syncNanos;
+    }
+    return replicas.values().stream()
+        .mapToLong(replica -> replica.getLog().getUnsyncedNanos())
+        .filter(nanos -> nanos > ReplicaContext.TICK_NANOS)
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the epoch of the newest erasure of which no file of the node holds a row, or 0. */

@@ -26,6 +26,7 @@ final class ShardLog {
   private long storedIndex;
   private long checkpointIndex;
   private long truncationCount;
+  private long lastAppendNanos;
 
   /** The largest size of the state that was observed since the checkpoint began. */
   private long peakByteCount;
@@ -73,6 +74,11 @@ final class ShardLog {
     return getTerm(getLastIndex());
   }
 
+  /** Returns for how long the last entry has waited for the disk, or 0 if it is stored. */
+  long getUnsyncedNanos() {
+    return getStoredIndex() < getLastIndex() ? context.loop.getNanoTime() - lastAppendNanos : 0;
+  }
+
   /** Returns the highest index that this replica may acknowledge. */
   long getStoredIndex() {
     return hasDisk() ? storedIndex : getLastIndex();
@@ -110,6 +116,7 @@ final class ShardLog {
       long version = diskVersion;
       long truncationsBefore = truncationCount;
       long startNanos = context.loop.getNanoTime();
+      lastAppendNanos = startNanos;
       context.purger.recordWrite(state.getErasedEpoch());
       context.appendedBytes += entry.getBytes().length;
       context.disk.append(
