@@ -25,3 +25,10 @@ With a million entities and the load running at full speed it was 1,045 ms: 617 
 
 On 330 simulated one-core stores under 60,000 rows/s, a reshard from 19 to 660 shards was sealed for 1.0 s, because each old primary needs a frame for every node, and ended 10 ms after its switch. The seal's timeout of 2 s
 now grows by 5 ms per new shard. Sealing the old shards one at a time would not shorten this: all of them must stay sealed until the switch.
+
+## Not measured
+
+Read p99 through a rolling restart, a doubling and a zone's loss and return has no figure, nor has the write stall of a planned stop on real processes. One attempt ran on a machine with a load average of 75, and three on
+machines that gave nine JVMs three CPUs; all were starved, with 30 to 98% success. The first had no wrong answer.
+
+Not tried: letting a stopping primary commit its entry in flight before it reports the stop, which would spare reads of those rows the failover; and pushing a planned stop to clients before the node refuses reads.

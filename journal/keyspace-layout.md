@@ -45,3 +45,9 @@ The old condition for the seal, a backlog of at most four chunks, could not hold
 
 A reshard or a cache is refused beyond one replica per MiB of the smallest store heap, and the catalog's quota counts each voter. My first version refused new keyspaces in the state machine. That would have made
 the replay of the log depend on a constant that a later release may change, so the check moved to the quota, which runs before a command is logged.
+
+## Still open
+
+Two other seeds of those 5,000 failed because an erasure's sweep scanned as little in a relayed round as in one of 8 ms; its budget now scales with the round. With both changes the four seeds pass on their build.
+Of 500 new seeds, two still missed the same limit of 30 s. Each had a keyspace in one shard, batches of 64 or 256 bytes and a forced delay of 63 or 150 ms per commit; merges, sweeps and a reshard all advanced, but too slowly.
+Entry budgets follow the planned round and not the measured interval between commits, and those of merges follow neither.
