@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitWitnessPoll {
   /** A promise can delay the commit, so it is asked only for a share of an existing delay. */
-  private static final long MIN_LOG_AGE_FOR_PROMISE_NANOS = 20_000_000;
+  private static final long MIN_LOG_AGE_FOR_PROMISE_NANOS = 60_000_000;
 
   private final ShardLog log;
   private final ReplicaContext context;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VisibilityPlanner {
   /** An entry without a time has stalled after this, and after twice the usual duration. */
-  private static final long MIN_STALL_NANOS = 20_000_000;
+  private static final long MIN_STALL_NANOS = 60_000_000;
 
   /** Longer postponements would delay the end of a stall, and shorter ones cost more frames. */
   private static final long POSTPONEMENT_NANOS = 50_000_000;
