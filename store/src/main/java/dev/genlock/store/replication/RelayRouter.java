@@ -279,7 +279,9 @@ final class RelayRouter {
     }
     bypasses.increment();
     long lateCount = lateMembers.stream().map(Member::nodeId).distinct().count();
-    if (lateCount > 1 && 2 * lateCount > awaitedIds.size()) {
+    // A relay that stalls after forwarding would swallow the notices, which nobody acknowledges.
+    boolean isRelayLate = lateMembers.stream().anyMatch(member -> member.nodeId.equals(relayId));
+    if (isRelayLate || (lateCount > 1 && 2 * lateCount > awaitedIds.size())) {
       suspensionEndNanosByNodeId.put(relayId, loop.getNanoTime() + SUSPENSION_NANOS);
     }
     Delivery repetition = new Delivery(delivery.groupIndex, new LinkedHashMap<>());

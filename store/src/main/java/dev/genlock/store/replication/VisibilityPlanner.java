@@ -137,9 +137,16 @@ final class VisibilityPlanner {
   }
 
   private void postponeEntry() {
-    long delayNanos =
-        Math.min((context.loop.getNanoTime() - phaseStartNanos) / 2, POSTPONEMENT_NANOS);
-    ReferenceTime time = tryPostpone(delayNanos, Math.max(estimateNoticeNanos(), delayNanos / 2));
+    long elapsedNanos = context.loop.getNanoTime() - phaseStartNanos;
+    long delayNanos = Math.min(elapsedNanos / 2, POSTPONEMENT_NANOS);
+    long noticeNanos = Math.max(estimateNoticeNanos(), delayNanos / 2);
+    long roundNanos = context.links.getRoundPlan().getRelayRoundNanos();
+    if (isRelayed() && elapsedNanos > 2 * roundNanos) {
+      // Whatever stalls the entry may delay its notices too.
+      delayNanos = roundNanos / 2;
+      noticeNanos = Math.max(noticeNanos, roundNanos * 3 / 2);
+    }
+    ReferenceTime time = tryPostpone(delayNanos, noticeNanos);
     if (time != null) {
       context.metrics.postponements.increment();
       onPostponed.accept(time);
