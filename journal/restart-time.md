@@ -27,4 +27,7 @@ The warm-up answered one read: loading CEL had used up its 3 s.
 | Compile the first image's views on every processor | No gain on shared CPUs: 4.1 s before and after | Yes, for machines with idle processors |
 | A class-data archive of the 15,500 classes that the nodes load | 15.7 instead of 19.2 s, and 89 instead of 115 s of CPU (one run each) | No. It has 118 MB, takes 20 s to build, and fits one JDK and one pointer size, so a release cannot ship it. |
 
+With both kept changes, `bench --fault restart_all` on an idle 32-core machine, with 6 stores, 5M rows and clients that offered 700,000 vectors/s, took **15.1 s** (one run), so the target is missed.
+Five runs on a contended host took 19 to 26 s, with and without the changes.
+
 Not tried: loading shards in parallel, which needs a table memory with several writers; and compiling the views from a copy on disk while the rows load, which would double the encoding that each definition change costs every store.

@@ -20,9 +20,9 @@ A randomized model of one shard had passed 50,000 seeds with them. The code diff
 | When a time ends | When the reader's log grows. The model compared terms, but every other way to commit needs that reader to hold a later entry. | |
 | The primary's reply to a query | Its commit index while its own clock hides the entry, and the schedule | The decided index: a reader without the reference would wait until the time. |
 | A new primary's promises | It appends a second empty entry, which ends them at every reader in one round | Waiting up to 250 ms, as the model does |
-| A promise's length | Half the time that the entry has waited, from 20 ms on, and none while the witness's schedule lies ahead | Always 250 ms. A primary is "late" after 2 to 4 ms, so that would stall healthy writes. |
+| A promise's length | Half the time that the entry has waited, from 60 ms on, and none while the witness's schedule lies ahead | Always 250 ms. A primary is "late" after 2 to 4 ms, so that would stall healthy writes. |
 | Overwriting in place | The keys are published as pending again just before; a row is copied if a read loop is still inside | A timer at the start of the hold, which is one more wake-up per entry |
-| Small shards | No time, unless an entry stalls and a reader queries | A time for every stalled entry; see below |
+| Small shards | No time, unless readers query for three entries in a row, or for one that has stalled for 60 ms | A time for every stalled entry; see below |
 
 A round trip that contradicts the interval proves a wrong clock rate. The node then logs a warning and hides nothing by that reference.
 
@@ -73,13 +73,34 @@ A reply did not carry the schedule, so each read asked again. And witnesses gave
 
 Those times counted from the append. Counting them on the grid of rounds lowered the write p99 under short pauses from 784 to 704 ms on 12 stores.
 
-The client still reads a pending row from the primary. Shards with fewer than eight replicas have no times, and no quiet measurement showed that waiting at the reader is as good.
+With 330 stores and 33,000 reads/s (3 s each), no read was pending without a fault or under short pauses, and 0.08 to 0.12% when a primary was killed or paused. Read p99 was 3.9 to 4.1 ms in all six cases,
+and write p99 574 ms without a fault. During a stall the busiest store sent 588 frames/s.
+
+**At 100,000 rows/s on 48 real machines** (one run, with those changes), 0.5% of the requests had a pending row, including a stall of two primaries, and 5% of the notices were late, by 55 ms on average.
+Replication took 210 ms, because relays were bypassed 1.6 times per entry, so most entries were postponed and write p50 was 791 ms. Two changes followed, neither measured on real machines.
+A relay that stalled after it had forwarded an entry was never suspended, so its group missed every postponement. And after two rounds an entry is now postponed a round and a half further,
+which in the simulator lengthens a failover's write stall from 1.6 to 1.9 s and changes nothing for reads.
+
+**A hot written row on a small cluster** was pending most of the time: `hot-key.yaml` on 6 stores at 700,000 vectors/s took 1.86 messages per vector. Its windows had p99 9.6 to 50 ms without a fault and 6.3 to 30 ms around
+a kill, and a pause failed 20% of the reads. That is one run; five others were useless, because the host's CPUs were taken by other tenants. A small shard therefore now has times for 30 s once readers have queried for three entries in a row.
+`small-hot-key.yaml` at 10,000 vectors/s, one run each on a busy machine, whose read p99 says nothing:
+
+| | Messages per vector | The same with a paused primary | Write p50, ms |
+|---|---|---|---|
+| Before | 1.51 | 1.24 | 15 |
+| After | 1.06 | 1.07 | 32 |
+
+The threshold for a stall and for a promise was first 20 ms, which is inside the tail of ordinary commits under load. It is now 60 ms, as a precaution: write p99 on 6 stores had risen from 27 to 55 ms over a range of changes that included this one.
+
+The client still reads a pending row from the primary. Most small shards have no times, and no quiet measurement showed that waiting at the reader is as good.
 
 ## Checks
 
 Two of three seeds of the simulator give every entry a time, up to 255 ms later than needed, so that times outlast terms. Its clocks drift by up to 1%, and its faults restart and cut off the reference.
 
-Of 19 new mutations, 12 fail in the simulator by seed 68. Six survived 100 seeds and have message-level tests, as has the grace period, for which the simulator has no interleaving.
+Of 19 new mutations, 12 fail in the simulator by seed 131. Six survived 100 seeds and have message-level tests, as has the grace period, for which the simulator has no interleaving.
+
+`scan-decided-wait`, an older mutation, survived 150 seeds with times; it was not run for its full 5,000.
 
 The slow commits also found a fault elsewhere: in 2 of the first 1,000 seeds a replace's switch brought back an expired row.
 
