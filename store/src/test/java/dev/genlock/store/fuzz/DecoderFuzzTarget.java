@@ -178,10 +178,10 @@ public final class DecoderFuzzTarget {
                     List.of("totals@1:*"), _ -> DEFINITIONS.views().getFirst(), false)))) {
       inputs.add(addSelector(1, AdminCodec.encodeRequest(request, AdminOptions.DEFAULT)));
     }
-    ByteBuffer peerFrame = ByteBuffer.allocate(61).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer peerFrame = ByteBuffer.allocate(85).order(ByteOrder.LITTLE_ENDIAN);
     peerFrame.put(FrameType.REPLICATION).putInt(1).put("c".getBytes(StandardCharsets.UTF_8));
-    // The sender, and an append without entries.
-    peerFrame.putInt(1).put((byte) 'n').putLong(1).put((byte) 1);
+    // The sender, three timestamps, and an append without entries.
+    peerFrame.putInt(1).put((byte) 'n').putLong(1).put(new byte[3 * Long.BYTES]).put((byte) 1);
     inputs.add(addSelector(3, peerFrame.array()));
     return inputs;
   }
