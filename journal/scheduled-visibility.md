@@ -94,6 +94,18 @@ The threshold for a stall and for a promise was first 20 ms, which is inside the
 
 The client still reads a pending row from the primary. Most small shards have no times, and no quiet measurement showed that waiting at the reader is as good.
 
+## The cost of linearizability
+
+An experiment that breaks P3 had no pending rows and no times: every replica served its stored rows until the commit notice. It ran on 48 one-core stores with 24,000 vectors/s, 100,000 rows/s
+and periodic rollouts, once. It also had the repaired relay timeouts, which the scheduled run lacked, so the difference in write latency is overstated.
+
+| | p99 of the 5 s windows, ms | Messages per vector | Write p50, p99, ms |
+|---|---|---|---|
+| Scheduled | 9.7 to 14.8; 560 and 133 while two primaries stalled | 1.10 | 791; 3% refused |
+| Applied at the notice | 8.5 to 13.0; no node stalled | 1.06 | 352, 631 |
+
+In steady windows linearizability thus costs reads about 0.5 ms. The rest of the distance to the echo service, which had 7.3 to 8.8 ms in another run, is not caused by rows in flight.
+
 ## Checks
 
 Two of three seeds of the simulator give every entry a time, up to 255 ms later than needed, so that times outlast terms. Its clocks drift by up to 1%, and its faults restart and cut off the reference.
