@@ -38,3 +38,8 @@ to export and load a small file. Under a shorter `max_lag` it accepts a snapshot
   that writer started at the oldest or the newest record, so a first stream that starts at the newest one goes unnoticed.
 
 Resharding copies rows but not activity, which could have lost the last 2 s of pushes. The old shards now report activity until they are removed.
+
+## A survey across a reshard
+
+Once a reshard's switch ended on acknowledgements, within milliseconds, one simulator seed promoted a generation that lacked a row. The survey began before the switch, the old shard's primary did not answer, and
+at its end the new shard counted as covered by a reply from when it was idle and compared nothing. A survey now covers a keyspace only if its shards are the same at both ends.

@@ -200,6 +200,23 @@ class CoordinatorTest extends CatalogFixture {
   }
 
   @Test
+  void repliesFromBeforeTheSwitchOfAnEndedReshardAreRequestedAgain() {
+    host.afterNextStatusReply =
+        () ->
+            host.editImage(
+                editor -> {
+                  Keyspace keyspace = editor.keyspaces.find(findSource(1).keyspaceId());
+                  editor.keyspaces.put(keyspace.withShards(keyspace.shardIds().reversed(), null));
+                });
+    int countBefore = host.statusRequestCount;
+
+    assertThat(rollBack("eta")).isEqualTo(manifests.get(1));
+
+    assertThat(host.statusRequestCount - countBefore)
+        .isGreaterThanOrEqualTo(2 * FakeHost.NODE_IDS.size());
+  }
+
+  @Test
   void rollbackOutlastsAShortChangeOfPrimary() {
     host.reportedTerms.put("store-2", 0L);
     host.loop.schedule(500_000_000, host.reportedTerms::clear);

@@ -63,6 +63,7 @@ final class FakeHost implements CatalogHost {
   final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
   RegistryMessage.StatusRequest lastStatusRequest;
   int statusRequestCount;
+  Runnable afterNextStatusReply = () -> {};
   boolean holdCommits;
   boolean holdBackgroundTasks;
   boolean checkReplica = true;
@@ -198,9 +199,12 @@ final class FakeHost implements CatalogHost {
       loop.schedule(2_000_000_000L, () -> onReply.accept(null));
     } else {
       loop.execute(
-          () ->
-              onReply.accept(
-                  createStatus(nodeId, request).withSample(findSample(nodeId, request))));
+          () -> {
+            onReply.accept(createStatus(nodeId, request).withSample(findSample(nodeId, request)));
+            Runnable action = afterNextStatusReply;
+            afterNextStatusReply = () -> {};
+            action.run();
+          });
     }
   }
 

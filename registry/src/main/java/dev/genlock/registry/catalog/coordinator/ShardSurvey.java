@@ -56,6 +56,7 @@ final class ShardSurvey {
   private final Leader leader;
   private final Scope scope;
   private final long startMicros;
+  private final Map<Integer, Keyspace> keyspacesAtStart;
   private final List<SourceGeneration> sources;
   private final List<ViewGeneration> views;
   private final Set<Integer> keyspaceIds = new TreeSet<>();
@@ -70,6 +71,7 @@ final class ShardSurvey {
     this.leader = leader;
     this.scope = scope;
     startMicros = leader.host.getClusterTimeMicros();
+    keyspacesAtStart = leader.host.getImage().keyspaces();
     totals = new SurveyTotals(leader.host.getImage().sources());
     sources = select(leader.host.getImage().sources(), scope.sourceIds());
     views = select(leader.host.getImage().views(), scope.viewIds());
@@ -177,9 +179,16 @@ final class ShardSurvey {
         uncoveredShardIds);
   }
 
-  /** A primary that has missed the switch of a reshard counts the rows of the wrong shards. */
+  /**
+   * A primary that has missed the switch of a reshard counts the rows of the wrong shards. So do
+   * the replies from before a switch, which may have ended since.
+   */
   private boolean knowsShardsInUse(Roster roster) {
     Keyspace keyspace = leader.host.getImage().keyspaces().get(roster.keyspaceId());
+    Keyspace atStart = keyspacesAtStart.get(roster.keyspaceId());
+    if (keyspace != null && atStart != null && !keyspace.shardIds().equals(atStart.shardIds())) {
+      return false;
+    }
     Reshard reshard = keyspace == null ? null : keyspace.reshard();
     return reshard == null
         || reshard.phase() != Reshard.Phase.SWITCHED
