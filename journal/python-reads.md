@@ -93,3 +93,9 @@ wakes twice. In a tight loop, Python's encoding takes 10 µs, parsing 1 µs and 
 
 `HistGradientBoostingRegressor` used 17 cores for 10 minutes on the loaded machine without finishing its second fit of 4,000 rows, presumably in OpenMP's spin waits.
 The example uses a single-threaded random forest.
+
+## Connections across a fork
+
+An HTTP reply carries no request id, so processes that inherit one idle connection receive each other's vectors. The manual said to create clients in the worker,
+but nothing enforced it. Against an echo server, four workers forked after one read got 380 wrong replies in 800 requests (one run). The pool now compares
+the process id before each request and leaves inherited connections to the parent: 0 in 800. The gRPC channel still does not survive a fork, so the advice stays.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -70,6 +71,35 @@ def test_late_reply_does_not_answer_the_next_request(server, post):
     server.may_answer.set()
 
     assert post(b"next") == b"next"
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.parametrize("is_blocking", [True, False])
+def test_forked_process_does_not_use_the_connection_of_its_parent(server, is_blocking):
+    sockets = ReadSockets("127.0.0.1", server.server_port, None)
+    sockets.set_headers({})
+
+    def post_body(runner, body):
+        deadline = time.monotonic() + 60
+        if is_blocking:
+            return sockets.post(body, deadline)[1]
+        return runner.run(sockets.post_async(body, deadline))[1]
+
+    with asyncio.Runner() as runner, contextlib.closing(sockets):
+        post_body(runner, b"before")
+        if (child_pid := os.fork()) == 0:
+            exit_code = 1
+            try:
+                exit_code = int(post_body(asyncio.Runner(), b"child") != b"child")
+                sockets.close()
+            finally:
+                os._exit(exit_code)
+        child_status = os.waitpid(child_pid, 0)[1]
+
+        assert post_body(runner, b"after") == b"after"
+    assert child_status == 0
+    before_port, child_port, after_port = server.client_ports
+    assert before_port == after_port != child_port
 
 
 def test_truncated_reply_is_an_error(post):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import re
 import socket
@@ -27,6 +28,8 @@ class ReadSockets:
         self._tls = tls
         self._idle: list[socket.socket] = []
         self._idle_streams: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
+        self._inherited_streams: list[object] = []
+        self._process_id = os.getpid()
         self._busy_stream_count = 0
         self._head = b""
         self._is_closed = False
@@ -39,6 +42,7 @@ class ReadSockets:
 
     def post(self, body: bytes, deadline: float) -> tuple[int, bytes]:
         """Returns the status and body of the reply, or raises ``OSError``."""
+        self._discard_inherited_connections()
         request = b"%b%d\r\n\r\n%b" % (self._head, len(body), body)
         while True:
             try:
@@ -55,6 +59,7 @@ class ReadSockets:
         return self._busy_stream_count < _MAX_IDLE_COUNT
 
     async def post_async(self, body: bytes, deadline: float) -> tuple[int, bytes]:
+        self._discard_inherited_connections()
         request = b"%b%d\r\n\r\n%b" % (self._head, len(body), body)
         self._busy_stream_count += 1
         try:
@@ -67,12 +72,24 @@ class ReadSockets:
             self._busy_stream_count -= 1
 
     def close(self) -> None:
+        self._discard_inherited_connections()
         self._is_closed = True
         idle, self._idle = self._idle, []
         for connection in idle:
             connection.close()
         while self._idle_streams:
             self._idle_streams.pop()[1].transport.abort()
+
+    def _discard_inherited_connections(self) -> None:
+        """After a fork, two processes on one connection would receive each other's replies."""
+        if self._process_id != os.getpid():
+            idle, self._idle = self._idle, []
+            for connection in idle:
+                connection.close()
+            # Closing or finalizing a stream would remove it from the parent's event loop too.
+            self._inherited_streams += self._idle_streams
+            self._idle_streams = []
+            self._process_id = os.getpid()
 
     def _connect(self, deadline: float) -> socket.socket:
         connection = self._connect_tcp(deadline)
