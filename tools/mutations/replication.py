@@ -325,18 +325,29 @@ MUTATIONS = [
     ),
     Mutation(
         "reshard-acknowledgement-of-departing-readers",
-        [("ReshardPlanner", "roster.readers().stream(), departing", "roster.readers().stream(), "
-          "departing.limit(0)")],
+        [
+            (
+                "ReshardPlanner",
+                "roster.readers().stream(), departing",
+                "roster.readers().stream(), departing.limit(0)",
+            )
+        ],
         "registry",
         "EpochAcknowledgementTest",
     ),
     Mutation(
         "departing-acknowledged-epoch",
         [
-            ("EpochAcknowledgements", "hasAcknowledged(process, member.epoch())",
-             "hasAcknowledged(process, 1)"),
-            ("EpochAcknowledgements", "processes.stream().mapToLong(this::getEpoch).min()",
-             "java.util.OptionalLong.of(image.epoch())"),
+            (
+                "EpochAcknowledgements",
+                "hasAcknowledged(process, member.epoch())",
+                "hasAcknowledged(process, 1)",
+            ),
+            (
+                "EpochAcknowledgements",
+                "processes.stream().mapToLong(this::getEpoch).min()",
+                "java.util.OptionalLong.of(image.epoch())",
+            ),
             ("EpochAcknowledgements", "mayClearReaders = !processes.isEmpty();", ""),
         ],
         "registry",
@@ -350,8 +361,13 @@ MUTATIONS = [
     ),
     Mutation(
         "donor-applied-index",
-        [("SnapshotDonor", "log.getCommitIndex(), log.getCommitTerm()",
-          "log.getLastIndex(), log.getLastTerm()")],
+        [
+            (
+                "SnapshotDonor",
+                "log.getCommitIndex(), log.getCommitTerm()",
+                "log.getLastIndex(), log.getLastTerm()",
+            )
+        ],
     ),
     Mutation(
         "donor-erased-tables",
