@@ -23,3 +23,8 @@ The nodes keep a minute and not totals, because a sum of counters over nodes tha
 The reply already tells an absent row from a tombstone, and has the event time. The inputs of an expression are source columns, which no reader receives, so the gateway asks the primary for
 the row and shows only the columns that the missing feature reads. The store names those columns, which keeps the CEL compiler out of the gateway. The row is read after the vector, so the explanation says
 so if its event time differs. The cause of a failure is not shown: it would need the expression to be evaluated again, on a thread that may run user code.
+
+## The last report
+
+A test that reads and closes its client failed now and then. The client shut its loop down at once, and Netty closes a loop's sockets before it runs the remaining tasks. Of 200 short-lived clients, 39
+were counted; with `close` waiting for the flush, all 200.

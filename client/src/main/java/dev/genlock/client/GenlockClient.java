@@ -27,6 +27,7 @@ import dev.genlock.protocol.transport.Network;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * that fails with one. Futures complete on the loop, so their dependent actions must not block.
  */
 public final class GenlockClient implements AutoCloseable {
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
   private final ClientContext context;
   private final ClientEngine engine;
   private final AdminClient admin;
@@ -307,8 +310,17 @@ public final class GenlockClient implements AutoCloseable {
   @Override
   public void close() {
     if (context.markClosed()) {
-      context.loop.execute(engine::close);
+      CompletableFuture<Void> flushed = new CompletableFuture<>();
+      context.loop.execute(
+          () -> {
+            engine.close();
+            context.loop.execute(() -> flushed.complete(null));
+          });
       if (ownedNetwork != null) {
+        if (!context.loop.isCurrentThread()) {
+          // A loop that shuts down closes its sockets first, which would drop the last report.
+          flushed.completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        }
         ownedNetwork.close();
       }
     }
