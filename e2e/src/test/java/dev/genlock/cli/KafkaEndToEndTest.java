@@ -402,8 +402,8 @@ class KafkaEndToEndTest extends KafkaFixture {
   @Test
   void protobufRecordsAreReadWithTheirOwnSchemasAndAKeyWithASchemaDeletes() throws Exception {
     createTopic(1, Map.of());
-    String schema =
-        "syntax = 'proto3'; message Stats { int64 restaurant_id = 1; int64 event_time = 2; optional double prep_seconds = %s; }";
+    String schemaPrefix =
+        "syntax = 'proto3'; message Stats { int64 restaurant_id = 1; int64 event_time = 2; optional double prep_seconds = ";
     HttpServer registry =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     registry.createContext(
@@ -414,7 +414,7 @@ class KafkaEndToEndTest extends KafkaFixture {
           JsonCodec.getMapper()
               .writeValue(
                   exchange.getResponseBody(),
-                  Map.of("schemaType", "PROTOBUF", "schema", schema.formatted(id)));
+                  Map.of("schemaType", "PROTOBUF", "schema", schemaPrefix + id + "; }"));
         });
     registry.start();
     try (var bytes =
