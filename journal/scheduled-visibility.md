@@ -112,7 +112,10 @@ Two of three seeds of the simulator give every entry a time, up to 255 ms later 
 
 Of 19 new mutations, 12 fail in the simulator by seed 131. Six survived 100 seeds and have message-level tests, as has the grace period, for which the simulator has no interleaving.
 
-`scan-decided-wait`, an older mutation, survived 150 seeds with times; it was not run for its full 5,000.
+The nine older mutations of the commit path that were run again still fail, the last by seed 591.
+
+**Open:** a few seeds in a thousand miss the simulator's 30 s for the final calls, such as seed 349 at the time of writing. Those examined combine batches of 64 to 256 bytes with a forced lead of 63 to 255 ms.
+Merges, sweeps and scans advance by one batch per commit, and their batches do not grow with the commit's duration. The limit and the drawn leads were left as they are.
 
 The slow commits also found a fault elsewhere: in 2 of the first 1,000 seeds a replace's switch brought back an expired row.
 
