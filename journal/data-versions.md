@@ -89,6 +89,9 @@ One run each, on 32 cores with 12 for six stores. Reads are 250,000 vectors/s an
 | The same, and 60% instead of 40% of the loop for merges | 15M | 231,000 | 59 s | 1,321 ms |
 | Workers run during the commit, on 8 pages; 16 ms per entry. 4 columns instead of 6, 50,000 vectors/s and 20,000 rows/s | 40M | 528,000 | 52 s | 246 ms |
 
+With one record per row, and a queue and 512 KiB of each entry for the load alone, the 40M rows of 4 columns took 86 s under the full load (464,000 rows/s) and their rollback 72 s, at a write p99 of 395 ms and a read p99
+of at most 4.3 ms. That is one run, in which the CPUs waited 222 s for their host, and the two changes were not measured apart. Both targets, 500,000 rows/s and 60 s, are missed.
+
 The guess that entry size or the pacer was the limit was wrong. The workload has a string expression, so its rows went through a worker, one page for each commit, and a job began only after the previous commit.
 On 8 cores with 5M rows, the pipelining alone took the rollback from 18.3 to 13.8 s and left the replace at 260,000 rows/s. The last row changes the load too, so it does not show that gain.
 

@@ -32,6 +32,9 @@ The workload was `dense.yaml` with its 600 sources, but 50,000 customers, 3,000 
 No read failed. The sweep about doubles p99 on these shared cores. It hashes the key of every old row, so its time grows with the rows of the entity and not
 with the erased keys; the full `dense.yaml` was not measured. The benchmark's checker knows no erasures, and reported the reads of erased keys as wrong.
 
+With the full `dense.yaml` and its load on 32 cores, `bench --fault erase` raised read p99 to 3.2 to 4.0 ms for four windows of 10 s, against 1.5 to 2.6 ms afterwards, and no read failed. A timeout ended that one run
+about 110 s after the command, before the purge had ended, so the purge of a large node is still unmeasured.
+
 ## Under faults
 
 For 100 s, four callers wrote, erased, replayed and rewrote 120 keys at a time on 4 store and 3 registry nodes, during 4 kills of store nodes, 4 of registry nodes

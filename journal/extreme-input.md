@@ -56,5 +56,7 @@ Flight recordings of all five processes, cut to the seconds of each slow call, n
 Refused episodes fell from 40 to 70% to 33% (73 of 223 in 20 minutes of seed 16), and no refusal is permanent any more. Those that remain are the intended end of a scenario that fills a limit,
 or meet the other worker's scenario while it does. Such an episode takes a tenth of a second, so the count overstates their share of the time.
 
+After the last change, 10 minutes of seed 16 on the same busy machine had 45 full collections, 29 of 118 episodes refused, and one of 23,042 bystander calls above 1 s (1.02 s).
+
 Not fixed: the registry measures and encodes each change on its loop, which takes most of a second for 64 generations of 2,000 columns, and a write through a gateway waits for it. A large row is copied about seven times
 between the socket and the table. Retired generations stay in the registry's catalog for ever, at about 1 KB each.
