@@ -53,10 +53,13 @@ Flight recordings of all five processes, cut to the seconds of each slow call, n
 | Rows of 1 MB are humongous objects in a G1 heap of 128 MiB | 85 full collections in 5 minutes of seed 13, though at most 87 MiB were live | The serial collector below 256 MiB: 17 in a like run |
 | With it, the old generation of 85 MiB was nearly full | 298 full collections in 20 minutes of seed 16, after which 64 to 95 MiB were live, and one stall of 13 s. A heap dump showed 7 MiB of JAR directories, and buffers that each of nine read loops retains. | One read loop per 64 MiB of heap, and a young generation of a fifth |
 
-Refused episodes fell from 40 to 70% to 33% (73 of 223 in 20 minutes of seed 16), and no refusal is permanent any more. Those that remain are the intended end of a scenario that fills a limit,
+Refused episodes fell from 40 to 70% to 33% (73 of 223 in 20 minutes of seed 16). Most that remain are the intended end of a scenario that fills a limit,
 or meet the other worker's scenario while it does. Such an episode takes a tenth of a second, so the count overstates their share of the time.
 
 After the last change, 10 minutes of seed 16 on the same busy machine had 45 full collections, 29 of 118 episodes refused, and one of 23,042 bystander calls above 1 s (1.02 s).
 
 Not fixed: the registry measures and encodes each change on its loop, which takes most of a second for 64 generations of 2,000 columns, and a write through a gateway waits for it. A large row is copied about seven times
 between the socket and the table. Retired generations stay in the registry's catalog for ever, at about 1 KB each.
+
+On four idle machines, no process had exited after 25 minutes, and 34 to 37% of the episodes of three seeds were refused. In the fourth the registry's share was full after about 20 minutes, and every later apply was refused,
+probably because of retired generations and manifests. That seed also had one reply of 87 MB whose body never arrived, for an unknown reason.
