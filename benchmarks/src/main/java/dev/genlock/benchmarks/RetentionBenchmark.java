@@ -30,6 +30,8 @@ import java.util.stream.LongStream;
 public final class RetentionBenchmark {
   private static final int CALLS_PER_SECOND = 50;
   private static final int READ_KEY_COUNT = 100;
+
+  @SuppressWarnings("InlineFormatString")
   private static final String DEFINITIONS =
       """
       entities: [{name: order, key: order_id, type: int64}]

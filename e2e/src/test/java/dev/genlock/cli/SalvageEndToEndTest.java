@@ -39,7 +39,10 @@ import tools.jackson.databind.JsonNode;
 class SalvageEndToEndTest {
   private static final int KEY_COUNT = 2000;
   private static final int DELETED_KEY = KEY_COUNT;
+
+  @SuppressWarnings("TimeInStaticInitializer") // Any recent time will do.
   private static final Instant START_TIME = Instant.now().minusSeconds(600);
+
   private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT.withRegistryNodeCount(1);
 
   @TempDir static Path directory;

@@ -88,6 +88,6 @@ record ClusterShape(
   private static VisibilitySettings drawVisibility(RandomGenerator random) {
     return random.nextInt(3) == 0
         ? VisibilitySettings.DEFAULT
-        : new VisibilitySettings(0, 0, (1_000_000L << 2 * random.nextInt(5)) - 1_000_000);
+        : new VisibilitySettings(0, 0, (1_000_000L << (2 * random.nextInt(5))) - 1_000_000);
   }
 }

@@ -159,8 +159,8 @@ public final class Simulation {
         settings.readInterval().dividedBy(2),
         settings.writeInterval(),
         Duration.ofMillis(400 << random.nextInt(4)),
-        Duration.ofMillis(300 << 3 * random.nextInt(3)),
-        Duration.ofMillis(600 << 3 * random.nextInt(3)),
+        Duration.ofMillis(300 << (3 * random.nextInt(3))),
+        Duration.ofMillis(600 << (3 * random.nextInt(3))),
         Duration.ofMillis(500 << random.nextInt(4)));
   }
 

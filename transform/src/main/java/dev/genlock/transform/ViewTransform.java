@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The compiled features of one view generation. Immutable and thread-safe. */
 public final class ViewTransform {
-  /** A row that fails at every node of this many still takes only milliseconds. */
-  private static final int MAX_BOUNDED_NODE_COUNT = 8192;
-
   /**
    * The largest arithmetic expression that is computed on read, at about 1.5 ns per node. Stored
    * rows depend on it: a lower limit needs a backfill.
@@ -39,7 +36,6 @@ public final class ViewTransform {
   private final long[] stepLimits;
   private final @Nullable StoredColumn[] storedColumnsByFeature;
   private final List<StoredColumn> storedColumns;
-  private final boolean boundedCost;
 
   private ViewTransform(
       ViewDefinition view, RowLayout sourceLayout, List<FeatureProgram> programs) {
@@ -49,10 +45,6 @@ public final class ViewTransform {
     stepLimits = CostMeter.computeStepLimits(programs);
     storedColumnsByFeature = new StoredColumn[programs.size()];
     storedColumns = createStoredColumns(view);
-    int nodeCount = programs.stream().mapToInt(FeatureProgram::getPrimitiveNodeCount).sum();
-    boundedCost =
-        nodeCount <= MAX_BOUNDED_NODE_COUNT
-            && programs.stream().noneMatch(FeatureProgram.Interpreted.class::isInstance);
   }
 
   private List<StoredColumn> createStoredColumns(ViewDefinition view) {
@@ -124,15 +116,6 @@ public final class ViewTransform {
             null);
     FeatureDefinition feature = FeatureDefinition.of("scaled", ValueType.INT64, "amount * 2");
     compile(new ViewDefinition("sample", source, List.of(feature), null, null, null));
-  }
-
-  /**
-   * Returns whether the view has only column copies and a few thousand primitive operations, so
-   * that the time for one row is linear in its size and the bytes copied, whatever the row's
-   * values.
-   */
-  public boolean hasBoundedCost() {
-    return boundedCost;
   }
 
   /**

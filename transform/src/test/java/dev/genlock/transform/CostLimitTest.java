@@ -80,7 +80,7 @@ class CostLimitTest {
         if (scanner.isSafeToCompile()) {
           assertThat((long) Pattern.compile(regex.toString()).programSize())
               .as("%s", regex)
-              .isLessThanOrEqualTo(3 * scanner.getSize() + 2 * regex.length());
+              .isLessThanOrEqualTo(3 * scanner.getSize() + 2L * regex.length());
           compiledCount++;
         }
       } catch (PatternSyntaxException _) {

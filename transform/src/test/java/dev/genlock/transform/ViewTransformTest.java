@@ -141,11 +141,13 @@ class ViewTransformTest {
           size(cuisine) -> int64 -> false
           vector.all(x, x > 0.0) -> bool -> false
           """)
-  void onlyCopiesAndPrimitiveArithmeticHaveBoundedCost(
+  void onlyCopiesAndPrimitiveArithmeticNeedNoStoredColumn(
       String expression, String type, boolean expected) {
     assertEquals(
         expected,
-        compile(FeatureDefinition.of("f", ValueType.parse(type), expression)).hasBoundedCost());
+        compile(FeatureDefinition.of("f", ValueType.parse(type), expression))
+            .getStoredColumns()
+            .isEmpty());
   }
 
   @Test

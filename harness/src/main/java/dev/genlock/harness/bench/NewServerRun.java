@@ -71,6 +71,7 @@ public final class NewServerRun {
     }
   }
 
+  @SuppressWarnings("ClosingStandardOutputStreams") // The event log does not close its sink.
   public static void main(String[] arguments) throws IOException {
     Settings settings = JsonCodec.read(System.in.readAllBytes(), Settings.class);
     Workload workload = new Workload(settings.workload);

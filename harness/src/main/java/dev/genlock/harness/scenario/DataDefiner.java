@@ -83,7 +83,8 @@ final class DataDefiner {
                 view.readyGenerations.add(generation);
               }
               return view.readyGenerations.size() > MAX_READY_GENERATION_COUNT
-                  ? retireGeneration(view.readyGenerations.remove(MAX_READY_GENERATION_COUNT - 2))
+                  ? retireGeneration(
+                      view.readyGenerations.remove(/* index */ MAX_READY_GENERATION_COUNT - 2))
                   : CompletableFuture.completedFuture(null);
             });
   }

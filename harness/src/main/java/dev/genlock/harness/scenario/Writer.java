@@ -82,7 +82,7 @@ final class Writer implements Actor {
 
   /** Deletes a key that has no row, which proves nothing about the source's producer. */
   CompletableFuture<Void> deleteUnusedKey(View view, int generation) {
-    long key = settings.keyCount() + Reader.FINAL_KEY_COUNT;
+    long key = (long) settings.keyCount() + Reader.FINAL_KEY_COUNT;
     return writeRows(view, generation, () -> List.of(createRow(key, MAX_LEAD_MICROS, true)));
   }
 

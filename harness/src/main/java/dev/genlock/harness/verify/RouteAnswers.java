@@ -6,11 +6,12 @@ import dev.genlock.protocol.serving.RouteKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Whether each route was served or refused, over time. */
 final class RouteAnswers {
-  private final Map<RouteKey, TreeMap<Long, Boolean>> refusedByInvokeNanos = new HashMap<>();
+  private final Map<RouteKey, NavigableMap<Long, Boolean>> refusedByInvokeNanos = new HashMap<>();
 
   RouteAnswers(List<Operation> operations) {
     for (Operation operation : operations) {
@@ -32,7 +33,7 @@ final class RouteAnswers {
     return before != null && before.getValue() && after != null && after.getValue();
   }
 
-  private TreeMap<Long, Boolean> getAnswers(Operation.Read read) {
+  private NavigableMap<Long, Boolean> getAnswers(Operation.Read read) {
     return refusedByInvokeNanos.computeIfAbsent(
         new RouteKey(read.deployment(), read.manifestId()), _ -> new TreeMap<>());
   }

@@ -30,6 +30,7 @@ final class WriteFrames {
 
   private WriteFrames() {}
 
+  @SuppressWarnings("ByteBufferBackingArray") // The frame fills its own array.
   static byte[] encodeRequest(long requestId, Write write) {
     Writer writer = write.writer();
     byte[] name = writer == null ? new byte[0] : writer.name().getBytes(UTF_8);

@@ -50,7 +50,7 @@ final class VoterDirectory {
 
   /** Returns null for a voter that this node does not poll. */
   @Nullable Boolean findReachability(Address address) {
-    return address.equals(settings.address()) || peers.containsKey(address)
+    return (address.equals(settings.address()) || peers.containsKey(address))
         ? findCapabilities(address) != null
         : null;
   }

@@ -74,7 +74,7 @@ final class ClusterLoad {
       sample.replicas.put(
           counters.shardId(),
           new Shard(
-              CapacityModel.getTableBytes(counters.rowCount(), counters.byteCount()),
+              CapacityModel.getTableBytes(counters.rowCount(), (double) counters.byteCount()),
               counters.byteCount(),
               readRate,
               writeRate));

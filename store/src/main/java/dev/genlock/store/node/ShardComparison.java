@@ -62,6 +62,7 @@ final class ShardComparison {
   private long matchedMicros = NONE;
 
   /** Checks one more sample, which it copies to {@code sampledRows}. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.
   SourceComparison.Result compareSample(
       ShardState state, SourceComparison request, long nowMicros, RowBlockWriter sampledRows) {
     ShardTable older = state.findTable(request.olderId());

@@ -53,7 +53,7 @@ final class FrameSender {
     this.output = output;
     this.currentPlan = currentPlan;
     nanosPerFrame = (long) (1e9 / (SUSTAINED_SHARE * budget.framesPerSecond()));
-    burstNanos = (long) (BURST_SHARE * budget.framesPerSecond() - 1) * nanosPerFrame;
+    burstNanos = ((long) (BURST_SHARE * budget.framesPerSecond() - 1)) * nanosPerFrame;
     refilledNanos = loop.getNanoTime();
     gapEndNanos = refilledNanos;
   }

@@ -345,7 +345,7 @@ public final class PeerFrames {
     Objects.checkFromIndexSize(0, length, input.remaining());
     int offset = input.position();
     input.position(offset + length);
-    return decodeRelayed(input.array(), offset, length);
+    return decodeRelayed(input.array(), input.arrayOffset() + offset, length);
   }
 
   private static List<String> getTexts(ByteBuffer input) {

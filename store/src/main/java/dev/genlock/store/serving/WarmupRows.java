@@ -59,7 +59,7 @@ final class WarmupRows {
   private byte[] createRow(RandomGenerator random) {
     RowWriter writer = new RowWriter(transform.getSourceLayout());
     long eventTimeMicros = random.nextLong(1L << 51);
-    long createdTimeMicros = eventTimeMicros + random.nextInt(2) * random.nextInt(1 << 20);
+    long createdTimeMicros = eventTimeMicros + (long) random.nextInt(2) * random.nextInt(1 << 20);
     if (random.nextInt(32) == 0) {
       writer.writeTombstone(eventTimeMicros, createdTimeMicros);
       return writer.toByteArray();

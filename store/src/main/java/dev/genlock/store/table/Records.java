@@ -161,7 +161,7 @@ final class Records {
    */
   static void writeRow(long record, long header, long template, byte[] row, int rowOffset) {
     MEMORY.set(
-        WORD, record, readHeader(record) & -1L << (Byte.SIZE * getHeaderSize(header)) | header);
+        WORD, record, (readHeader(record) & (-1L << (Byte.SIZE * getHeaderSize(header)))) | header);
     int rowLength = getRowLength(header);
     if (!isCompact(header)) {
       writeBytes(row, rowOffset, record + getSize(header) - rowLength, rowLength);

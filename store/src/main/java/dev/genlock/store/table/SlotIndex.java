@@ -523,7 +523,7 @@ final class SlotIndex {
 
   static int getHomeIndex(long segment, int position) {
     long fraction = (long) position << (RECORD_BITS + getDepth(segment)) >>> Integer.SIZE;
-    return (int) (fraction * getCapacity(segment) >>> Integer.SIZE);
+    return (int) ((fraction * getCapacity(segment)) >>> Integer.SIZE);
   }
 
   /** {@code index} wraps around once, in either direction. */
