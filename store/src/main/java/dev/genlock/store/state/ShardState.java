@@ -194,9 +194,15 @@ public final class ShardState {
         case START_COLUMN -> setColumnState(command, ColumnState.STARTED);
         case COMPLETE_COLUMN -> setColumnState(command, ColumnState.COMPLETE);
         case STOP_COLUMN -> setColumnState(command, ColumnState.STOPPED);
-        case DROP_COLUMN -> getOrCreateSource(command.tableId()).columns.remove(command.value());
+        case DROP_COLUMN -> dropColumn(getOrCreateSource(command.tableId()), command.value());
       }
     }
+  }
+
+  /** The records that held the column were larger, so no later row would reuse their space. */
+  private static void dropColumn(ShardTable source, long columnId) {
+    source.columns.remove(columnId);
+    source.rows.requestCompaction();
   }
 
   /** Replaces the state by the empty tables of {@code header}. */

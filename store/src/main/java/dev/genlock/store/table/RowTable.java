@@ -42,6 +42,7 @@ public final class RowTable implements SourceTable {
   private int compactionPosition;
   private boolean compactionScheduled;
   private boolean hasRemovedDuringCompaction;
+  private boolean isCompactionRequested;
 
   /** See {@link Records}. It is set before the index has a root, and never changes. */
   private long template;
@@ -139,6 +140,12 @@ public final class RowTable implements SourceTable {
   /** Returns whether removals have left most of the heap unused. Less is kept for new rows. */
   private boolean isHeapSparse() {
     return heap.getBlockBytes() > 2 * heap.getLiveBytes() + MIN_FREE_BYTES_TO_COMPACT;
+  }
+
+  @Override
+  public void requestCompaction() {
+    isCompactionRequested = true;
+    scheduleCompaction();
   }
 
   private void scheduleCompaction() {
@@ -266,6 +273,7 @@ public final class RowTable implements SourceTable {
       heap = new RecordHeap(memory);
       compactionPosition = 0;
       hasRemovedDuringCompaction = false;
+      isCompactionRequested = false;
     }
     compactionPosition = visitSlots(compactionPosition, maxBytes, SCRATCH.get(), this::moveRecord);
     if (compactionPosition < SlotIndex.POSITION_LIMIT) {
@@ -273,8 +281,8 @@ public final class RowTable implements SourceTable {
     }
     retireDrainingHeap();
     compactionScheduled = false;
-    // Rows may have been removed after they had moved.
-    if (isHeapSparse() && hasRemovedDuringCompaction) {
+    // Rows may have been removed or replaced after they had moved.
+    if (isCompactionRequested || (isHeapSparse() && hasRemovedDuringCompaction)) {
       scheduleCompaction();
     }
     return true;

@@ -28,6 +28,9 @@ public interface SourceTable extends Table {
   /** Removes the key's row, and returns whether there was one. */
   boolean remove(long hash, byte[] key, int keyOffset, int keyLength);
 
+  /** Returns the space of replaced rows in later {@link TableFactory#reclaim} calls. */
+  void requestCompaction();
+
   /** See {@link TableDirectory#publish}. */
   void publishTo(TableDirectory directory, int tableId, long version);
 
