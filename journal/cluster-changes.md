@@ -1,7 +1,7 @@
 # Changing the cluster while it serves
 
 Doubling, draining and restarting had been shown only with 366,000 rows, and a zone's return was worse than its loss for an unknown reason.
-All runs here used 12 vCPUs of a machine whose other 20 were busy. `docs/capacity.md` has the commands. No answer was wrong in any run.
+All runs here used 12 vCPUs of a machine whose other 20 were busy. `capacity-of-0.1.0.md` has the commands. No answer was wrong in any run.
 
 ## A zone returns
 

@@ -63,3 +63,7 @@ between the socket and the table. Retired generations stay in the registry's cat
 
 On four idle machines, no process had exited after 25 minutes, and 34 to 37% of the episodes of three seeds were refused. In the fourth the registry's share was full after about 20 minutes, and every later apply was refused,
 probably because of retired generations and manifests. That seed also had one reply of 87 MB whose body never arrived, for an unknown reason.
+
+All four runs then ended after 30 minutes at d1e98a62 without a process exit or a wrong value, and all four failed. Seeds 13, 14, 16 and 17 had 5, 8, 12 and 7 bystander calls above 1 s. The longest took 1.27, 1.52, 2.93 and 1.68 s,
+and all but one were writes. Both bystanders were mostly slow in the same second, which points to the registry's loop or a collection. Tables also reached 371 MB of a limit of 268 MB on one store,
+probably because a compaction holds both copies of a table and reserves nothing.

@@ -2,7 +2,7 @@
 
 The first runs used cloud VMs with 1 core and 4 GiB for store nodes and clients, and 2 cores for registry nodes. Their traffic passes through tunnels that
 use the same core, and their processors differ by up to 2x. A bare TCP round trip between six idle pairs had p50 1.1 to 2.8 ms and p99 2.4 to 5.0 ms; an
-fdatasync had p50 0.8 to 1.2 ms. Half of the 10 ms budget is therefore gone before Genlock does anything. `docs/capacity.md` has the current figures.
+fdatasync had p50 0.8 to 1.2 ms. Half of the 10 ms budget is therefore gone before Genlock does anything. `capacity-of-0.1.0.md` has the current figures.
 
 ## JVM options for one core
 
@@ -143,7 +143,7 @@ directions, so that TCP acknowledgements ride on the replies, and a tree of cach
 
 ## 1,000 machines, 48 large stores
 
-`docs/capacity.md` has the figures. A rehearsal on 143 machines killed two replicas of the same shards and then cut off the zone of the third. All shards
+`capacity-of-0.1.0.md` has the figures. A rehearsal on 143 machines killed two replicas of the same shards and then cut off the zone of the third. All shards
 recovered, but their writes stalled until the 30 s replacement delay had passed, and 0.2 to 0.5% of all reads failed meanwhile on rows in flight. Such a shard now replaces a
 voter at once. That rehearsal's history was lost before I read the checker's result.
 
@@ -163,7 +163,7 @@ had a window at 16.4 ms, and a rolling restart one at 12.4 ms.
 
 ## Two cores
 
-`docs/capacity.md` has the figures. Doubling, draining and restarting now keep p99 below 10 ms at twice the rate. The cores and the code changed together, so the
+`capacity-of-0.1.0.md` has the figures. Doubling, draining and restarting now keep p99 below 10 ms at twice the rate. The cores and the code changed together, so the
 cause is not isolated; a starting store did keep 1.2 to 1.5 cores busy for 10 s.
 
 I expected two cores to flatten the curve, and they did so only up to 24 stores. Three observations:
@@ -218,7 +218,7 @@ packets do not repay a second transport with its own encryption, ports and flow 
 
 ## Half of the production load
 
-There was machine time for 154 cores for 12 minutes, so I halved the 1,000-machine layout and put 63 clients in each process. `docs/capacity.md` has the figures.
+There was machine time for 154 cores for 12 minutes, so I halved the 1,000-machine layout and put 63 clients in each process. `capacity-of-0.1.0.md` has the figures.
 The reads per store at which the large run collapsed now held, with no eviction, on half the cores. That is no direct comparison: each store has 23 peers instead of 47, and applies half the rows.
 
 I had left 41 s between the loss of a store and the cut of a zone, for a replacement delay of 30 s. The leader was killed in between, and its successor began the delay again.
