@@ -5,7 +5,9 @@ import socket
 import subprocess
 import time
 from dataclasses import dataclass
+from itertools import islice
 from pathlib import Path
+from random import randrange
 
 from gateway import Gateway, ViolationError
 
@@ -25,12 +27,17 @@ class Memory:
     gateway: str
 
 
+def is_port_free(port: int) -> bool:
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        return False
+    return True
+
+
 def find_free_ports(count: int) -> list[int]:
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in listeners]
-    for listener in listeners:
-        listener.close()
-    return ports
+    """Searches below the ephemeral range, from which a starting node takes ports of its own."""
+    return list(islice(filter(is_port_free, range(randrange(2_000, 7_000), 7_700)), count))
 
 
 class Cluster:
