@@ -77,7 +77,8 @@ abstract class BackgroundTask {
       }
       Write write = readPage(pageBytes, nowMicros, (_, error) -> failure = error);
       if (write == null) {
-        budget.spend(pageBytes, 0);
+        // The page adds no row to the entry, so a longer round may scan more such pages.
+        budget.spend(Math.ceilDiv(pageBytes, shard.node().entryScale), 0);
       } else {
         queue.add(write);
       }

@@ -243,9 +243,17 @@ public final class Materializer {
   }
 
   /** Queues the rows that an old shard of a reshard exported, unless the node cannot take them. */
-  void importRows(ShardWriter writer, byte[] rows, Runnable onSaved) {
+  void importRows(ShardWriter writer, long importId, byte[] rows, Runnable onSaved) {
+    if (writer.imports.isSaved(importId)) {
+      onSaved.run();
+      return;
+    }
+    if (writer.imports.isPending(importId)) {
+      return;
+    }
     Write.Callback callback =
         (_, failure) -> {
+          writer.imports.markCompleted(importId, failure == null);
           if (failure == null) {
             onSaved.run();
           } else if (!failure.getCode().isRetryable()) {
@@ -255,7 +263,9 @@ public final class Materializer {
     if (node.memory.allowsBackgroundWork()) {
       Write copy =
           Write.createCopy(rows, Write.Kind.IMPORT, generations, loop.getNanoTime(), callback);
-      tryEnqueue(writer, copy, copy.findCostlySourceId());
+      if (tryEnqueue(writer, copy, copy.findCostlySourceId())) {
+        writer.imports.markPending(importId);
+      }
     }
   }
 

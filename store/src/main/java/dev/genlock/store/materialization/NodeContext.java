@@ -32,7 +32,7 @@ final class NodeContext {
   /** The costly tasks that have begun and not ended. Each holds a few MiB of rows. */
   final Set<BackgroundTask> costlyTasks = new HashSet<>();
 
-  /** The factor by which long rounds raise the bytes and the time for an entry's writes. */
+  /** The factor by which long rounds raise the budgets of writes, sweeps and empty pages. */
   int entryScale = 1;
 
   /** The size of the uncommitted entries of this node's primaries. */

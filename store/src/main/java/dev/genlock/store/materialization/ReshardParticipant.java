@@ -56,6 +56,7 @@ public final class ReshardParticipant {
       Reshard reshard = keyspace == null ? null : keyspace.reshard();
       if (keyspace == null || reshard == null || reshard.phase() == Reshard.Phase.SWITCHED) {
         writer.exporter = null;
+        writer.imports.clearSavedIds();
         continue;
       }
       if (!writer.isEstablished()) {
@@ -81,6 +82,7 @@ public final class ReshardParticipant {
     if (writer != null && session.getImage().epoch() >= message.epoch()) {
       materializer.importRows(
           writer,
+          message.importId(),
           message.rows(),
           () ->
               links.send(sender.nodeId(), new ImportAck(message.oldShardId(), message.importId())));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends the entries of one shard's {@link EntryProducer} while this node is its primary. */
 final class ShardWriter implements Primary.Listener {
   final EntryProducer producer;
+  final ReceivedImports imports = new ReceivedImports();
   private final Materializer materializer;
   private final EntryBuilder entry;
   private final Primary primary;

@@ -87,13 +87,15 @@ final class Sweeper {
     if (erasureEpoch == 0 && !hasExecutedAllErasures()) {
       startErasure();
     }
-    boolean hasRows = true;
-    while (hasRows
-        && !(erasureScans.isEmpty() && expiryScans.isEmpty())
+    // Only erasure scans read archives. One that waits for the disk must not delay the others by a
+    // round, so the step ends when all of them have waited in succession.
+    int waitingScanCount = 0;
+    while ((waitingScanCount < erasureScans.size() || !expiryScans.isEmpty())
         && !budget.isSpent()
         && node.sweepPacer.tryBeginPage(node.loop.getNanoTime())) {
-      hasRows = sweepPage(expiryScans, pageBytes, budget, nowMicros);
-      hasRows &= sweepPage(erasureScans, pageBytes, budget, nowMicros);
+      sweepPage(expiryScans, pageBytes, budget, nowMicros);
+      waitingScanCount =
+          sweepPage(erasureScans, pageBytes, budget, nowMicros) ? 0 : waitingScanCount + 1;
       long nowNanos = node.loop.getNanoTime();
       node.sweepPacer.endPage(nowNanos);
       budget.checkTime(nowNanos);

@@ -52,6 +52,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -71,6 +72,7 @@ final class ShardFixture implements AutoCloseable {
   private static final int KEYSPACE_ID = 1;
   private static final byte[] HASH_KEY = new byte[ErasureHasher.HASH_KEY_LENGTH];
 
+  Executor archiveExecutor = Runnable::run;
   final TableMemory memory = new TableMemory();
   final ShardState state = createState(true);
   final ShardState cache = createState(false);
@@ -145,7 +147,7 @@ final class ShardFixture implements AutoCloseable {
     return new ShardState(
         1,
         memory,
-        TestArchives.createStore(memory),
+        TestArchives.createStore(memory, task -> archiveExecutor.execute(task)),
         new SplittableRandom(1).split(),
         keepsArchives);
   }
@@ -352,6 +354,10 @@ final class ShardFixture implements AutoCloseable {
     while (!workerJobs.isEmpty()) {
       workerJobs.removeFirst().run();
     }
+  }
+
+  void setEntryScale(int entryScale) {
+    node.entryScale = entryScale;
   }
 
   void setUncommittedBytes(long byteCount) {

@@ -12,6 +12,7 @@ import dev.genlock.store.materialization.ShardFixture.Row;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.PendingKeys;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -252,6 +253,50 @@ class SweeperTest {
     } while (shard.producer.background.getMerges().stream().noneMatch(VersionMerge::isCommitted));
 
     assertThat(shard.producer.hasExecutedImage()).isTrue();
+  }
+
+  @Test
+  void erasureReadsAllArchivesFromDiskInOneStep() {
+    for (int version = 1; version <= 8; version++) {
+      long seconds = 10L * version;
+      shard.replace(
+          seconds,
+          IntStream.range(0, 50).mapToObj(key -> new Row(key, seconds, 1.0)).toArray(Row[]::new));
+    }
+    ArrayDeque<Runnable> diskReads = new ArrayDeque<>();
+    shard.archiveExecutor = diskReads::add;
+    shard.addErasure(1);
+    shard.runStep();
+    assertThat(shard.producer.hasExecutedImage()).isFalse();
+
+    while (!diskReads.isEmpty()) {
+      diskReads.removeFirst().run();
+    }
+    shard.runStep();
+    assertThat(shard.producer.hasExecutedImage()).isTrue();
+  }
+
+  @Test
+  void longRoundScansMorePagesOfAMergeThatCopiesNoRow() {
+    shard.limits = new BatchLimits(1000, 100, 1000, 1000);
+    Row[] rows = IntStream.range(0, 500).mapToObj(key -> new Row(key, 30, 1.0)).toArray(Row[]::new);
+    shard.push(rows);
+    shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(40), rows);
+    shard.setStagedState(DataVersion.State.MERGING);
+    int shortRoundStepCount = countMergeSteps();
+
+    shard.restartProducer();
+    shard.setEntryScale(5);
+    assertThat(countMergeSteps()).isLessThan(shortRoundStepCount / 3);
+  }
+
+  private int countMergeSteps() {
+    int stepCount = 0;
+    do {
+      shard.runStep();
+      stepCount++;
+    } while (shard.producer.background.getMerges().stream().noneMatch(VersionMerge::isCommitted));
+    return stepCount;
   }
 
   @Test

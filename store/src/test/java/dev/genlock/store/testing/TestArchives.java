@@ -4,6 +4,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveStore;
 import dev.genlock.store.archive.MemoryArchiveFiles;
 import dev.genlock.store.table.TableMemory;
+import java.util.concurrent.Executor;
 
 /** Archives with small blocks that need no event loop: every drain and read ends at once. */
 public final class TestArchives {
@@ -12,11 +13,16 @@ public final class TestArchives {
   private TestArchives() {}
 
   public static ArchiveStore createStore(TableMemory memory) {
+    return createStore(memory, Runnable::run);
+  }
+
+  /** {@code executor} runs the drains and the completions of reads. */
+  public static ArchiveStore createStore(TableMemory memory, Executor executor) {
     EventLoop loop =
         new TestLoop() {
           @Override
           public void execute(Runnable task) {
-            task.run();
+            executor.execute(task);
           }
         };
     return new ArchiveStore(loop, memory, new MemoryArchiveFiles(loop), BLOCK_BYTES);
