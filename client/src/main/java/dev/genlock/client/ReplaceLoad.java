@@ -62,11 +62,6 @@ public final class ReplaceLoad implements AutoCloseable {
     return load;
   }
 
-  /** Returns the registry's reply to the start of the load, which names its data version. */
-  public DataChangeReply getBeginReply() {
-    return begun;
-  }
-
   private void scheduleKeepAlive() {
     context.loop.schedule(
         KEEP_ALIVE_INTERVAL_NANOS,

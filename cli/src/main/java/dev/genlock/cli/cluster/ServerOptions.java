@@ -118,7 +118,7 @@ final class ServerOptions {
       names = "--table-memory",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
-      description = "Store: the limit for rows. Default: half of --memory, and more above 32g.")
+      description = "Store: the limit for rows. Default: --memory less the heap and buffers.")
   @Nullable Long tableMemoryBytes;
 
   @Option(
