@@ -25,7 +25,6 @@ public final class ReplaceLoad implements AutoCloseable {
   private final GenlockClient client;
   private final ClientContext context;
   private final SourceWriter writer;
-  private final DataChangeReply begun;
   private final AdminRequest.GetDataChange query;
   private final AdminOptions options;
   private final WriteMode mode;
@@ -43,7 +42,6 @@ public final class ReplaceLoad implements AutoCloseable {
     this.client = client;
     this.context = context;
     this.writer = writer;
-    this.begun = begun;
     query = DataVersionClient.createQuery(begun);
     options = AdminOptions.DEFAULT.withCaller(caller);
     mode =
