@@ -39,7 +39,7 @@ final class KeyModel {
   private final List<SentRow> sentRows = new ArrayList<>();
   private final List<Action<KeyState>> actions = new ArrayList<>();
 
-  /** The event time of a write or correction. */
+  /** The event time of a write, a correction or a loaded row. */
   private record SentRow(Operation operation, long eventTimeMicros) {}
 
   /** Whether a written row can be counted as superseded, and whether it can be left uncounted. */
@@ -204,6 +204,9 @@ final class KeyModel {
     Operation operation = change.operation();
     Operation load = change.load();
     Version version = change.version();
+    if (fileRow != null) {
+      sentRows.add(new SentRow(operation, fileRow.eventTimeMicros()));
+    }
     lastChangeIdsByVersion.merge(version.number(), version.changeId(), Math::max);
     IntPredicate isRestoredLater =
         number -> lastChangeIdsByVersion.getOrDefault(number, 0) > version.changeId();
