@@ -37,9 +37,10 @@ final class KeyModel {
   private final Map<Long, Operation> correctionsByNumber = new HashMap<>();
   private final Map<Integer, Integer> lastChangeIdsByVersion = new HashMap<>();
   private final List<SentRow> sentRows = new ArrayList<>();
+  private final List<VersionTimeline.Switch> switches = new ArrayList<>();
   private final List<Action<KeyState>> actions = new ArrayList<>();
 
-  /** The event time of a write, a correction or a loaded row. */
+  /** The event time of a write or correction. */
   private record SentRow(Operation operation, long eventTimeMicros) {}
 
   /** Whether a written row can be counted as superseded, and whether it can be left uncounted. */
@@ -174,7 +175,7 @@ final class KeyModel {
   /**
    * The store knows only the range of a key's future rows. Returns whether that can include the
    * row: before the correction, a later row met one that is not later and was dated in the future,
-   * or another correction.
+   * another correction, or a data version that was dated in the future.
    */
   private boolean mayResembleReplay(RowWrite row, Operation correction) {
     List<SentRow> earlierRows =
@@ -189,14 +190,23 @@ final class KeyModel {
             .min()
             .orElse(Long.MAX_VALUE);
     long errorMicros = history.getClusterTimeErrorMicros();
-    return earlierRows.stream()
-        .anyMatch(
-            sent ->
-                (sent.eventTimeMicros + errorMicros
-                            > Math.max(firstArrivalNanos, getStartNanos(sent.operation)) / 1000
-                        && sent.eventTimeMicros <= row.eventTimeMicros())
-                    || (sent.operation.call() instanceof Correction
-                        && getDeadlineNanos(sent.operation) >= firstArrivalNanos));
+    boolean mayMeetFutureVersion =
+        switches.stream()
+            .anyMatch(
+                change ->
+                    getStartNanos(change.operation()) <= getDeadlineNanos(correction)
+                        && change.version().asOfMicros() + errorMicros
+                            > Math.max(firstArrivalNanos, getStartNanos(change.operation()))
+                                / 1000);
+    return mayMeetFutureVersion
+        || earlierRows.stream()
+            .anyMatch(
+                sent ->
+                    (sent.eventTimeMicros + errorMicros
+                                > Math.max(firstArrivalNanos, getStartNanos(sent.operation)) / 1000
+                            && sent.eventTimeMicros <= row.eventTimeMicros())
+                        || (sent.operation.call() instanceof Correction
+                            && getDeadlineNanos(sent.operation) >= firstArrivalNanos));
   }
 
   /** {@code fileRow} is the row that the load of the new version has for the key. */
@@ -204,9 +214,7 @@ final class KeyModel {
     Operation operation = change.operation();
     Operation load = change.load();
     Version version = change.version();
-    if (fileRow != null) {
-      sentRows.add(new SentRow(operation, fileRow.eventTimeMicros()));
-    }
+    switches.add(change);
     lastChangeIdsByVersion.merge(version.number(), version.changeId(), Math::max);
     IntPredicate isRestoredLater =
         number -> lastChangeIdsByVersion.getOrDefault(number, 0) > version.changeId();

@@ -182,18 +182,19 @@ class DataCheckerTest {
   }
 
   @Test
-  void countsALoadedRowAmongTheFutureRowsOfACorrectedKey() {
+  void acceptsThatACorrectionSupersedesNewRowsUnderAFutureVersion() {
     load(5, 6, 1, 100, createRow(100));
     push(10, createRow(200), 0);
     add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
     push(30, createRow(150), 1);
     assertThat(checkWithRead(32, createRow(15))).isEmpty();
-    add(40, 41, new Push(SOURCE, List.of(createRow(50)), 0), null);
+    push(40, createRow(250), 0);
     assertThat(checkWithRead(42, createRow(15))).containsExactly(Promise.P3);
   }
 
   @Test
   void expectsNewRowsToReplaceACorrection() {
+    load(5, 6, 1, 4, createRow(4));
     push(10, createRow(200), 0);
     add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
     push(30, createRow(30), 0);

@@ -175,6 +175,9 @@ final class RowMerger {
       if (hasCurrentRow) {
         inheritReplayTime(nowMicros);
       }
+      if (source.served().asOfMicros() > nowMicros) {
+        includeHiddenFutureRows(nowMicros);
+      }
     }
     SourceGeneration generation = source.generation();
     Long expiredBeforeMicros = generation.expiredBeforeMicros();
@@ -311,6 +314,14 @@ final class RowMerger {
             == RowTrailer.getOrderMicros(
                 entry.currentRow, entry.currentOffset, entry.currentLength);
     setReplayTime(keepsPosition ? getCurrentReplayMicros() : findFirstFutureMicros(nowMicros));
+  }
+
+  /** A data version that is dated in the future hides future rows, whose times are not known. */
+  private void includeHiddenFutureRows(long nowMicros) {
+    if (RowHeader.getEventTimeMicros(row, offset)
+        > Math.max(nowMicros, RowTrailer.getBarrierMicros(row, offset, length))) {
+      setReplayTime(Math.min(nowMicros, RowTrailer.getReplayMicros(row, offset, length)));
+    }
   }
 
   /**

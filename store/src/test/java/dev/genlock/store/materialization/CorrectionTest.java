@@ -55,6 +55,16 @@ class CorrectionTest {
   }
 
   @Test
+  void correctionSurvivesTheReplayOfAFutureRowThatADataVersionHides() {
+    shard.push(new Row(1, 1100, -1.0));
+    shard.replace(1200, new Row(1, 1200, -2.0));
+    shard.push(new Row(1, 1240, -3.0));
+    shard.overwrite(new Row(1, 990, 1.0));
+    assertThat(shard.push(new Row(1, 1100, -1.0)).cardinality()).isEqualTo(1);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
   void futureRowThatLosesDuringALoadIsRememberedAfterTheSwitch() {
     shard.beginLoad(900);
     shard.push(new Row(1, 1240, -1.0), new Row(1, 1100, -2.0));
