@@ -52,8 +52,10 @@ On one-core machines with 75,000 rows/s, three delays ran side by side on 16 cli
 | Delay | p99, ms |
 |---|---|
 | Twice the 95th percentile | 8.8, 9.1, 10.8 |
-| The 95th percentile, at least 3 ms (chosen) | 6.1, 7.2, 7.9 |
+| The 95th percentile, at least 3 ms (chosen, then reverted) | 6.1, 7.2, 7.9 |
 | 0.7 times that percentile | 6.1, 6.7, 9.1 |
 
-Up to one read in 17 is now hedged where that percentile exceeds 3 ms. The delay has a margin of a sixteenth, the estimate's own step;
-without it a constant round trip would be hedged as often.
+The shorter delay hedged up to one read in 17 wherever that percentile exceeded 3 ms, and that includes a large machine near saturation, where each hedge
+lengthens the queue. `dense.yaml` at 1,200,000 vectors/s had windows of 41 and 20 ms with 1.11 messages per vector, and with twice the percentile 18.8 (the mass rollback) and 4.8 ms with 1.02.
+That is one run each, and the first had four times the wait for the host's CPUs. The delay is twice the percentile again, which gives up 2 ms on one-core machines.
+Untried: the shorter delay only while the nodes report a low load.

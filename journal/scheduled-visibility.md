@@ -82,13 +82,16 @@ A relay that stalled after it had forwarded an entry was never suspended, so its
 which in the simulator lengthens a failover's write stall from 1.6 to 1.9 s and changes nothing for reads.
 
 **A hot written row on a small cluster** was pending most of the time: `hot-key.yaml` on 6 stores at 700,000 vectors/s took 1.86 messages per vector. Its windows had p99 9.6 to 50 ms without a fault and 6.3 to 30 ms around
-a kill, and a pause failed 20% of the reads. That is one run; five others were useless, because the host's CPUs were taken by other tenants. A small shard therefore now has times for 30 s once readers have queried for three entries in a row.
+a kill, and a pause failed 20% of the reads. That is one run; five others were useless, because the host's CPUs were taken by other tenants. In f2f311bf a small shard therefore had times for 30 s once readers have queried for three entries in a row.
 `small-hot-key.yaml` at 10,000 vectors/s, one run each on a busy machine, whose read p99 says nothing:
 
 | | Messages per vector | The same with a paused primary | Write p50, ms |
 |---|---|---|---|
 | Before | 1.51 | 1.24 | 15 |
 | After | 1.06 | 1.07 | 32 |
+
+**That rule was reverted.** The hot keys of the ordinary workload met it too. On a quiet machine, `dense.yaml` at 250,000 vectors/s had a write p99 of 95 to 101 ms with it (three runs), and 49 and 37 ms
+without it (two runs, the second with the longer hedge delay). Its gain had no quiet measurement. The hot written row is therefore unsolved. Untried: times for the entries that write such a row, and not for the whole shard.
 
 The threshold for a stall and for a promise was first 20 ms, which is inside the tail of ordinary commits under load. It is now 60 ms, as a precaution: write p99 on 6 stores had risen from 27 to 55 ms over a range of changes that included this one.
 

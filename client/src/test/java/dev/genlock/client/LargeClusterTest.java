@@ -79,7 +79,7 @@ class LargeClusterTest extends ClientFixture {
 
     IntSummaryStatistics rates = summarizeNodes(node -> node.readCount);
     assertThat((double) rates.getMax()).isLessThan(1.3 * rates.getAverage());
-    assertThat((double) rates.getSum()).isLessThan(1.05 * READS_PER_SECOND * clients.size());
+    assertThat((double) rates.getSum()).isLessThan(1.01 * READS_PER_SECOND * clients.size());
     assertThat(summarizeNodes(node -> node.acceptedCount).getSum())
         .isLessThanOrEqualTo(4L * clients.size());
     assertThat(failureCount).isZero();

@@ -134,7 +134,7 @@ final class ReadHedger {
         overload.getState(nowNanos) == LoadState.SHEDDING ? timeoutNanos / 4 : MIN_OVERDUE_NANOS;
     boolean isOverdue =
         (nowNanos - attempt.sentNanos) >> call.overdueHedgeCount
-            >= Math.max(minOverdueNanos, 8 * delayNanos);
+            >= Math.max(minOverdueNanos, 4 * delayNanos);
     RetryReason reason = RetryReason.LATE_REPLY;
     if (link.health.isSuspect()) {
       reason = isOverdue ? RetryReason.OVERDUE_NODE : RetryReason.SILENT_NODE;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * affects what they return.
  *
  * <p>The time covers the usual duration of the replication, the confirmation and the notice to the
- * readers. A small shard has times only while its pending rows are read heavily. An entry without a
- * time gets one if it stalls while its rows are being read.
+ * readers. An entry that was appended without a time gets one if it stalls while its rows are being
+ * read.
  */
 final class VisibilityPlanner {
   /** An entry without a time has stalled after this, and after twice the usual duration. */
@@ -23,14 +23,6 @@ final class VisibilityPlanner {
 
   /** Longer postponements would delay the end of a stall, and shorter ones cost more frames. */
   private static final long POSTPONEMENT_NANOS = 50_000_000;
-
-  /** Readers query only for the pending rows that clients have no budget to read elsewhere. */
-  private static final int HOT_QUERY_COUNT = 2;
-
-  private static final int HOT_ENTRY_COUNT = 3;
-
-  /** Times end the queries, so after this a few entries without one show if rows are still hot. */
-  private static final long HOT_DURATION_NANOS = 30_000_000_000L;
 
   private static final long MAX_LEAD_NANOS = 1_000_000_000L;
 
@@ -45,12 +37,6 @@ final class VisibilityPlanner {
   private EventLoop.@Nullable Timer postponementTimer;
   private boolean mayPostpone;
   private long phaseStartNanos;
-  private int queryCount;
-
-  /** The consecutive entries that each had {@link #HOT_QUERY_COUNT} commit queries. */
-  private int queriedEntryCount;
-
-  private long hotEndNanos;
 
   VisibilityPlanner(
       int shardId,
@@ -63,7 +49,6 @@ final class VisibilityPlanner {
     this.log = log;
     this.streams = streams;
     this.onPostponed = onPostponed;
-    hotEndNanos = context.loop.getNanoTime();
   }
 
   /** Returns the time of the last entry, or null if it is visible from its confirmation. */
@@ -79,11 +64,9 @@ final class VisibilityPlanner {
     phaseStartNanos = context.loop.getNanoTime();
     VisibilitySettings settings = context.visibilitySettings;
     long replicationNanos = replicationDurations.estimateNanos();
-    boolean isLarge =
-        streams.getAll().size() >= settings.minPeerCount()
-            && replicationNanos >= settings.minReplicationNanos();
-    boolean hasHotRows = updateHotRows();
-    if (mayHaveTime && (isLarge || hasHotRows)) {
+    if (mayHaveTime
+        && streams.getAll().size() >= settings.minPeerCount()
+        && replicationNanos >= settings.minReplicationNanos()) {
       // A round has room for the usual variation, and a postponement covers the rest.
       tryPostpone(
           isRelayed() ? replicationDurations.getMedianNanos() : replicationNanos,
@@ -109,7 +92,6 @@ final class VisibilityPlanner {
 
   /** A reader holds a read of the last entry's rows. */
   void handleCommitQuery() {
-    queryCount++;
     if (mayPostpone
         && visibleAt == null
         && context.loop.getNanoTime() - phaseStartNanos
@@ -124,16 +106,6 @@ final class VisibilityPlanner {
       postponementTimer.cancel();
       postponementTimer = null;
     }
-  }
-
-  /** Counts the last entry, and returns whether reads keep meeting the shard's pending rows. */
-  private boolean updateHotRows() {
-    queriedEntryCount = queryCount >= HOT_QUERY_COUNT ? queriedEntryCount + 1 : 0;
-    queryCount = 0;
-    if (queriedEntryCount >= HOT_ENTRY_COUNT) {
-      hotEndNanos = phaseStartNanos + HOT_DURATION_NANOS;
-    }
-    return phaseStartNanos - hotEndNanos < 0;
   }
 
   private void postponeEntry() {

@@ -4,8 +4,7 @@ package dev.genlock.store.replication;
  * Says which entries get a visibility time when they are appended. Any value is safe; only the
  * simulator uses others than {@link #DEFAULT}. See journal/scheduled-visibility.md.
  *
- * @param minPeerCount the entries of a shard with fewer peers are visible at once, unless its rows
- *     are hot
+ * @param minPeerCount the entries of a shard with fewer peers are visible at once
  * @param minReplicationNanos so are those of a shard whose entries are usually decided sooner
  * @param extraLeadNanos added to every visibility time
  */

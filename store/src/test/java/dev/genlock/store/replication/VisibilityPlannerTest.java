@@ -85,22 +85,6 @@ class VisibilityPlannerTest {
   }
 
   @Test
-  void smallShardHasTimesWhileItsPendingRowsAreRead() {
-    try (ReplicaFixture fixture = startWithEntry(VisibilitySettings.DEFAULT)) {
-      for (long index = 3; index < 7; index++) {
-        assertThat(listTimes(fixture)).isEmpty();
-        fixture.deliverMessage("b", new CommitQuery(SHARD_ID, 1, index));
-        fixture.deliverMessage("c", new CommitQuery(SHARD_ID, 1, index));
-        acknowledgeByVoters(fixture, index);
-        fixture.deliverMessage("b", new Confirmation(SHARD_ID, 1, index));
-        fixture.replica.getPrimary().append(EntryVisibilityTest.createWrite());
-      }
-
-      assertThat(listTimes(fixture)).isNotEmpty();
-    }
-  }
-
-  @Test
   void newPrimaryEndsItsPromisesWithASecondEntry() {
     try (ReplicaFixture fixture = new ReplicaFixture("a")) {
       fixture.startTerm(1, "a", List.of());
