@@ -190,15 +190,8 @@ final class KeyModel {
             .min()
             .orElse(Long.MAX_VALUE);
     long errorMicros = history.getClusterTimeErrorMicros();
-    boolean mayMeetFutureVersion =
-        switches.stream()
-            .anyMatch(
-                change ->
-                    getStartNanos(change.operation()) <= getDeadlineNanos(correction)
-                        && change.version().asOfMicros() + errorMicros
-                            > Math.max(firstArrivalNanos, getStartNanos(change.operation()))
-                                / 1000);
-    return mayMeetFutureVersion
+    return mayServeFutureVersion(
+            Math.min(firstArrivalNanos, getStartNanos(correction)), getDeadlineNanos(correction))
         || earlierRows.stream()
             .anyMatch(
                 sent ->
@@ -207,6 +200,25 @@ final class KeyModel {
                             && sent.eventTimeMicros <= row.eventTimeMicros())
                         || (sent.operation.call() instanceof Correction
                             && getDeadlineNanos(sent.operation) >= firstArrivalNanos));
+  }
+
+  /**
+   * Returns whether, at some time in the interval, the served version's as-of time may be later.
+   */
+  private boolean mayServeFutureVersion(long startNanos, long endNanos) {
+    int firstChangeId =
+        switches.stream()
+            .filter(change -> getDeadlineNanos(change.operation()) < startNanos)
+            .mapToInt(change -> change.version().changeId())
+            .max()
+            .orElse(0);
+    return switches.stream()
+        .filter(change -> change.version().changeId() >= firstChangeId)
+        .filter(change -> getStartNanos(change.operation()) <= endNanos)
+        .anyMatch(
+            change ->
+                change.version().asOfMicros() + history.getClusterTimeErrorMicros()
+                    > Math.max(startNanos, getStartNanos(change.operation())) / 1000);
   }
 
   /** {@code fileRow} is the row that the load of the new version has for the key. */

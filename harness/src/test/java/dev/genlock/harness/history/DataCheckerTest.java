@@ -194,7 +194,8 @@ class DataCheckerTest {
 
   @Test
   void expectsNewRowsToReplaceACorrection() {
-    load(5, 6, 1, 4, createRow(4));
+    load(2, 3, 1, 100, createRow(100));
+    load(5, 6, 2, 4, createRow(4));
     push(10, createRow(200), 0);
     add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
     push(30, createRow(30), 0);

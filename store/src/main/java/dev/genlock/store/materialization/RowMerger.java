@@ -175,9 +175,9 @@ final class RowMerger {
       if (hasCurrentRow) {
         inheritReplayTime(nowMicros);
       }
-      if (source.served().asOfMicros() > nowMicros) {
-        includeHiddenFutureRows(nowMicros);
-      }
+    }
+    if (source.served().asOfMicros() > nowMicros) {
+      includeHiddenFutureRows(isCorrection, nowMicros);
     }
     SourceGeneration generation = source.generation();
     Long expiredBeforeMicros = generation.expiredBeforeMicros();
@@ -211,8 +211,17 @@ final class RowMerger {
       addToTable(state, TableIds.toStaged(source.getId()), key);
     }
     if (!isSaved && RowHeader.getEventTimeMicros(row, offset) > nowMicros) {
-      recordSupersededFutureRow(state, source.getId(), key);
+      byte[] servedRow = recordSupersededFutureRow(state, source.getId(), key);
       recordSupersededFutureRow(state, TableIds.toStaged(source.getId()), key);
+      // A merge may have read the served row already, and not have copied it yet.
+      if (servedRow != null
+          && staged != null
+          && RowTrailer.getOrderMicros(servedRow, 0, servedRow.length) > staged.asOfMicros()) {
+        row = servedRow;
+        offset = 0;
+        length = servedRow.length;
+        addToTable(state, TableIds.toStaged(source.getId()), key);
+      }
     }
     return isSaved;
   }
@@ -317,9 +326,10 @@ final class RowMerger {
   }
 
   /** A data version that is dated in the future hides future rows, whose times are not known. */
-  private void includeHiddenFutureRows(long nowMicros) {
-    if (RowHeader.getEventTimeMicros(row, offset)
-        > Math.max(nowMicros, RowTrailer.getBarrierMicros(row, offset, length))) {
+  private void includeHiddenFutureRows(boolean isCorrection, long nowMicros) {
+    if (isCorrection
+        || RowHeader.getEventTimeMicros(row, offset)
+            > Math.max(nowMicros, RowTrailer.getBarrierMicros(row, offset, length))) {
       setReplayTime(Math.min(nowMicros, RowTrailer.getReplayMicros(row, offset, length)));
     }
   }
@@ -342,10 +352,14 @@ final class RowMerger {
     return Math.min(firstMicros, getCurrentReplayMicros());
   }
 
-  /** Lowers the replay time of the table's row to the event time of the row that has lost to it. */
-  private void recordSupersededFutureRow(ShardState state, int tableId, RowBlockReader key) {
+  /**
+   * Lowers the replay time of the table's row to the event time of the row that has lost to it.
+   * Returns the table's new row, or null if it is unchanged.
+   */
+  private byte @Nullable [] recordSupersededFutureRow(
+      ShardState state, int tableId, RowBlockReader key) {
     if (!findCurrentRow(state, tableId, key)) {
-      return;
+      return null;
     }
     long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
     long currentMicros = RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
@@ -355,7 +369,9 @@ final class RowMerger {
           RowTrailer.setReplayMicros(
               entry.currentRow, entry.currentOffset, entry.currentLength, eventTimeMicros);
       entry.addSourceRow(tableId, keyHash, key, current, 0, current.length);
+      return current;
     }
+    return null;
   }
 
   private long getCurrentBarrierMicros() {

@@ -65,6 +65,25 @@ class CorrectionTest {
   }
 
   @Test
+  void correctionOfAFutureVersionsRowSurvivesARollbackAndAReplay() {
+    shard.push(new Row(1, 1100, -1.0));
+    shard.replace(1200, new Row(1, 1200, -2.0));
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.rollBack(0);
+    shard.push(new Row(1, 1100, -1.0));
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  void correctionSurvivesAWriteOfAFutureVersionsRow() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.replace(1200, new Row(1, 1150, -2.0));
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.push(new Row(1, 1150, -2.0));
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
   void futureRowThatLosesDuringALoadIsRememberedAfterTheSwitch() {
     shard.beginLoad(900);
     shard.push(new Row(1, 1240, -1.0), new Row(1, 1100, -2.0));
