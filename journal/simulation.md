@@ -49,3 +49,19 @@ No restart reveals a missing `fsync` call, so `DiskSyncTest` observes writes and
 The first version took 0.91 CPU-seconds per seed over 600 seeds, compilation included. The profile was flat: CBOR 29%, the event queue
 about 9%. Running timers without a second event, shorter fault periods, lower call rates and ending the load early in three seeds of four
 together gave 0.40 over 2,000 seeds. They were not measured apart, and the machine was shared. With the probe, 7,000 seeds took 0.34 each.
+
+## Large runs for 0.2.0
+
+On 15 or more machines with 8 cores, 45,000 seeds take about 12 minutes.
+
+| Commit | Seeds | Safety | Liveness | Memory refusal without a fault |
+|---|---:|---|---|---|
+| dc04ee25 | About 34,000 | 1 P3, a gap in the model (20232937) | About 9, mostly [retransmitted imports](background-pace.md) | 2 |
+| 58962704 | 45,000 | 2 P3, both [faults of the store](correction-replays.md) | 4 (30012469, 30142899, 30181817, 30221843) | 1 (30141644) |
+| The code of e5a49d30 | At least 27,000 | None | 1 (50120144) | 4 (50141060, 50150834, 50191164, 50191456) |
+
+The liveness failures of the last two rows were not analysed; all but one are a call that failed outside a fault. The one memory refusal that was analysed (10140679) rested on a 4 s old report of a node that was cut off.
+Three of the last run's 15 machines had not finished when it was stopped, and I did not check whether they were slow or stuck.
+
+At dc04ee25 the simulator caught all 75 mutations that name no test. Four needed hundreds of seeds: `admission-fence` (496), `scan-decided-wait` (591), `reshard-fence-wait` (634) and `reshard-forward-archived` (1080).
+The 76 mutations that name a test were not run again at that commit.
