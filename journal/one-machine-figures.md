@@ -172,3 +172,16 @@ taskset -c 0-23 ./genlock bench --workload dense.yaml --set entities.customer.ke
 
 The profiles and the options that were tried are in the journal: [reads](read-batching.md), [CPU sharing](cpu-sharing.md),
 [writes](write-path.md), [rollouts](rollout-cost.md), [faults](fault-latency.md) and [hot keys](witnessed-commit.md).
+
+## After both reverts, alternated with 0.1.0
+
+`dense.yaml` with 300,000 customers and no mass rollout, `--warmup 15 --duration 10`, three runs each on one machine. No answer was wrong.
+
+| Vectors/s | Commit | Read p99, ms | Write p99, ms | Server CPU per vector, µs |
+|---|---|---|---|---|
+| 250,000 | 046ec18 | 1.5 to 2.3 | 21 to 25 | 34.8 to 36.6 |
+| | e5a49d30 | 2.2 to 2.6 | 25 to 35 | 35.8 to 36.4 |
+| 1,200,000 | 046ec18 | 2.7 to 3.5 | 22 to 24 | 8.1 to 8.2 |
+| | e5a49d30 | 5.0 to 11.7 | 32 to 61 | 8.5 to 8.7 |
+
+The mass rollout is therefore not the whole regression near saturation. The rest has not been profiled.
