@@ -144,7 +144,8 @@ class DefinitionChangeEndToEndTest extends CheckedClusterTest {
     Path first = rollOutFirstGeneration();
     Path second =
         applyDefinitions(definitions.replace("type: int64, unit: s", "type: float64, unit: s"));
-    cluster.runCommand("promote", name, second).assertFailure(1, "INSUFFICIENT_COVERAGE");
+    // The code is GENERATION_NOT_READY once the registry has recorded the old source's progress.
+    cluster.runCommand("promote", name, second).assertFailure(1, "@2 has 0 fresh rows");
 
     pushRow("_stats@2", 1, "'zone_id': 7, 'seconds': 90.5");
     cluster.runForJson("promote", name, second);
