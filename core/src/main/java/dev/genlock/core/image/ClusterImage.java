@@ -109,4 +109,9 @@ public record ClusterImage(
     return new TableDelta<>(
         updated, older.keySet().stream().filter(key -> !newer.containsKey(key)).toList());
   }
+
+  /** Returns whether every node understands the rules and formats of {@code version}. */
+  public boolean hasClusterVersion(int version) {
+    return clusterVersion >= version;
+  }
 }

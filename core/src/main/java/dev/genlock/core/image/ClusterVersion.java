@@ -16,8 +16,14 @@ public final class ClusterVersion {
   /** Release 0.2.0. */
   public static final int INITIAL = 2;
 
+  /**
+   * Release 0.3.0. The registry replays old logs through the current code, so a rule of its state
+   * machine that differs from release 0.2.0 applies only from this version on.
+   */
+  public static final int RELEASE_0_3 = 3;
+
   /** The versions at which this build can be a member of a cluster. */
-  public static final VersionRange SUPPORTED = new VersionRange(INITIAL, INITIAL);
+  public static final VersionRange SUPPORTED = new VersionRange(INITIAL, RELEASE_0_3);
 
   private ClusterVersion() {}
 }

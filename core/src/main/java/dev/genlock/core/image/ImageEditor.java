@@ -64,6 +64,11 @@ public final class ImageEditor {
     return clusterVersion;
   }
 
+  /** Returns whether the rules and formats of {@code version} apply to this edit. */
+  public boolean hasClusterVersion(int version) {
+    return clusterVersion >= version;
+  }
+
   /** Does nothing if the version is {@code newVersion} or higher already. */
   public void raiseClusterVersion(int newVersion) {
     if (newVersion > clusterVersion) {
