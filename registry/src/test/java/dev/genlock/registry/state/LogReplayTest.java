@@ -1,0 +1,109 @@
+package dev.genlock.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * Replays the logs of earlier releases. A failure means that a rule or a format of the state
+ * machine changed without a branch on the cluster version. Never record a log again to pass.
+ */
+class LogReplayTest {
+  private static final CBORMapper MAPPER = new CBORMapper();
+
+  static List<RecordedLog> readLogsOfRelease2() throws IOException {
+    return RecordedLog.readLogs("0.2.0");
+  }
+
+  @Test
+  @ExpectedToFail("upgrade-replays-log-under-new-gate")
+  void logsOfRelease1HaveTheirRecordedOutcomes() throws IOException {
+    for (RecordedLog log : RecordedLog.readLogs("0.1.0")) {
+      ReplayingNode node = new ReplayingNode();
+      log.steps().forEach(step -> replayStep(log, node, step));
+
+      ReplayingNode expected = new ReplayingNode();
+      expected.restoreSnapshot(log.lastSnapshot());
+      assertThat(node.getImage()).as(log.name()).isEqualTo(expected.getImage());
+    }
+  }
+
+  /** Voters of both releases apply one log and exchange snapshots until the version is raised. */
+  @ParameterizedTest
+  @MethodSource("readLogsOfRelease2")
+  void logOfRelease2HasItsRecordedOutcomesAndSnapshots(RecordedLog log) {
+    ReplayingNode node = new ReplayingNode();
+    String firstDifference = null;
+    for (RecordedLog.Step step : log.steps()) {
+      replayStep(log, node, step);
+      CRC32 checksum = new CRC32();
+      checksum.update(node.takeSnapshot());
+      if (firstDifference == null && (int) checksum.getValue() != step.snapshotChecksum()) {
+        firstDifference = describeStep(log, step);
+      }
+    }
+
+    assertThat(formatSnapshot(node.takeSnapshot()))
+        .as("the last snapshot; the first that differs follows %s", firstDifference)
+        .isEqualTo(formatSnapshot(log.lastSnapshot()));
+    assertThat(firstDifference).as("the entry before the first snapshot that differs").isNull();
+  }
+
+  @ParameterizedTest
+  @MethodSource("readLogsOfRelease2")
+  void entriesAndSnapshotsOfRelease2AreEncodedToTheSameBytes(RecordedLog log) {
+    for (RecordedLog.Step step : log.steps()) {
+      LogEntry entry = LogEntry.decode(step.entry());
+      assertSameEncoding(entry.encode(), step.entry());
+      if (entry.command() instanceof Command.CatalogCommand(byte[] command)) {
+        assertSameEncoding(
+            dev.genlock.registry.catalog.machine.Command.decode(command).encode(), command);
+      }
+    }
+    ReplayingNode node = new ReplayingNode();
+    node.restoreSnapshot(log.lastSnapshot());
+    assertThat(formatSnapshot(node.takeSnapshot())).isEqualTo(formatSnapshot(log.lastSnapshot()));
+  }
+
+  private static void replayStep(RecordedLog log, ReplayingNode node, RecordedLog.Step step) {
+    RegistryState.Outcome outcome = node.applyEntry(LogEntry.decode(step.entry()));
+    assertThat(outcome.failure() == null ? null : outcome.failure().getCode().name())
+        .as(() -> "the refusal (%s) of %s".formatted(outcome.failure(), describeStep(log, step)))
+        .isEqualTo(step.refusalCode());
+    assertThat(node.getImage().epoch())
+        .as(() -> "the epoch after " + describeStep(log, step))
+        .isEqualTo(step.epoch());
+  }
+
+  private static void assertSameEncoding(byte[] actual, byte[] expected) {
+    assertThat(actual)
+        .withFailMessage(() -> decodeTree(expected) + " is encoded as " + decodeTree(actual))
+        .isEqualTo(expected);
+  }
+
+  private static String describeStep(RecordedLog log, RecordedLog.Step step) {
+    byte[] bytes =
+        LogEntry.decode(step.entry()).command() instanceof Command.CatalogCommand(byte[] command)
+            ? command
+            : step.entry();
+    return "entry %d of %s: %s".formatted(log.steps().indexOf(step), log, decodeTree(bytes));
+  }
+
+  private static String formatSnapshot(byte[] snapshot) {
+    ObjectNode tree = decodeTree(snapshot);
+    tree.set("catalog", decodeTree(tree.get("catalog").binaryValue()));
+    return tree.toString();
+  }
+
+  private static ObjectNode decodeTree(byte[] versioned) {
+    return (ObjectNode) MAPPER.readTree(versioned, 1, versioned.length - 1);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.genlock.registry.state;
+
+import dev.genlock.protocol.codec.MessageCodec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+
+/** A log with the outcomes that a release gave it, as {@code tools/replay} writes it. */
+@SuppressWarnings("ArrayRecordComponent")
+record RecordedLog(String name, List<Step> steps, byte[] lastSnapshot) {
+  /**
+   * An entry and the state after it.
+   *
+   * @param refusalCode null if the entry was accepted
+   * @param snapshotChecksum the CRC-32 of a snapshot
+   */
+  record Step(byte[] entry, long epoch, String refusalCode, int snapshotChecksum) {}
+
+  static List<RecordedLog> readLogs(String recording) throws IOException {
+    try (InputStream input =
+        new GZIPInputStream(
+            RecordedLog.class.getResourceAsStream("/logs/" + recording + ".cbor.gz"))) {
+      return List.of(MessageCodec.decode(input.readAllBytes(), RecordedLog[].class));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
