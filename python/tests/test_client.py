@@ -213,6 +213,15 @@ def test_older_row_is_reported_as_superseded_unless_it_overwrites(client, reader
     assert reader.get_vectors(older_rows).to_numpy()[:, 0].tolist() == [2, 2]
 
 
+@pytest.mark.xfail(strict=True, reason="python-overwrite-split")
+def test_split_correction_serves_the_newest_row_of_a_key(client, reader, monkeypatch):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 1)
+    rows = create_rows([45, 45], event_time=[NOW, NOW - timedelta(seconds=5)], seconds=[1.0, 2.0])
+
+    assert client.write_rows("shop_rows@1", rows, overwrite=True).superseded_row_count == 1
+    assert reader.get_vectors({"shop_id": [45]}).to_numpy()[0, 0] == 1
+
+
 def test_rollback_restores_the_rows_before_a_replace_load(cluster, client, tmp_path):
     cluster.apply(
         sources=[define_source("stock_rows", [], {"level": "int32"})],

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -150,6 +151,44 @@ class ConsoleEndToEndTest {
     signIn("monitor");
     browser.executeScript("location.hash = '#/deployments/model_1199'");
     waitUntilShown("view_000@1 1 0 0 100.00% 0 0");
+  }
+
+  /** Its open reader changes the order of the deployments that other tests list. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @ExpectedToFail(
+      "console-lookup-trims-key, console-lookup-keeps-old-values, console-lookup-repeated-key, console-whitespace-collapses")
+  void lookupReadsTheKeyAsTypedAndStatesWhatItRead() throws IOException {
+    gateway.apply(
+        """
+        entities: [{name: item, key: item_id, type: string}]
+        sources:
+          - {name: items, entities: [item], timestamp_field: at, initial_load: none, max_lag: never,
+             columns: [{name: label, type: string}]}
+        views:
+          - {name: labels, source: items, max_staleness: never, features: [{name: label, type: string}]}
+        """);
+    gateway.callAsAdmin(
+        "/v1/sources/items/generations/1/rows",
+        "{'rows':[{'item_id':'A1','at':'2020-01-01','label':'trimmed'},{'item_id':'A1 ','at':'2020-01-01','label':'a   b'}]}");
+    String manifestId = gateway.promote("model_1198", "labels@1:label");
+    browser.findElement(By.id("sign-out")).click();
+    openLink("Lookup");
+    signIn("admin");
+    waitUntilShown("Look up an entity");
+    WebElement deployment = browser.findElement(By.cssSelector(".lookup input"));
+    WebElement keys = browser.findElement(By.tagName("textarea"));
+    keys.sendKeys("item_id=A1 ");
+    deployment.sendKeys("model_1198", Keys.ENTER);
+    waitUntilShown("labels@1:label");
+    assertThat(browser.executeScript("return document.querySelector('main').innerText").toString())
+        .contains("\"a   b\"", "item_id=\"A1 \"")
+        .containsPattern("manifest " + manifestId + " at epoch \\d+");
+    assertThat(browser.findElement(By.id("updated")).getText()).isEmpty();
+
+    keys.sendKeys(Keys.ENTER, "item_id=A1");
+    deployment.sendKeys(Keys.ENTER);
+    waitUntilShown("key item_id is given twice");
   }
 
   @Test

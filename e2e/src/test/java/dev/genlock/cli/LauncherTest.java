@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the distribution's script with a stub JVM that prints its arguments. */
 class LauncherTest {
@@ -38,5 +40,15 @@ class LauncherTest {
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     return new String(process.getInputStream().readAllBytes(), UTF_8).lines().toList();
+  }
+
+  @Test
+  @ExpectedToFail("uninstalled-locale-corrupts-arguments")
+  void uninstalledLocaleCategoryIsOverridden() throws IOException {
+    Files.writeString(distribution.resolve("bin/java"), "#!/bin/sh\necho \"LC_ALL=$LC_ALL\"\n");
+    ProcessBuilder launcher = new ProcessBuilder("bash", distribution + "/bin/genlock", "get");
+    launcher.environment().remove("LC_ALL");
+    launcher.environment().putAll(Map.of("LANG", "C.UTF-8", "LC_TIME", "xx_XX.UTF-8"));
+    assertThat(launcher.start().getInputStream()).hasContent("LC_ALL=C.UTF-8");
   }
 }

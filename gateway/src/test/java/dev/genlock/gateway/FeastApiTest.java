@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Checks Feast's protocol on the wire. Tests that write use keys of their own. */
@@ -379,5 +381,37 @@ class FeastApiTest {
             .asString();
     gateway.post("/v1/promotions", "{'deployments':{'eta':'" + id + "'}}").expectSuccess();
     return id;
+  }
+
+  @Test
+  @ExpectedToFail("feast-shared-alias")
+  void sharedAliasSelectsTheViewThatHasTheFeatureOrIsRefused() {
+    gateway
+        .post(
+            "/v1/definitions",
+            "views: [{name: shop_counts, source: stats, max_staleness: never, features: [{name: count, type: int64}, {name: ratio, type: int64, expression: count}]}]")
+        .expectSuccess();
+    gateway.waitUntilReady("shop_counts", 1);
+    String manifestId = promote("'origin=shops@2:ratio','origin=shop_counts@1:count'");
+    JsonNode reply =
+        gateway
+            .post(
+                "/feast/eta/" + manifestId + "/get-online-features",
+                "{'features':['origin:ratio','origin:count'],'entities':{'shop_id':[1]},'include_feature_view_version_metadata':true}")
+            .expectSuccess();
+    assertEquals(20, reply.at("/results/1/values/0").asInt());
+    assertEquals(6, reply.at("/results/2/values/0").asInt());
+    assertEquals(List.of("2", "1"), reply.findValuesAsString("version"));
+
+    for (String other : List.of("origin=shops@2:ratio", "shops@2:ratio")) {
+      String alias = other.split("[=@]", -1)[0];
+      String ambiguousId = promote("'%s','%s=shop_counts@1:ratio'".formatted(other, alias));
+      gateway
+          .post(
+              "/feast/eta/" + ambiguousId + "/get-online-features",
+              "{'features':['" + alias + ":ratio'],'entities':{'shop_id':[1]}}")
+          .expectError(400, "INVALID_ARGUMENT", "ambiguous");
+    }
+    promote("'shops@2:ratio'");
   }
 }

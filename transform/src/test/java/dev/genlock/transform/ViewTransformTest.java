@@ -5,6 +5,7 @@ import static dev.genlock.transform.TransformFixture.apply;
 import static dev.genlock.transform.TransformFixture.compile;
 import static dev.genlock.transform.TransformFixture.evaluate;
 import static dev.genlock.transform.TransformFixture.formatFeature;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -24,6 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The expected results are golden values: changing one changes existing generations. */
 class ViewTransformTest {
@@ -214,5 +216,14 @@ class ViewTransformTest {
   @Test
   void sampleViewThatLoadsTheCompilerIsValid() {
     assertThatCode(ViewTransform::loadCompiler).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail("invalid-expression-replaces-generation")
+  void generationIsComputedFromTheTextOfItsFingerprint() {
+    assertThat(
+            TransformFixture.evaluate(
+                "seconds * 1e - 1", ValueType.FLOAT64, TransformFixture.VALUES))
+        .isEqualTo("54.0");
   }
 }

@@ -4,6 +4,7 @@ import static dev.genlock.core.definition.TestDefinitions.YAML;
 import static dev.genlock.core.definition.TestDefinitions.assertRejected;
 import static dev.genlock.core.definition.TestDefinitions.editView;
 import static dev.genlock.core.definition.TestDefinitions.parseView;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 class DefinitionParserTest {
@@ -160,5 +162,17 @@ class DefinitionParserTest {
 
   private static SourceDefinition resolveSource(String text, DefinitionLookup lookup) {
     return DefinitionParser.parse("f.yaml", text).resolve(lookup).views().get(0).source();
+  }
+
+  @Test
+  @ExpectedToFail("emoji-in-definitions")
+  void supplementaryCharactersAreAcceptedAtAnyOffset() {
+    for (String prefix : List.of("#", "# ")) {
+      String text =
+          prefix
+              + Character.toString(0x1F600).repeat(2000)
+              + "\nentities: [{name: shop, key: shop_id, type: int64}]\n";
+      assertThat(DefinitionParser.parse("a.yaml", text).entities()).hasSize(1);
+    }
   }
 }

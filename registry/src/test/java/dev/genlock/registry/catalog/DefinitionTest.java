@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DefinitionTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -333,5 +334,16 @@ class DefinitionTest extends CatalogFixture {
         .extracting(DefinitionChange::field)
         .containsExactly("source.columns.added", "max_staleness");
     assertRefused(INVALID_ARGUMENT, new Diff("stats@1", "stats@2", "table"));
+  }
+
+  @Test
+  @ExpectedToFail("invalid-expression-replaces-generation")
+  void invalidExpressionWithTheFingerprintOfAGenerationIsRefused() {
+    String valid = formatPrep(1).replace("seconds / 1.0", "seconds * 1e-3");
+    applyAndBackfill(valid);
+    assertRefused(INVALID_ARGUMENT, createApply(valid.replace("1e-3", "1e - 3")))
+        .contains("1e - 3");
+    assertThat(findView("prep", 1).definition().features().getFirst().expression())
+        .isEqualTo("seconds * 1e-3");
   }
 }
