@@ -35,7 +35,8 @@ public class GenlockException extends RuntimeException {
     if (text.length() > MAX_QUOTED_LENGTH) {
       text = text.substring(0, MAX_QUOTED_LENGTH) + "...";
     }
-    text = text.replaceAll("\\p{Cntrl}", " ");
+    // Cs matches a lone surrogate, which the truncation may leave and UTF-8 cannot encode.
+    text = text.replaceAll("[\\p{Cntrl}\\p{Cs}]", " ");
     return value instanceof CharSequence ? '"' + text + '"' : text;
   }
 

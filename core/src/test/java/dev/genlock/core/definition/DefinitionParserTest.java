@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 class DefinitionParserTest {
@@ -165,7 +164,6 @@ class DefinitionParserTest {
   }
 
   @Test
-  @ExpectedToFail("emoji-in-definitions")
   void supplementaryCharactersAreAcceptedAtAnyOffset() {
     for (String prefix : List.of("#", "# ")) {
       String text =

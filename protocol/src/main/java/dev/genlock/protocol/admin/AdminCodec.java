@@ -3,7 +3,6 @@ package dev.genlock.protocol.admin;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.codec.MessageCodec;
-import tools.jackson.core.exc.StreamWriteException;
 
 /** Converts administrative requests and replies to and from the bytes that store nodes relay. */
 public final class AdminCodec {
@@ -21,12 +20,7 @@ public final class AdminCodec {
   private AdminCodec() {}
 
   public static byte[] encodeRequest(AdminRequest<?> request, AdminOptions options) {
-    try {
-      return MessageCodec.encodeVersioned(REQUEST_V1, new AdminEnvelope(request, options));
-    } catch (StreamWriteException e) {
-      throw GenlockException.invalidArgument(
-          "the request has invalid text: " + e.getOriginalMessage());
-    }
+    return MessageCodec.encodeInput(REQUEST_V1, new AdminEnvelope(request, options));
   }
 
   /** Refuses an encoded request that is too long to relay. */

@@ -8,11 +8,14 @@ import java.nio.BufferOverflowException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamWriteException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
+import tools.jackson.dataformat.cbor.CBORWriteFeature;
 
 /**
  * Encodes records as CBOR. Component and class names are part of the wire and disk formats. A
@@ -20,6 +23,9 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  *
  * <p>An unknown component is an error, because dropping it would change a command or lose stored
  * state. Only {@link #decodeReply} ignores it, so that clients can be older than the cluster.
+ *
+ * <p>A lone surrogate is encoded as U+FFFD, so that no message text can fail a reply or a snapshot.
+ * Only {@link #encodeInput} refuses it, so that a caller's text is never stored altered.
  */
 public final class MessageCodec {
   /** Bounds the objects that one client request decodes into, which its length does not. */
@@ -37,11 +43,15 @@ public final class MessageCodec {
   private static final CBORMapper REPLY_MAPPER =
       MAPPER.rebuild().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
 
+  private static final ObjectWriter INPUT_WRITER =
+      MAPPER.writer().without(CBORWriteFeature.LENIENT_UTF_ENCODING);
+
   private MessageCodec() {}
 
   private static CBORMapper createMapper(StreamReadConstraints limits) {
     return CBORMapper.builder(CBORFactory.builder().streamReadConstraints(limits).build())
         .addModule(RecordInstantiator.createModule())
+        .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
         .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
         .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
@@ -96,7 +106,20 @@ public final class MessageCodec {
 
   /** Encodes {@code value} after a byte that identifies its format. */
   public static byte[] encodeVersioned(byte format, Object value) {
-    byte[] body = encode(value);
+    return prependFormat(format, encode(value));
+  }
+
+  /** As {@link #encodeVersioned}, but throws INVALID_ARGUMENT for text with a lone surrogate. */
+  public static byte[] encodeInput(byte format, Object value) {
+    try {
+      return prependFormat(format, INPUT_WRITER.writeValueAsBytes(value));
+    } catch (StreamWriteException e) {
+      throw GenlockException.invalidArgument(
+          "the request has invalid text: " + e.getOriginalMessage());
+    }
+  }
+
+  private static byte[] prependFormat(byte format, byte[] body) {
     byte[] bytes = new byte[body.length + 1];
     bytes[0] = format;
     System.arraycopy(body, 0, bytes, 1, body.length);

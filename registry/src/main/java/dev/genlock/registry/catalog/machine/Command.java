@@ -84,7 +84,7 @@ public record Command(
   public record RecordEvidence() implements Operation {}
 
   public byte[] encode() {
-    return MessageCodec.encodeVersioned(FORMAT_VERSION, this);
+    return MessageCodec.encodeInput(FORMAT_VERSION, this);
   }
 
   public static Command decode(byte[] bytes) {

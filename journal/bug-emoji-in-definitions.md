@@ -1,0 +1,13 @@
+# An emoji in a definition file failed the parser
+
+**Found by** an independent tester of the registry.
+
+**Symptom.** `plan` and `apply` failed with INTERNAL if a surrogate pair began at the end of a buffer of the YAML reader.
+
+**Cause.** A fault of snakeyaml-engine 3.0.1.
+
+**Fix.** The library is now at 3.2.
+
+**Test.** `DefinitionParserTest.supplementaryCharactersAreAcceptedAtAnyOffset`.
+
+**Cost.** None.
