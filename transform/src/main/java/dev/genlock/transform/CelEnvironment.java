@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The CEL environment of feature expressions. Options and extension versions are explicit, and the
@@ -133,5 +134,11 @@ final class CelEnvironment {
   private static CelFunctionDecl declareFunction(String name, CelType... parameters) {
     return CelFunctionDecl.newFunctionDeclaration(
         name, CelOverloadDecl.newGlobalOverload(name, SimpleType.DOUBLE, parameters));
+  }
+
+  /** Returns whether {@code qualifiedName}, such as {@code math.sqrt}, names a function. */
+  static boolean isMathFunction(String qualifiedName) {
+    return Stream.concat(MATH.functions().stream(), ADDED_FUNCTIONS.stream())
+        .anyMatch(function -> function.name().equals(qualifiedName));
   }
 }

@@ -35,8 +35,13 @@ final class FeatureCompiler {
 
   static FeatureProgram compile(
       SourceDefinition source, RowLayout layout, FeatureDefinition feature) {
+    // The fingerprint covers only the canonical text, so the values must depend on nothing else.
+    FeatureDefinition canonical =
+        feature.expression() == null
+            ? feature
+            : FeatureDefinition.of(feature.name(), feature.type(), feature.toCanonicalExpression());
     CheckedExpression expression =
-        check(source, feature, feature.getEffectiveDialect(), Integer.MAX_VALUE);
+        check(source, canonical, feature.getEffectiveDialect(), Integer.MAX_VALUE);
     if (expression == null) {
       return new FeatureProgram.Copy(source.findColumnIndex(feature.toCanonicalExpression()));
     }
@@ -93,7 +98,7 @@ final class FeatureCompiler {
       SourceDefinition source, String text, ValueType type, int dialect, int maxEmptyLiteralCount) {
     try {
       CelMutableAst parsed = CelMutableAst.fromCelAst(CelEnvironment.PARSER.parse(text).getAst());
-      NullRewriter rewriter = new NullRewriter(source, parsed.expr());
+      NullRewriter rewriter = new NullRewriter(source, parsed.expr(), dialect);
       Map<String, Variable> variables = rewriter.getVariables();
       CelAbstractSyntaxTree unchecked = parsed.toParsedAst(true);
       // A loop that doubles a value also doubles its type, so the checker must not see one.
@@ -114,7 +119,7 @@ final class FeatureCompiler {
           corrected.ast(),
           variables,
           rewriter.getRequiredColumns(),
-          corrected.dialect(),
+          Math.max(corrected.dialect(), rewriter.getUsedDialect()),
           nodes.size());
     } catch (CelValidationException e) {
       throw invalidArgument(describeIssue(source, e.getErrors().getFirst()));

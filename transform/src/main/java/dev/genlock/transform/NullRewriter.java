@@ -6,13 +6,16 @@ import dev.cel.common.ast.CelMutableExpr;
 import dev.cel.common.ast.CelMutableExpr.CelMutableCall;
 import dev.cel.common.ast.CelMutableExpr.CelMutableComprehension;
 import dev.cel.common.ast.CelMutableExpr.CelMutableIdent;
+import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.GenlockException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -29,14 +32,43 @@ final class NullRewriter {
 
   static final String CONDITIONAL = "_?_:_";
 
+  private static final String MATH_NAMESPACE = "math";
+
+  /** The identifiers that CEL evaluates to a type if the variable of that name has no value. */
+  private static final Set<String> TYPE_NAMES =
+      Set.of(
+          "bool",
+          "bytes",
+          "double",
+          "int",
+          "list",
+          "map",
+          "null_type",
+          "optional_type",
+          "string",
+          "type",
+          "uint");
+
   private final SourceDefinition source;
+  private final boolean distinguishesColumns;
   private final Map<String, Variable> variables = new LinkedHashMap<>();
   private final SortedSet<Integer> requiredColumns = new TreeSet<>();
   private final List<String> loopVariables = new ArrayList<>();
 
-  NullRewriter(SourceDefinition source, CelMutableExpr root) {
+  /** Columns whose null gives other values in earlier dialects, unless they are required. */
+  private final Set<Integer> ambiguousColumns = new HashSet<>();
+
+  NullRewriter(SourceDefinition source, CelMutableExpr root, int dialect) {
     this.source = source;
+    distinguishesColumns = dialect >= Dialects.DISTINCT_COLUMN_NAMES;
     rewrite(root, true, true);
+  }
+
+  /** Returns the earliest dialect in which the identifiers have the same effect. */
+  int getUsedDialect() {
+    return requiredColumns.containsAll(ambiguousColumns)
+        ? Dialects.FIRST
+        : Dialects.DISTINCT_COLUMN_NAMES;
   }
 
   Map<String, Variable> getVariables() {
@@ -59,7 +91,7 @@ final class NullRewriter {
           expr.setIdent(CelMutableIdent.create(NULL_RESULT));
         }
       }
-      case IDENT -> addVariable(expr.ident().name(), required);
+      case IDENT -> addVariable(expr, required);
       case CALL -> rewriteCall(expr, required, isResult);
       case SELECT -> {
         if (expr.select().testOnly() && findColumn(expr.select().operand()) >= 0) {
@@ -104,7 +136,11 @@ final class NullRewriter {
         return;
       }
     }
-    call.target().ifPresent(target -> rewrite(target, required, false));
+    if (!distinguishesColumns || !hasNamespace(call)) {
+      call.target().ifPresent(target -> rewrite(target, required, false));
+    } else if (required && source.findColumnIndex(MATH_NAMESPACE) >= 0) {
+      ambiguousColumns.add(source.findColumnIndex(MATH_NAMESPACE));
+    }
     boolean logical = function.equals("_&&_") || function.equals("_||_");
     for (int i = 0; i < arguments.size(); i++) {
       boolean branch = function.equals(CONDITIONAL) && i > 0;
@@ -112,13 +148,28 @@ final class NullRewriter {
     }
   }
 
-  private void addVariable(String name, boolean required) {
+  private static boolean hasNamespace(CelMutableCall call) {
+    return call.target()
+            .filter(
+                target ->
+                    target.getKind() == Kind.IDENT && target.ident().name().equals(MATH_NAMESPACE))
+            .isPresent()
+        && CelEnvironment.isMathFunction(MATH_NAMESPACE + "." + call.function());
+  }
+
+  private void addVariable(CelMutableExpr expr, boolean required) {
+    String name = expr.ident().name();
     if (loopVariables.contains(name)) {
       return;
     }
     int column = source.findColumnIndex(name);
     if (column >= 0) {
       ValueType type = source.columns().get(column).type();
+      if (distinguishesColumns && TYPE_NAMES.contains(name)) {
+        ambiguousColumns.add(column);
+        name = "@" + Variable.Kind.COLUMN + column;
+        expr.setIdent(CelMutableIdent.create(name));
+      }
       variables.put(name, new Variable(Variable.Kind.COLUMN, column, type));
       if (required) {
         requiredColumns.add(column);

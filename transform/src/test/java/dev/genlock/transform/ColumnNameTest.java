@@ -10,7 +10,6 @@ import dev.genlock.core.row.RowWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Columns whose names also have a meaning in CEL. */
 class ColumnNameTest {
@@ -37,7 +36,6 @@ class ColumnNameTest {
           "google");
 
   @Test
-  @ExpectedToFail("null-column-named-type")
   void valueDoesNotDependOnTheNameOfAColumn() {
     for (String expression :
         List.of(
@@ -62,7 +60,6 @@ class ColumnNameTest {
   }
 
   @Test
-  @ExpectedToFail("column-named-math")
   void namespaceOfAFunctionIsNotAColumn() {
     for (String expression :
         List.of(

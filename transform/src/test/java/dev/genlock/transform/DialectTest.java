@@ -101,9 +101,9 @@ class DialectTest {
 
   @Test
   void unknownDialectIsRefused() {
-    FeatureDefinition feature = FeatureDefinition.of("f", ValueType.INT64, "1").withDialect(3);
+    FeatureDefinition feature = FeatureDefinition.of("f", ValueType.INT64, "1").withDialect(4);
     assertThatThrownBy(() -> TransformFixture.compile(feature))
-        .hasMessageContaining("view v, feature f: expression dialect 3 is unknown");
+        .hasMessageContaining("view v, feature f: expression dialect 4 is unknown");
   }
 
   private static FeatureDefinition admitFeature(FeatureDefinition feature) {

@@ -25,7 +25,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The expected results are golden values: changing one changes existing generations. */
 class ViewTransformTest {
@@ -125,7 +124,10 @@ class ViewTransformTest {
     GenlockException error =
         assertThrows(
             GenlockException.class,
-            () -> compile(FeatureDefinition.of("f", ValueType.parse(type), expression)));
+            () ->
+                ViewChecker.check(
+                    TransformFixture.createView(
+                        FeatureDefinition.of("f", ValueType.parse(type), expression))));
     assertEquals(ErrorCode.INVALID_ARGUMENT, error.getCode());
     assertTrue(error.getMessage().startsWith("view v, feature f: expression"), error.getMessage());
     assertTrue(error.getMessage().contains(expectedMessage), error.getMessage());
@@ -219,7 +221,6 @@ class ViewTransformTest {
   }
 
   @Test
-  @ExpectedToFail("invalid-expression-replaces-generation")
   void generationIsComputedFromTheTextOfItsFingerprint() {
     assertThat(
             TransformFixture.evaluate(

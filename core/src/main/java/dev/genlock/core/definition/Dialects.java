@@ -8,7 +8,11 @@ import dev.genlock.core.error.GenlockException;
  */
 public final class Dialects {
   public static final int FIRST = 1;
-  public static final int LATEST = 2;
+
+  /** A column is never confused with a type or a function namespace of the same name. */
+  public static final int DISTINCT_COLUMN_NAMES = 3;
+
+  public static final int LATEST = DISTINCT_COLUMN_NAMES;
 
   private Dialects() {}
 

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_READY;
@@ -12,6 +13,7 @@ import static dev.genlock.core.image.GenerationState.RETIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.definition.DefinitionChange;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest.Admit;
@@ -37,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DefinitionTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -91,8 +92,8 @@ class DefinitionTest extends CatalogFixture {
     assertThat(apply(pinFirstDialect.apply(affected)).views().getFirst().generation()).isEqualTo(1);
     assertRefused(
             INVALID_ARGUMENT,
-            createApply(affected.replace("expression:", "dialect: 3, expression:")))
-        .contains("features.yaml", "dialect \"3\" is unknown");
+            createApply(affected.replace("expression:", "dialect: 4, expression:")))
+        .contains("features.yaml", "dialect \"4\" is unknown");
   }
 
   @Test
@@ -337,7 +338,6 @@ class DefinitionTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("invalid-expression-replaces-generation")
   void invalidExpressionWithTheFingerprintOfAGenerationIsRefused() {
     String valid = formatPrep(1).replace("seconds / 1.0", "seconds * 1e-3");
     applyAndBackfill(valid);
@@ -345,5 +345,24 @@ class DefinitionTest extends CatalogFixture {
         .contains("1e - 3");
     assertThat(findView("prep", 1).definition().features().getFirst().expression())
         .isEqualTo("seconds * 1e-3");
+  }
+
+  @Test
+  void thirdDialectNeedsTheClusterVersionOfItsRelease() {
+    String text =
+        formatPrep(1)
+            .replace("seconds / 1.0", "math.sqrt(4.0)")
+            .replace("name: seconds", "name: math");
+    assertRefused(CONFLICT, createApply(text)).contains("dialect 3", "genlock cluster upgrade");
+    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+    apply(text);
+    assertThat(findView("prep", 1).definition().features().getFirst().dialect()).isEqualTo(3);
+  }
+
+  @Test
+  void escapedLoneSurrogateIsRefusedAndNotStoredAltered() {
+    assertRefused(
+        INVALID_ARGUMENT,
+        createApply(formatPrep(1).replace("expression:", "unit: \"\\ud83d\", expression:")));
   }
 }

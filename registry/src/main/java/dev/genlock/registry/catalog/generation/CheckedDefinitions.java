@@ -3,13 +3,17 @@ package dev.genlock.registry.catalog.generation;
 import dev.genlock.core.definition.DefinitionDocument;
 import dev.genlock.core.definition.DefinitionLookup;
 import dev.genlock.core.definition.DefinitionParser;
+import dev.genlock.core.definition.Dialects;
 import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.Fingerprints;
 import dev.genlock.core.definition.ResolvedDefinitions;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewBody;
 import dev.genlock.core.definition.ViewDefinition;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -18,6 +22,7 @@ import dev.genlock.transform.ViewChecker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -60,17 +65,45 @@ public record CheckedDefinitions(
   private static ViewResult checkView(
       CatalogEditor editor, ViewDefinition declared, Map<String, String> locations) {
     try {
-      return new ViewResult(View.of(ViewChecker.check(declared)), Optional.empty());
+      ViewDefinition checked = ViewChecker.check(declared);
+      checkDialects(editor, checked);
+      return new ViewResult(View.of(checked), Optional.empty());
     } catch (GenlockException e) {
       // A generation that was admitted before a limit existed can still be applied unchanged.
       View view = View.of(declared);
+      Integer id = editor.views.unretiredIdsByFingerprint().get(view.fingerprint());
       return new ViewResult(
           view,
-          editor.views.unretiredIdsByFingerprint().containsKey(view.fingerprint())
+          id != null
+                  && listExpressions(editor.getViewDefinition(id)).equals(listExpressions(declared))
               ? Optional.empty()
               : Optional.of(
                   new Refusal(
                       e.getCode(), locations.get(declared.name()) + ": " + e.getMessage())));
+    }
+  }
+
+  private static List<String> listExpressions(ViewDefinition view) {
+    return view.features().stream()
+        .map(f -> Objects.requireNonNullElse(f.expression(), f.name()))
+        .toList();
+  }
+
+  /** Refuses a dialect that a store node of release 0.2.0 cannot compile, while one may run. */
+  private static void checkDialects(CatalogEditor editor, ViewDefinition view) {
+    for (FeatureDefinition feature : view.features()) {
+      if (feature.getEffectiveDialect() >= Dialects.DISTINCT_COLUMN_NAMES
+          && !editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            ("view %s, feature %s needs expression dialect %d and so cluster version %d; run 'genlock cluster upgrade',"
+                    + " or set \"dialect: 2\" to keep its earlier values")
+                .formatted(
+                    view.name(),
+                    feature.name(),
+                    feature.getEffectiveDialect(),
+                    ClusterVersion.RELEASE_0_3));
+      }
     }
   }
 
