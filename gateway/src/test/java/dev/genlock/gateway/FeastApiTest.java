@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Checks Feast's protocol on the wire. Tests that write use keys of their own. */
@@ -384,7 +383,6 @@ class FeastApiTest {
   }
 
   @Test
-  @ExpectedToFail("feast-shared-alias")
   void sharedAliasSelectsTheViewThatHasTheFeatureOrIsRefused() {
     gateway
         .post(
@@ -397,7 +395,7 @@ class FeastApiTest {
         gateway
             .post(
                 "/feast/eta/" + manifestId + "/get-online-features",
-                "{'features':['origin:ratio','origin:count'],'entities':{'shop_id':[1]},'include_feature_view_version_metadata':true}")
+                "{'features':['origin:ratio','origin:count'],'entities':{'origin_shop_id':[1]},'include_feature_view_version_metadata':true}")
             .expectSuccess();
     assertEquals(20, reply.at("/results/1/values/0").asInt());
     assertEquals(6, reply.at("/results/2/values/0").asInt());

@@ -71,7 +71,7 @@ final class FeastJson {
 
   private static void writeVersions(JsonOutput json, FeatureBatch batch) {
     int index = 0;
-    for (Map.Entry<String, Integer> view : FeastRead.getGenerations(batch).entrySet()) {
+    for (Map.Entry<String, Integer> view : FeastRead.getGenerations(batch)) {
       json.writeSeparator(index++).writeFragment(VIEW_NAME).writeString(view.getKey());
       json.writeFragment(VIEW_VERSION).writeLong(view.getValue()).writeSymbol('}');
     }

@@ -4,6 +4,7 @@ import static dev.genlock.core.error.GenlockException.formatValue;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.client.FeatureBatch;
+import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.KeyBatch;
 import dev.genlock.client.KeyColumn;
@@ -12,6 +13,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.gateway.feast.proto.FieldStatus;
 import dev.genlock.gateway.read.ReadLimits;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -119,13 +121,14 @@ final class FeastRead {
     return selection;
   }
 
-  /** Returns the generation that {@code batch} has for each view. */
-  static Map<String, Integer> getGenerations(FeatureBatch batch) {
-    Map<String, Integer> generations = new LinkedHashMap<>();
+  /** Returns the name and generation of each view binding of {@code batch}. Names can repeat. */
+  static Collection<Map.Entry<String, Integer>> getGenerations(FeatureBatch batch) {
+    Map<List<String>, Map.Entry<String, Integer>> generations = new LinkedHashMap<>();
     for (int i = 0; i < batch.getFeatureCount(); i++) {
-      generations.put(
-          FeastSelection.getViewName(batch.getFeatures().get(i)), batch.getGeneration(i));
+      FeatureInfo feature = batch.getFeatures().get(i);
+      String name = FeastSelection.getViewName(feature);
+      generations.put(List.of(name, feature.view()), Map.entry(name, batch.getGeneration(i)));
     }
-    return generations;
+    return generations.values();
   }
 }

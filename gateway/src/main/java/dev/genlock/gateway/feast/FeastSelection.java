@@ -7,14 +7,15 @@ import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
-import dev.genlock.core.manifest.ViewBinding;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The features that a Feast request selects from a manifest, and their names in the response.
@@ -39,6 +40,9 @@ record FeastSelection(FeatureReader reader, List<String> names, byte[] encodedNa
           "features has %d references; the limit is %d"
               .formatted(references.size(), Manifest.MAX_FEATURE_COUNT));
     }
+    Map<String, List<FeatureInfo>> featuresByName =
+        reader.getFeatures().stream()
+            .collect(Collectors.groupingBy(feature -> getViewName(feature) + ":" + feature.name()));
     List<String> translated = new ArrayList<>();
     List<String> names = new ArrayList<>();
     for (String reference : references) {
@@ -52,7 +56,7 @@ record FeastSelection(FeatureReader reader, List<String> names, byte[] encodedNa
       String version = matcher.group("version");
       String name = matcher.group("name");
       translated.add(
-          resolveAlias(reader.getManifest(), view)
+          resolveAlias(featuresByName, view, name)
               + (version == null ? "" : "@" + version)
               + ":"
               + name);
@@ -73,17 +77,19 @@ record FeastSelection(FeatureReader reader, List<String> names, byte[] encodedNa
     return Objects.requireNonNullElse(feature.alias(), feature.view());
   }
 
-  /** Returns {@code name=view} if {@code name} is only an alias, and otherwise {@code name}. */
-  private static String resolveAlias(Manifest manifest, String name) {
-    String resolved = name;
-    for (ViewBinding binding : manifest.views()) {
-      if (binding.alias() == null && binding.view().equals(name)) {
-        return name;
-      } else if (name.equals(binding.alias())) {
-        resolved = name + "=" + binding.view();
-      }
+  /** Returns the binding, {@code view} or {@code alias=view}, that has the feature {@code name}. */
+  private static String resolveAlias(
+      Map<String, List<FeatureInfo>> featuresByName, String viewName, String name) {
+    List<String> bindings =
+        featuresByName.getOrDefault(viewName + ":" + name, List.of()).stream()
+            .map(feature -> feature.alias() == null ? viewName : viewName + "=" + feature.view())
+            .toList();
+    if (bindings.size() > 1) {
+      throw invalidArgument(
+          "feature %s:%s is ambiguous between %s; give them different aliases in the manifest"
+              .formatted(viewName, name, bindings));
     }
-    return resolved;
+    return bindings.isEmpty() ? viewName : bindings.getFirst();
   }
 
   /** Clients index the response by name, so one column would silently replace the other. */

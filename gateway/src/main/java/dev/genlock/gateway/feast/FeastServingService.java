@@ -123,8 +123,11 @@ public final class FeastServingService extends ServingServiceGrpc.ServingService
     if (includeVersions) {
       FeastRead.getGenerations(batch)
           .forEach(
-              (view, generation) ->
-                  metadata.addFeatureViewMetadataBuilder().setName(view).setVersion(generation));
+              view ->
+                  metadata
+                      .addFeatureViewMetadataBuilder()
+                      .setName(view.getKey())
+                      .setVersion(view.getValue()));
     }
     return metadata.build();
   }
