@@ -66,6 +66,8 @@ import tools.jackson.databind.node.ObjectNode;
       "3:Unavailable, or outcome unknown"
     })
 public final class Genlock {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           ClusterCommand.class,
@@ -110,6 +112,15 @@ public final class Genlock {
   boolean versionRequested;
 
   public static void main(String[] arguments) {
+    for (String argument : arguments) {
+      // The JVM has replaced the bytes that are invalid in the locale's encoding.
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        System.err.printf(
+            "error: argument %s is not valid %s; set LC_ALL to an installed locale of its encoding, such as C.UTF-8%n",
+            GenlockException.formatValue(argument), System.getProperty("native.encoding"));
+        System.exit(ExitCodes.USAGE);
+      }
+    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

@@ -12,7 +12,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the distribution's script with a stub JVM that prints its arguments. */
 class LauncherTest {
@@ -43,7 +42,6 @@ class LauncherTest {
   }
 
   @Test
-  @ExpectedToFail("uninstalled-locale-corrupts-arguments")
   void uninstalledLocaleCategoryIsOverridden() throws IOException {
     Files.writeString(distribution.resolve("bin/java"), "#!/bin/sh\necho \"LC_ALL=$LC_ALL\"\n");
     ProcessBuilder launcher = new ProcessBuilder("bash", distribution + "/bin/genlock", "get");
