@@ -24,7 +24,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -156,8 +155,6 @@ class ConsoleEndToEndTest {
   /** Its open reader changes the order of the deployments that other tests list. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @ExpectedToFail(
-      "console-lookup-trims-key, console-lookup-keeps-old-values, console-lookup-repeated-key, console-whitespace-collapses")
   void lookupReadsTheKeyAsTypedAndStatesWhatItRead() throws IOException {
     gateway.apply(
         """

@@ -6,15 +6,17 @@ import { createTable } from "./table.js";
 
 const STATUS_STYLES = { PRESENT: "success", NULL: "muted", TRANSFORM_ERROR: "failure" };
 
+/** A value is kept as typed, because spaces are part of a string key. */
 function parseKeys(text) {
-  const lines = text.split("\n").filter((line) => line.trim());
-  return Object.fromEntries(
-    lines.map((line) => {
-      const separator = line.indexOf("=");
-      if (separator < 1) throw new Error(`expected KEY=VALUE, but found "${line}"`);
-      return [line.slice(0, separator).trim(), line.slice(separator + 1).trim()];
-    }),
-  );
+  const keys = new Map();
+  for (const line of text.split("\n").filter((line) => line.trim())) {
+    const separator = line.indexOf("=");
+    if (separator < 1) throw new Error(`expected KEY=VALUE, but found "${line}"`);
+    const name = line.slice(0, separator).trim();
+    if (keys.has(name)) throw new Error(`key ${name} is given twice; look up one entity at a time`);
+    keys.set(name, line.slice(separator + 1));
+  }
+  return keys;
 }
 
 async function fetchActiveManifest(deployment) {
@@ -30,20 +32,23 @@ async function fetchActiveManifest(deployment) {
 }
 
 async function readVector(deployment, manifestId, keys) {
-  const reply = await postVectors({
-    deployment,
-    manifest: manifestId || (await fetchActiveManifest(deployment)),
-    entities: [parseKeys(keys)],
-    explain: true,
-  });
+  const manifest = manifestId || (await fetchActiveManifest(deployment));
+  const reply = await postVectors({ deployment, manifest, entities: [Object.fromEntries(keys)], explain: true });
   const [vector] = reply.vectors;
-  return reply.features.map(({ alias, view, generation, name }, index) => ({
+  const description = [
+    "Read ",
+    createCode([...keys].map(([name, value]) => `${name}=${JSON.stringify(value)}`).join(" ")),
+    ` of ${deployment} under manifest ${manifest} at epoch ${reply.epoch},`,
+    ` ${new Date().toISOString().slice(0, 19).replace("T", " ")} UTC. This result is not refreshed.`,
+  ];
+  const rows = reply.features.map(({ alias, view, generation, name }, index) => ({
     name: `${alias ? `${alias}=` : ""}${view}@${generation}:${name}`,
     value: vector.values[index],
     status: vector.statuses[index],
     eventTime: vector.event_times[index],
     explanation: vector.explanations[index]?.message ?? "",
   }));
+  return { description, rows };
 }
 
 export function createLookupPage(deploymentName) {
@@ -51,6 +56,7 @@ export function createLookupPage(deploymentName) {
   const manifest = createElement("input", { placeholder: "The active one" });
   const keys = createElement("textarea", { placeholder: "restaurant_id=7", rows: 3 });
   const message = createElement("p", { className: "failure", role: "alert", hidden: true });
+  const summary = createElement("p", {});
   const table = createTable(
     "Features",
     [
@@ -68,8 +74,11 @@ export function createLookupPage(deploymentName) {
   async function submitForm(event) {
     event.preventDefault();
     table.element.hidden = message.hidden = button.disabled = true;
+    summary.replaceChildren();
     try {
-      table.setRows(await readVector(deployment.value.trim(), manifest.value.trim(), keys.value));
+      const result = await readVector(deployment.value.trim(), manifest.value.trim(), parseKeys(keys.value));
+      summary.replaceChildren(...result.description);
+      table.setRows(result.rows);
       table.element.hidden = false;
     } catch (error) {
       message.textContent = error.message;
@@ -93,9 +102,11 @@ export function createLookupPage(deploymentName) {
       createElement("p", { className: "muted" }, "The token needs the reader role of the deployment."),
       form,
       message,
+      summary,
       table.element,
     ],
     // Any valid token may list the nodes, so this asks for one without needing the monitor role.
-    load: () => fetchJson("cluster"),
+    // The cluster's epoch is omitted, because the header would pass it off as that of the result.
+    load: async () => ({ warnings: (await fetchJson("cluster")).warnings }),
   };
 }
