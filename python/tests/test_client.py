@@ -213,7 +213,6 @@ def test_older_row_is_reported_as_superseded_unless_it_overwrites(client, reader
     assert reader.get_vectors(older_rows).to_numpy()[:, 0].tolist() == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="python-overwrite-split")
 def test_split_correction_serves_the_newest_row_of_a_key(client, reader, monkeypatch):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 1)
     rows = create_rows([45, 45], event_time=[NOW, NOW - timedelta(seconds=5)], seconds=[1.0, 2.0])

@@ -16,7 +16,6 @@ def convert_column(values):
     return convert_columns({"value": values})["value"]
 
 
-@pytest.mark.xfail(strict=True, reason="python-numpy-bytes-truncated")
 @pytest.mark.parametrize("values", [[b"a\0b", b"\0cd"], ["a\0b", "\0cd"]])
 def test_numpy_bytes_and_text_keep_their_zeros(values):
     array = np.array(values)
@@ -26,7 +25,6 @@ def test_numpy_bytes_and_text_keep_their_zeros(values):
     assert convert_column(np.ma.array(array, mask=[False, True])).to_pylist() == [values[0], None]
 
 
-@pytest.mark.xfail(strict=True, reason="python-numpy-bytes-truncated")
 def test_datetime_unit_keeps_its_multiplier():
     array = np.array([1, "NaT"], "datetime64[10s]")
     expected = [datetime.fromtimestamp(10, UTC), None]
@@ -34,12 +32,10 @@ def test_datetime_unit_keeps_its_multiplier():
     assert convert_column(list(array)).to_pylist() == expected
 
 
-@pytest.mark.xfail(strict=True, reason="python-numpy-bytes-truncated")
 def test_float32_scalars_keep_their_type():
     assert convert_column([np.float32(16777217), None]).type == pa.float32()
 
 
-@pytest.mark.xfail(strict=True, reason="python-erase-enum-key")
 @pytest.mark.parametrize("value", ["acme", 7])
 def test_erased_enum_member_is_its_value(value):
     partner = Enum("Partner", {"ACME": value}, type=type(value))

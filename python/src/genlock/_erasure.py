@@ -69,4 +69,5 @@ def _format_key(entity: str, value: object) -> str:
         raise create_argument_error(
             f"keys[{entity!r}] has {value!r:.80}; expected a string or an integer"
         )
-    return str(value)
+    # A member of an enum overrides __str__.
+    return str.__str__(value) if isinstance(value, str) else str(int(value))

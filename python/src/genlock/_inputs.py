@@ -65,6 +65,12 @@ def _create_array(values: Any) -> pa.Array:
         isinstance(dtype, pd.CategoricalDtype) and dtype.categories.dtype == np.dtype(object)
     ):
         array = _convert_objects(list(values), is_nan_missing=True)
+    elif isinstance(dtype, np.dtype) and dtype.kind in "SU":
+        # Arrow would end each value at its first zero.
+        array = _convert_objects(np.asanyarray(values).tolist(), is_nan_missing=True)
+    elif isinstance(values, np.ndarray) and dtype.kind == "M":
+        # Arrow would ignore the multiplier of a unit such as 10s.
+        array = pa.array(values.astype(f"M8[{np.datetime_data(dtype)[0]}]"), from_pandas=True)
     else:
         array = pa.array(values, from_pandas=True)
     return array.combine_chunks() if isinstance(array, pa.ChunkedArray) else array
@@ -72,7 +78,7 @@ def _create_array(values: Any) -> pa.Array:
 
 def _convert_objects(values: list[Any], is_nan_missing: bool) -> pa.Array:
     value_types = set(map(type, values)) - {type(None)}
-    if len(value_types) == 1 and value_types <= {bool, int, float, str, bytes}:
+    if len(value_types) == 1 and value_types <= {bool, int, float, np.float32, str, bytes}:
         return pa.array(values, from_pandas=is_nan_missing)
     values = [_convert_object(value, is_nan_missing) for value in values]
     value_types = set(map(type, values)) - {type(None)}

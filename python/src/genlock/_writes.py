@@ -74,9 +74,11 @@ async def write_rows(
             for part, first_index in zip(parts, first_indexes, strict=True)
         ]
     result = WriteResult(table.num_rows)
+    template.correction_row_count = table.num_rows if overwrite else 0
     for part, first_index in zip(parts, first_indexes, strict=True):
         reply = await send_part(part, first_index, dry_run=False)
         result.superseded_row_count += reply.superseded_row_count
+        template.correction_epoch = reply.correction_epoch
     return result
 
 

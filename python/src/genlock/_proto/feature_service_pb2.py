@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n$genlock/_proto/feature_service.proto\x12\ngenlock.v1\"P\n\x06Values\x12\x0c\n\x04type\x18\x01 \x01(\t\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x14\n\x0c\x64\x61ta_offsets\x18\x03 \x01(\x0c\x12\x14\n\x0clist_offsets\x18\x04 \x01(\x0c\"I\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x06values\x18\x02 \x01(\x0b\x32\x12.genlock.v1.Values\x12\r\n\x05nulls\x18\x03 \x01(\x0c\"E\n\x08ReaderId\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x13\n\x0bmanifest_id\x18\x02 \x01(\t\x12\x10\n\x08\x66\x65\x61tures\x18\x03 \x03(\t\"T\n\x15\x44\x65scribeReaderRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x15\n\rmanifest_json\x18\x02 \x01(\t\"\xa1\x02\n\x16\x44\x65scribeReaderResponse\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.DescribeReaderResponse.Key\x12<\n\x08\x66\x65\x61tures\x18\x02 \x03(\x0b\x32*.genlock.v1.DescribeReaderResponse.Feature\x12\x1a\n\x12\x61\x63tive_manifest_id\x18\x03 \x01(\t\x12\x19\n\x11serves_http_reads\x18\x04 \x01(\x08\x1a!\n\x03Key\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x1a\x39\n\x07\x46\x65\x61ture\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x12\n\nview_index\x18\x03 \x01(\r\"\x82\x01\n\x11GetVectorsRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x14\n\x0cvector_count\x18\x02 \x01(\r\x12 \n\x04keys\x18\x03 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x65xplain\x18\x04 \x01(\x08\"\xb8\x02\n\x12GetVectorsResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x14\n\x0clease_micros\x18\x02 \x01(\x04\x12\x13\n\x0bgenerations\x18\x03 \x03(\r\x12\x10\n\x08statuses\x18\x04 \x01(\x0c\x12\"\n\x06values\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Values\x12\x13\n\x0b\x65vent_times\x18\x06 \x01(\x0c\x12@\n\x0c\x65xplanations\x18\x07 \x03(\x0b\x32*.genlock.v1.GetVectorsResponse.Explanation\x1a[\n\x0b\x45xplanation\x12\x14\n\x0cvector_index\x18\x01 \x01(\r\x12\x15\n\rfeature_index\x18\x02 \x01(\r\x12\x0e\n\x06reason\x18\x03 \x01(\t\x12\x0f\n\x07message\x18\x04 \x01(\t\"\xb6\x01\n\x10WriteRowsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x15\n\x08revision\x18\x03 \x01(\tH\x00\x88\x01\x01\x12\x11\n\trow_count\x18\x04 \x01(\r\x12#\n\x07\x63olumns\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x64ry_run\x18\x06 \x01(\x08\x12\x11\n\toverwrite\x18\x07 \x01(\x08\x42\x0b\n\t_revision\"\\\n\x11WriteRowsResponse\x12\x11\n\trow_count\x18\x01 \x01(\r\x12\x1c\n\x14superseded_row_count\x18\x02 \x01(\r\x12\x16\n\x0erow_identities\x18\x03 \x03(\x0c\"\xec\x01\n\x10\x45raseKeysRequest\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.EraseKeysRequest.KeysEntry\x12\x0c\n\x04wait\x18\x02 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x1a\x17\n\x07KeyList\x12\x0c\n\x04keys\x18\x01 \x03(\t\x1aQ\n\tKeysEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x33\n\x05value\x18\x02 \x01(\x0b\x32$.genlock.v1.EraseKeysRequest.KeyList:\x02\x38\x01\"\xc1\x01\n\x11\x45raseKeysResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x13\n\x0btime_micros\x18\x02 \x01(\x03\x12@\n\nkey_counts\x18\x03 \x03(\x0b\x32,.genlock.v1.EraseKeysResponse.KeyCountsEntry\x12\x14\n\x0cpending_work\x18\x04 \x01(\t\x1a\x30\n\x0eKeyCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"=\n\x17ListDataVersionsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\"\xe7\x02\n\x18ListDataVersionsResponse\x12>\n\x08versions\x18\x01 \x03(\x0b\x32,.genlock.v1.ListDataVersionsResponse.Version\x1a\x8a\x02\n\x07Version\x12\x0f\n\x07version\x18\x01 \x01(\r\x12\r\n\x05state\x18\x02 \x01(\t\x12\x18\n\x0btime_micros\x18\x03 \x01(\x03H\x00\x88\x01\x01\x12\x13\n\x06\x63\x61ller\x18\x04 \x01(\tH\x01\x88\x01\x01\x12\r\n\x05\x66iles\x18\x05 \x03(\t\x12\x16\n\trow_count\x18\x06 \x01(\x04H\x02\x88\x01\x01\x12\x19\n\x0c\x61s_of_micros\x18\x07 \x01(\x03H\x03\x88\x01\x01\x12\x1e\n\x11\x65xpires_at_micros\x18\x08 \x01(\x03H\x04\x88\x01\x01\x42\x0e\n\x0c_time_microsB\t\n\x07_callerB\x0c\n\n_row_countB\x0f\n\r_as_of_microsB\x14\n\x12_expires_at_micros\"}\n\x15RollBackSourceRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x0f\n\x02to\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x0f\n\x07\x64ry_run\x18\x04 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x05 \x01(\tB\x05\n\x03_to\"\xaf\x01\n\x16RollBackSourceResponse\x12\x42\n\x08versions\x18\x01 \x03(\x0b\x32\x30.genlock.v1.RollBackSourceResponse.VersionsEntry\x12\x0e\n\x06served\x18\x02 \x01(\x08\x12\x10\n\x08warnings\x18\x03 \x03(\t\x1a/\n\rVersionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"+\n\x14\x43\x61ncelReshardRequest\x12\x13\n\x0bkeyspace_id\x18\x01 \x01(\r\"&\n\x15\x43\x61ncelReshardResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04*\xc0\x01\n\rFeatureStatus\x12\x1e\n\x1a\x46\x45\x41TURE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n\x16\x46\x45\x41TURE_STATUS_PRESENT\x10\x01\x12\x17\n\x13\x46\x45\x41TURE_STATUS_NULL\x10\x02\x12\x1c\n\x18\x46\x45\x41TURE_STATUS_NOT_FOUND\x10\x03\x12\x18\n\x14\x46\x45\x41TURE_STATUS_STALE\x10\x04\x12\"\n\x1e\x46\x45\x41TURE_STATUS_TRANSFORM_ERROR\x10\x05\x32\xd8\x04\n\x0e\x46\x65\x61tureService\x12W\n\x0e\x44\x65scribeReader\x12!.genlock.v1.DescribeReaderRequest\x1a\".genlock.v1.DescribeReaderResponse\x12K\n\nGetVectors\x12\x1d.genlock.v1.GetVectorsRequest\x1a\x1e.genlock.v1.GetVectorsResponse\x12H\n\tWriteRows\x12\x1c.genlock.v1.WriteRowsRequest\x1a\x1d.genlock.v1.WriteRowsResponse\x12H\n\tEraseKeys\x12\x1c.genlock.v1.EraseKeysRequest\x1a\x1d.genlock.v1.EraseKeysResponse\x12]\n\x10ListDataVersions\x12#.genlock.v1.ListDataVersionsRequest\x1a$.genlock.v1.ListDataVersionsResponse\x12W\n\x0eRollBackSource\x12!.genlock.v1.RollBackSourceRequest\x1a\".genlock.v1.RollBackSourceResponse\x12T\n\rCancelReshard\x12 .genlock.v1.CancelReshardRequest\x1a!.genlock.v1.CancelReshardResponseB\x1a\n\x16\x64\x65v.genlock.gateway.v1P\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n$genlock/_proto/feature_service.proto\x12\ngenlock.v1\"P\n\x06Values\x12\x0c\n\x04type\x18\x01 \x01(\t\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x14\n\x0c\x64\x61ta_offsets\x18\x03 \x01(\x0c\x12\x14\n\x0clist_offsets\x18\x04 \x01(\x0c\"I\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x06values\x18\x02 \x01(\x0b\x32\x12.genlock.v1.Values\x12\r\n\x05nulls\x18\x03 \x01(\x0c\"E\n\x08ReaderId\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x13\n\x0bmanifest_id\x18\x02 \x01(\t\x12\x10\n\x08\x66\x65\x61tures\x18\x03 \x03(\t\"T\n\x15\x44\x65scribeReaderRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x15\n\rmanifest_json\x18\x02 \x01(\t\"\xa1\x02\n\x16\x44\x65scribeReaderResponse\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.DescribeReaderResponse.Key\x12<\n\x08\x66\x65\x61tures\x18\x02 \x03(\x0b\x32*.genlock.v1.DescribeReaderResponse.Feature\x12\x1a\n\x12\x61\x63tive_manifest_id\x18\x03 \x01(\t\x12\x19\n\x11serves_http_reads\x18\x04 \x01(\x08\x1a!\n\x03Key\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x1a\x39\n\x07\x46\x65\x61ture\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x12\n\nview_index\x18\x03 \x01(\r\"\x82\x01\n\x11GetVectorsRequest\x12$\n\x06reader\x18\x01 \x01(\x0b\x32\x14.genlock.v1.ReaderId\x12\x14\n\x0cvector_count\x18\x02 \x01(\r\x12 \n\x04keys\x18\x03 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x65xplain\x18\x04 \x01(\x08\"\xb8\x02\n\x12GetVectorsResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x14\n\x0clease_micros\x18\x02 \x01(\x04\x12\x13\n\x0bgenerations\x18\x03 \x03(\r\x12\x10\n\x08statuses\x18\x04 \x01(\x0c\x12\"\n\x06values\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Values\x12\x13\n\x0b\x65vent_times\x18\x06 \x01(\x0c\x12@\n\x0c\x65xplanations\x18\x07 \x03(\x0b\x32*.genlock.v1.GetVectorsResponse.Explanation\x1a[\n\x0b\x45xplanation\x12\x14\n\x0cvector_index\x18\x01 \x01(\r\x12\x15\n\rfeature_index\x18\x02 \x01(\r\x12\x0e\n\x06reason\x18\x03 \x01(\t\x12\x0f\n\x07message\x18\x04 \x01(\t\"\xee\x01\n\x10WriteRowsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x15\n\x08revision\x18\x03 \x01(\tH\x00\x88\x01\x01\x12\x11\n\trow_count\x18\x04 \x01(\r\x12#\n\x07\x63olumns\x18\x05 \x03(\x0b\x32\x12.genlock.v1.Column\x12\x0f\n\x07\x64ry_run\x18\x06 \x01(\x08\x12\x11\n\toverwrite\x18\x07 \x01(\x08\x12\x1c\n\x14\x63orrection_row_count\x18\x08 \x01(\r\x12\x18\n\x10\x63orrection_epoch\x18\t \x01(\x04\x42\x0b\n\t_revision\"v\n\x11WriteRowsResponse\x12\x11\n\trow_count\x18\x01 \x01(\r\x12\x1c\n\x14superseded_row_count\x18\x02 \x01(\r\x12\x16\n\x0erow_identities\x18\x03 \x03(\x0c\x12\x18\n\x10\x63orrection_epoch\x18\x04 \x01(\x04\"\xec\x01\n\x10\x45raseKeysRequest\x12\x34\n\x04keys\x18\x01 \x03(\x0b\x32&.genlock.v1.EraseKeysRequest.KeysEntry\x12\x0c\n\x04wait\x18\x02 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x04 \x01(\t\x1a\x17\n\x07KeyList\x12\x0c\n\x04keys\x18\x01 \x03(\t\x1aQ\n\tKeysEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x33\n\x05value\x18\x02 \x01(\x0b\x32$.genlock.v1.EraseKeysRequest.KeyList:\x02\x38\x01\"\xc1\x01\n\x11\x45raseKeysResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\x13\n\x0btime_micros\x18\x02 \x01(\x03\x12@\n\nkey_counts\x18\x03 \x03(\x0b\x32,.genlock.v1.EraseKeysResponse.KeyCountsEntry\x12\x14\n\x0cpending_work\x18\x04 \x01(\t\x1a\x30\n\x0eKeyCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"=\n\x17ListDataVersionsRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\"\xe7\x02\n\x18ListDataVersionsResponse\x12>\n\x08versions\x18\x01 \x03(\x0b\x32,.genlock.v1.ListDataVersionsResponse.Version\x1a\x8a\x02\n\x07Version\x12\x0f\n\x07version\x18\x01 \x01(\r\x12\r\n\x05state\x18\x02 \x01(\t\x12\x18\n\x0btime_micros\x18\x03 \x01(\x03H\x00\x88\x01\x01\x12\x13\n\x06\x63\x61ller\x18\x04 \x01(\tH\x01\x88\x01\x01\x12\r\n\x05\x66iles\x18\x05 \x03(\t\x12\x16\n\trow_count\x18\x06 \x01(\x04H\x02\x88\x01\x01\x12\x19\n\x0c\x61s_of_micros\x18\x07 \x01(\x03H\x03\x88\x01\x01\x12\x1e\n\x11\x65xpires_at_micros\x18\x08 \x01(\x03H\x04\x88\x01\x01\x42\x0e\n\x0c_time_microsB\t\n\x07_callerB\x0c\n\n_row_countB\x0f\n\r_as_of_microsB\x14\n\x12_expires_at_micros\"}\n\x15RollBackSourceRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x0f\n\x02to\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x0f\n\x07\x64ry_run\x18\x04 \x01(\x08\x12\x17\n\x0fidempotency_key\x18\x05 \x01(\tB\x05\n\x03_to\"\xaf\x01\n\x16RollBackSourceResponse\x12\x42\n\x08versions\x18\x01 \x03(\x0b\x32\x30.genlock.v1.RollBackSourceResponse.VersionsEntry\x12\x0e\n\x06served\x18\x02 \x01(\x08\x12\x10\n\x08warnings\x18\x03 \x03(\t\x1a/\n\rVersionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"+\n\x14\x43\x61ncelReshardRequest\x12\x13\n\x0bkeyspace_id\x18\x01 \x01(\r\"&\n\x15\x43\x61ncelReshardResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04*\xc0\x01\n\rFeatureStatus\x12\x1e\n\x1a\x46\x45\x41TURE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n\x16\x46\x45\x41TURE_STATUS_PRESENT\x10\x01\x12\x17\n\x13\x46\x45\x41TURE_STATUS_NULL\x10\x02\x12\x1c\n\x18\x46\x45\x41TURE_STATUS_NOT_FOUND\x10\x03\x12\x18\n\x14\x46\x45\x41TURE_STATUS_STALE\x10\x04\x12\"\n\x1e\x46\x45\x41TURE_STATUS_TRANSFORM_ERROR\x10\x05\x32\xd8\x04\n\x0e\x46\x65\x61tureService\x12W\n\x0e\x44\x65scribeReader\x12!.genlock.v1.DescribeReaderRequest\x1a\".genlock.v1.DescribeReaderResponse\x12K\n\nGetVectors\x12\x1d.genlock.v1.GetVectorsRequest\x1a\x1e.genlock.v1.GetVectorsResponse\x12H\n\tWriteRows\x12\x1c.genlock.v1.WriteRowsRequest\x1a\x1d.genlock.v1.WriteRowsResponse\x12H\n\tEraseKeys\x12\x1c.genlock.v1.EraseKeysRequest\x1a\x1d.genlock.v1.EraseKeysResponse\x12]\n\x10ListDataVersions\x12#.genlock.v1.ListDataVersionsRequest\x1a$.genlock.v1.ListDataVersionsResponse\x12W\n\x0eRollBackSource\x12!.genlock.v1.RollBackSourceRequest\x1a\".genlock.v1.RollBackSourceResponse\x12T\n\rCancelReshard\x12 .genlock.v1.CancelReshardRequest\x1a!.genlock.v1.CancelReshardResponseB\x1a\n\x16\x64\x65v.genlock.gateway.v1P\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -28,8 +28,8 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_options = b'8\001'
   _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._options = None
   _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_options = b'8\001'
-  _globals['_FEATURESTATUS']._serialized_start=2636
-  _globals['_FEATURESTATUS']._serialized_end=2828
+  _globals['_FEATURESTATUS']._serialized_start=2718
+  _globals['_FEATURESTATUS']._serialized_end=2910
   _globals['_VALUES']._serialized_start=52
   _globals['_VALUES']._serialized_end=132
   _globals['_COLUMN']._serialized_start=134
@@ -51,35 +51,35 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['_GETVECTORSRESPONSE_EXPLANATION']._serialized_start=1013
   _globals['_GETVECTORSRESPONSE_EXPLANATION']._serialized_end=1104
   _globals['_WRITEROWSREQUEST']._serialized_start=1107
-  _globals['_WRITEROWSREQUEST']._serialized_end=1289
-  _globals['_WRITEROWSRESPONSE']._serialized_start=1291
-  _globals['_WRITEROWSRESPONSE']._serialized_end=1383
-  _globals['_ERASEKEYSREQUEST']._serialized_start=1386
-  _globals['_ERASEKEYSREQUEST']._serialized_end=1622
-  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_start=1516
-  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_end=1539
-  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_start=1541
-  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_end=1622
-  _globals['_ERASEKEYSRESPONSE']._serialized_start=1625
-  _globals['_ERASEKEYSRESPONSE']._serialized_end=1818
-  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_start=1770
-  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_end=1818
-  _globals['_LISTDATAVERSIONSREQUEST']._serialized_start=1820
-  _globals['_LISTDATAVERSIONSREQUEST']._serialized_end=1881
-  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_start=1884
-  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_end=2243
-  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_start=1977
-  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_end=2243
-  _globals['_ROLLBACKSOURCEREQUEST']._serialized_start=2245
-  _globals['_ROLLBACKSOURCEREQUEST']._serialized_end=2370
-  _globals['_ROLLBACKSOURCERESPONSE']._serialized_start=2373
-  _globals['_ROLLBACKSOURCERESPONSE']._serialized_end=2548
-  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_start=2501
-  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_end=2548
-  _globals['_CANCELRESHARDREQUEST']._serialized_start=2550
-  _globals['_CANCELRESHARDREQUEST']._serialized_end=2593
-  _globals['_CANCELRESHARDRESPONSE']._serialized_start=2595
-  _globals['_CANCELRESHARDRESPONSE']._serialized_end=2633
-  _globals['_FEATURESERVICE']._serialized_start=2831
-  _globals['_FEATURESERVICE']._serialized_end=3431
+  _globals['_WRITEROWSREQUEST']._serialized_end=1345
+  _globals['_WRITEROWSRESPONSE']._serialized_start=1347
+  _globals['_WRITEROWSRESPONSE']._serialized_end=1465
+  _globals['_ERASEKEYSREQUEST']._serialized_start=1468
+  _globals['_ERASEKEYSREQUEST']._serialized_end=1704
+  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_start=1598
+  _globals['_ERASEKEYSREQUEST_KEYLIST']._serialized_end=1621
+  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_start=1623
+  _globals['_ERASEKEYSREQUEST_KEYSENTRY']._serialized_end=1704
+  _globals['_ERASEKEYSRESPONSE']._serialized_start=1707
+  _globals['_ERASEKEYSRESPONSE']._serialized_end=1900
+  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_start=1852
+  _globals['_ERASEKEYSRESPONSE_KEYCOUNTSENTRY']._serialized_end=1900
+  _globals['_LISTDATAVERSIONSREQUEST']._serialized_start=1902
+  _globals['_LISTDATAVERSIONSREQUEST']._serialized_end=1963
+  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_start=1966
+  _globals['_LISTDATAVERSIONSRESPONSE']._serialized_end=2325
+  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_start=2059
+  _globals['_LISTDATAVERSIONSRESPONSE_VERSION']._serialized_end=2325
+  _globals['_ROLLBACKSOURCEREQUEST']._serialized_start=2327
+  _globals['_ROLLBACKSOURCEREQUEST']._serialized_end=2452
+  _globals['_ROLLBACKSOURCERESPONSE']._serialized_start=2455
+  _globals['_ROLLBACKSOURCERESPONSE']._serialized_end=2630
+  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_start=2583
+  _globals['_ROLLBACKSOURCERESPONSE_VERSIONSENTRY']._serialized_end=2630
+  _globals['_CANCELRESHARDREQUEST']._serialized_start=2632
+  _globals['_CANCELRESHARDREQUEST']._serialized_end=2675
+  _globals['_CANCELRESHARDRESPONSE']._serialized_start=2677
+  _globals['_CANCELRESHARDRESPONSE']._serialized_end=2715
+  _globals['_FEATURESERVICE']._serialized_start=2913
+  _globals['_FEATURESERVICE']._serialized_end=3513
 # @@protoc_insertion_point(module_scope)

@@ -121,14 +121,22 @@ public final class SourceWriter {
     if (rowCount == 0 || options.dryRun()) {
       return new WriteResult(rowCount, 0);
     }
-    long epoch =
-        client
-            .callAdmin(
-                new AdminRequest.RecordCorrection(
-                    source.definition().name(), source.number(), rowCount),
-                options)
-            .epoch();
-    WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, epoch);
+    return overwriteBlock(rowBlock, recordCorrection(rowCount, options));
+  }
+
+  /** Records a correction of {@code rowCount} rows in the history, and returns its epoch. */
+  public long recordCorrection(int rowCount, AdminOptions options) {
+    return client
+        .callAdmin(
+            new AdminRequest.RecordCorrection(
+                source.definition().name(), source.number(), rowCount),
+            options)
+        .epoch();
+  }
+
+  /** Writes a part of a recorded correction. Among its rows of one key, the newest wins. */
+  public WriteResult overwriteBlock(byte[] rowBlock, long correctionEpoch) {
+    WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch);
     return context.await(() -> dispatcher.submit(source.keyspaceId(), rowBlock, mode, true));
   }
 

@@ -251,10 +251,20 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
     }
 
-    WriteResult result =
-        request.getOverwrite()
-            ? writer.overwrite(rows, call.createAdminOptions())
-            : writer.write(rows);
+    WriteResult result;
+    if (request.getOverwrite() && !rows.isEmpty()) {
+      byte[] block = writer.encodeRows(rows, writer.reserveCreatedTimes(rows.size()));
+      long epoch =
+          request.getCorrectionEpoch() != 0
+              ? request.getCorrectionEpoch()
+              : writer.recordCorrection(
+                  Math.max(rows.size(), request.getCorrectionRowCount()),
+                  call.createAdminOptions());
+      result = writer.overwriteBlock(block, epoch).includeDroppedRows(rows.size());
+      response.setCorrectionEpoch(epoch);
+    } else {
+      result = writer.write(rows);
+    }
     return response.setSupersededRowCount((int) result.supersededRowCount()).build();
   }
 
