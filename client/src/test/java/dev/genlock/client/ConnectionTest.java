@@ -1,5 +1,6 @@
 package dev.genlock.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -214,5 +215,26 @@ class ConnectionTest extends ClientFixture {
     awaitResult(scan);
 
     assertThat(scannedShardIds).contains(4, 5);
+  }
+
+  @Test
+  @ExpectedToFail("other-cluster-answers")
+  void nodeOfAnotherClusterAnswersNoRead() {
+    FeatureReader reader = openReader();
+    FakeNode metadataNode = findMetadataNode();
+    metadataNode.readRefusal = ErrorCode.LEASE_EXPIRED;
+    for (FakeNode node : cluster.nodes.values()) {
+      if (node != metadataNode) {
+        node.kill();
+        node.dead = false;
+        node.foreignClusterId = "second";
+      }
+    }
+    CompletableFuture<?> read = reader.getVectorAsync(KEYS);
+    loop.runForMillis(10_000);
+    assertThat(read).isCompletedExceptionally();
+
+    cluster.nodes.values().forEach(node -> node.foreignClusterId = null);
+    assertThat(readVector(reader).getDouble(0)).isEqualTo(1);
   }
 }

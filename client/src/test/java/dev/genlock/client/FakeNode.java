@@ -40,6 +40,9 @@ final class FakeNode {
   boolean dead;
   boolean dropUpdates;
 
+  /** The cluster of a node that has taken over this address, or null. */
+  String foreignClusterId;
+
   /** A key whose rows are skipped in the requests that allow it. */
   ByteBuffer pendingKey;
 

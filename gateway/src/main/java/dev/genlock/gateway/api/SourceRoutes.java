@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceRoutes {
   private static final String WRITER_PATH = SOURCE_PATH + "/writers/{writer}";
-  private static final int MAX_IDEMPOTENCY_KEY_COUNT = 100_000;
 
   private record RowsBody(
       List<Map<String, Object>> rows,
@@ -61,13 +60,8 @@ public final class SourceRoutes {
       @Nullable String newestEventTime,
       boolean full) {}
 
-  private record WriteKey(GenerationName source, String idempotencyKey) {}
-
-  private record FirstAttempt(String bodyHash, long createdTimeMicros) {}
-
   private final GenlockClient client;
-  private final Cache<WriteKey, FirstAttempt> firstAttempts =
-      Caffeine.newBuilder().maximumSize(MAX_IDEMPOTENCY_KEY_COUNT).build();
+  private final WriteAttempts attempts = new WriteAttempts();
 
   public SourceRoutes(GenlockClient client) {
     this.client = client;
@@ -128,7 +122,7 @@ public final class SourceRoutes {
     }
     if (options.idempotencyKey() != null) {
       long firstMicros =
-          recordAttempt(new WriteKey(source, options.idempotencyKey()), request, createdTimeMicros);
+          attempts.recordAttempt(source, options.idempotencyKey(), request.getBodyText(), createdTimeMicros);
       block = firstMicros == createdTimeMicros ? block : writer.encodeRows(rows, firstMicros);
     }
     WriteResult result =
@@ -136,22 +130,6 @@ public final class SourceRoutes {
             ? writer.overwriteBlock(block, options)
             : client.writeBlock(writer.getSource().keyspaceId(), block, kind, identity);
     return result.includeDroppedRows(rows.size());
-  }
-
-  /**
-   * Returns the created time of the first attempt with {@code key}. A retry that reuses it writes
-   * identical rows, and so cannot replace a later write that has the same event time.
-   */
-  private long recordAttempt(WriteKey key, ApiRequest request, long createdTimeMicros) {
-    String bodyHash = new CanonicalForm("genlock.rows.v1").add(request.getBodyText()).computeHash();
-    FirstAttempt first = firstAttempts.get(key, _ -> new FirstAttempt(bodyHash, createdTimeMicros));
-    if (!first.bodyHash().equals(bodyHash)) {
-      throw new GenlockException(
-          ErrorCode.CONFLICT,
-          "Idempotency-Key %s was already used with different rows"
-              .formatted(GenlockException.formatValue(key.idempotencyKey())));
-    }
-    return first.createdTimeMicros();
   }
 
   private Object openWriter(ApiRequest request) {

@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.protocol.admin.AdminOptions;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.INSUFFICIENT_MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -183,5 +185,19 @@ class MemoryAdmissionTest extends CatalogFixture {
     host.loop.runForMillis(0);
     assertThat(getState("copy", 1)).isEqualTo(GenerationState.BACKFILLING);
     assertThat(getStatus().warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("planner-reads-rows-through-plan")
+  void planWithoutTheAdminRoleDoesNotDependOnStoredValues() {
+    storeRows(100, 0);
+    AdminOptions options = new AdminOptions(null, "ci", true, null, List.of("probe"));
+    var matching = createApply(formatTextView("probe", "string", "text.startsWith('x') ? text : ''"));
+    var other = createApply(formatTextView("probe", "string", "text.startsWith('y') ? text : ''"));
+
+    assertThat(call(new AdminRequest.Plan(matching.files()), options).requiredBytes())
+        .isPositive()
+        .isEqualTo(call(new AdminRequest.Plan(other.files()), options).requiredBytes());
+    assertThat(call(matching, options).requiredBytes()).isEqualTo(call(other, options).requiredBytes());
   }
 }
