@@ -1,6 +1,5 @@
 package dev.genlock.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -218,7 +217,6 @@ class ConnectionTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("other-cluster-answers")
   void nodeOfAnotherClusterAnswersNoRead() {
     FeatureReader reader = openReader();
     FakeNode metadataNode = findMetadataNode();

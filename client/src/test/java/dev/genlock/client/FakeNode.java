@@ -123,12 +123,12 @@ final class FakeNode {
     return cluster.loop.getTrueTimeMicros() + cluster.clockErrorMicros;
   }
 
-  private byte[] answerRead(byte[] frame) {
+  private byte[] answerRead(byte[] frame, ErrorCode scriptedRefusal) {
     ByteBuffer request = ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN);
     long routeId = request.getLong(ReadFrames.REQUEST_ROUTE_OFFSET);
     List<Integer> viewIds =
         routeId > 0 ? List.of((int) routeId) : cluster.servedRoutes.get(routeId);
-    ErrorCode refusal = viewIds == null ? ErrorCode.ROUTE_UNKNOWN : readRefusal;
+    ErrorCode refusal = viewIds == null ? ErrorCode.ROUTE_UNKNOWN : scriptedRefusal;
     ByteArrayOutputStream reply = new ByteArrayOutputStream();
     reply.writeBytes(
         allocateBuffer(ReadFrames.REPLY_HEADER_BYTES)
@@ -179,6 +179,7 @@ final class FakeNode {
     private final FrameHandler handler;
     private final List<byte[]> bufferedFrames = new ArrayList<>();
     private long updateEpoch;
+    String expectedClusterId;
 
     private FakeConnection(FrameHandler handler) {
       this.handler = handler;
@@ -225,15 +226,26 @@ final class FakeNode {
       if (silent || !isWritable()) {
         return;
       }
+      if (read
+          && foreignClusterId != null
+          && expectedClusterId != null
+          && !expectedClusterId.equals(foreignClusterId)) {
+        deliver(answerRead(frame, ErrorCode.LEASE_EXPIRED), 0);
+        return;
+      }
       if (read) {
         long nowNanos = cluster.loop.getNanoTime();
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + serviceNanos;
         deliver(
-            answerRead(frame),
+            answerRead(frame, readRefusal),
             busyUntilNanos - nowNanos + replyDelayMillis * 1_000_000 + jitterNanos.getAsLong());
         return;
       }
       ClientRequest request = ClientFrames.decodeRequest(frame, 0, frame.length);
+      if (request.body() instanceof ClientRequest.ExpectCluster expectation) {
+        expectedClusterId = expectation.clusterId();
+        return;
+      }
       cluster.requests.add(request.body());
       if (request.body() instanceof ClientRequest.ResolveRoutes
           && isolatedAtEpoch <= cluster.epoch) {

@@ -97,6 +97,10 @@ final class GatewayFixture implements AutoCloseable {
     return JsonCodec.getMapper().readTree(text);
   }
 
+  Address getStoreAddress() {
+    return storeAddress;
+  }
+
   int getPort() {
     return gateway.getPort();
   }

@@ -34,6 +34,7 @@ public final class ClientContext {
   private volatile long clusterTimeOffsetMicros;
   private volatile @Nullable GenlockException clusterRefusal;
   private volatile boolean closed;
+  private @Nullable String expectedClusterId;
 
   public ClientContext(EventLoop loop, ClientOptions options) {
     this.loop = loop;
@@ -85,6 +86,15 @@ public final class ClientContext {
    */
   public @Nullable GenlockException getClusterRefusal() {
     return clusterRefusal;
+  }
+
+  /** Returns the cluster id that each new connection states, or null. Loop only. */
+  @Nullable String getExpectedClusterId() {
+    return expectedClusterId;
+  }
+
+  public void setExpectedClusterId(String clusterId) {
+    expectedClusterId = clusterId;
   }
 
   public void setClusterRefusal(@Nullable GenlockException error) {

@@ -75,6 +75,13 @@ final class NodeConnection {
     if (connection == null) {
       handler = new Handler();
       connection = network.connect(link.address, context.loop, handler);
+      String clusterId = context.getExpectedClusterId();
+      if (clusterId != null) {
+        byte[] frame =
+            ClientFrames.encodeRequest(
+                new ClientRequest(0, new ClientRequest.ExpectCluster(clusterId)));
+        connection.buffer(frame, 0, frame.length);
+      }
     }
     lastSentNanos = nowNanos;
     return connection;

@@ -5,6 +5,7 @@ import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.Collections;
@@ -285,6 +286,9 @@ public final class MetadataSubscription {
   }
 
   private void applyUpdate(ClientReply.Update update) {
+    if (update.clusterVersion() >= ClusterVersion.RELEASE_0_3) {
+      context.setExpectedClusterId(update.clusterId());
+    }
     updateEpoch = update.epoch();
     metadataEpoch = Math.max(metadataEpoch, update.epoch());
     context.observeEpoch(update.epoch());

@@ -3,14 +3,10 @@ package dev.genlock.gateway.api;
 import static dev.genlock.gateway.api.AdminRoutes.SOURCE_PATH;
 import static dev.genlock.gateway.http.ApiRequest.requireField;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.client.WriteResult;
-import dev.genlock.core.definition.CanonicalForm;
 import dev.genlock.core.definition.GenerationName;
-import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.gateway.http.ApiRequest;
@@ -122,7 +118,8 @@ public final class SourceRoutes {
     }
     if (options.idempotencyKey() != null) {
       long firstMicros =
-          attempts.recordAttempt(source, options.idempotencyKey(), request.getBodyText(), createdTimeMicros);
+          attempts.recordAttempt(
+              source, options.idempotencyKey(), request.getBodyText(), createdTimeMicros);
       block = firstMicros == createdTimeMicros ? block : writer.encodeRows(rows, firstMicros);
     }
     WriteResult result =

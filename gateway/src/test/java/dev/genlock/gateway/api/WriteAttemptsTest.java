@@ -5,11 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.genlock.core.definition.GenerationName;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteAttemptsTest {
   @Test
-  @ExpectedToFail("idempotency-keys-forgotten")
   void remembersExactlyTheLatestKeys() {
     WriteAttempts attempts = new WriteAttempts();
     GenerationName source = new GenerationName("stats", 1);

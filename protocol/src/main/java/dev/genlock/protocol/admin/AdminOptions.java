@@ -49,6 +49,10 @@ public record AdminOptions(
     return new AdminOptions(idempotencyKey, caller, dryRun, newExpectedEpoch, ownedNames);
   }
 
+  public boolean hasAdminRole() {
+    return ownedNames == null;
+  }
+
   /** Throws CONFLICT if {@code expectedEpoch} is set and differs from {@code epoch}. */
   public void checkExpectedEpoch(long epoch) {
     if (expectedEpoch != null && expectedEpoch != epoch) {

@@ -23,6 +23,13 @@ public record ClientRequest(long requestId, Body body) {
    */
   public record Subscribe() implements Body {}
 
+  /**
+   * The first frame of a connection, from cluster version 3 on. It has no reply. A node of another
+   * cluster then refuses every read and request but {@link Subscribe}, with LEASE_EXPIRED and epoch
+   * 0.
+   */
+  public record ExpectCluster(String clusterId) implements Body {}
+
   /** Asks for {@link ClientReply.Pong}. Refused without a lease. */
   public record Ping() implements Body {}
 

@@ -1,7 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import dev.genlock.protocol.admin.AdminOptions;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.INSUFFICIENT_MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,7 @@ import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.RowWriter;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.BeginLoad;
 import dev.genlock.protocol.control.NodeMessage;
@@ -188,16 +187,17 @@ class MemoryAdmissionTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("planner-reads-rows-through-plan")
   void planWithoutTheAdminRoleDoesNotDependOnStoredValues() {
     storeRows(100, 0);
     AdminOptions options = new AdminOptions(null, "ci", true, null, List.of("probe"));
-    var matching = createApply(formatTextView("probe", "string", "text.startsWith('x') ? text : ''"));
+    var matching =
+        createApply(formatTextView("probe", "string", "text.startsWith('x') ? text : ''"));
     var other = createApply(formatTextView("probe", "string", "text.startsWith('y') ? text : ''"));
 
     assertThat(call(new AdminRequest.Plan(matching.files()), options).requiredBytes())
         .isPositive()
         .isEqualTo(call(new AdminRequest.Plan(other.files()), options).requiredBytes());
-    assertThat(call(matching, options).requiredBytes()).isEqualTo(call(other, options).requiredBytes());
+    assertThat(call(matching, options).requiredBytes())
+        .isEqualTo(call(other, options).requiredBytes());
   }
 }

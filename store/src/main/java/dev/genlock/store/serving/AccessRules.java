@@ -45,6 +45,7 @@ final class AccessRules {
       case ClientRequest.ReadInputs _ -> principal.checkAdmin();
       case ClientRequest.ResolveView _ -> principal.checkMonitor();
       case ClientRequest.Subscribe _,
+          ClientRequest.ExpectCluster _,
           ClientRequest.Ping _,
           ClientRequest.ResolveRoutes _,
           ClientRequest.ReleaseRoutes _,

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One accepted client connection. It answers reads and pings on its own loop and passes everything
@@ -28,6 +29,9 @@ final class ClientConnection implements FrameHandler {
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
+  /** Has epoch 0, because the epochs of this cluster would mislead the client of another. */
+  private static final ServingView FOREIGN_VIEW = new ServingView(new Lease(0, 0, 0, 0, 0));
 
   final Subscription subscription = new Subscription();
 
@@ -41,6 +45,9 @@ final class ClientConnection implements FrameHandler {
   private final ConcurrentLinkedQueue<byte[]> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean outboxScheduled = new AtomicBoolean();
 
+  /** The cluster that the client has stated, until this node is known to belong to it. */
+  private @Nullable String unconfirmedClusterId;
+
   ClientConnection(Connection connection, ReadQueue reads, ClientService service) {
     this.connection = connection;
     principal = connection.getPrincipal();
@@ -52,7 +59,13 @@ final class ClientConnection implements FrameHandler {
   @Override
   public void onFrame(byte[] buffer, int offset, int length) {
     if (buffer[offset] == FrameType.READ_REQUEST && length >= ReadFrames.REQUEST_HEADER_BYTES) {
-      if (service.replyBudget.isExhausted()) {
+      if (isForeignClient()) {
+        reads.executor.sendError(
+            FOREIGN_VIEW,
+            ReadExecutor.getRequestId(buffer, offset),
+            ErrorCode.LEASE_EXPIRED,
+            directSink);
+      } else if (service.replyBudget.isExhausted()) {
         reads.executor.sendError(
             service.getView(),
             ReadExecutor.getRequestId(buffer, offset),
@@ -64,6 +77,19 @@ final class ClientConnection implements FrameHandler {
       return;
     }
     ClientRequest request = ClientFrames.decodeRequest(buffer, offset, length);
+    if (request.body() instanceof ClientRequest.ExpectCluster(String clusterId)) {
+      unconfirmedClusterId = clusterId;
+      return;
+    }
+    if (isForeignClient() && !(request.body() instanceof ClientRequest.Subscribe)) {
+      String message =
+          "the node is not a member of cluster "
+              + GenlockException.formatValue(unconfirmedClusterId);
+      send(
+          new ClientReply(
+              request.requestId(), new ClientReply.Failure(ErrorCode.LEASE_EXPIRED, message, 0)));
+      return;
+    }
     if (request.body() instanceof ClientRequest.Ping && tryAnswerPing(request.requestId())) {
       return;
     }
@@ -96,6 +122,13 @@ final class ClientConnection implements FrameHandler {
     } else {
       protocolTasks.add(task);
     }
+  }
+
+  private boolean isForeignClient() {
+    if (unconfirmedClusterId != null && unconfirmedClusterId.equals(service.clusterId)) {
+      unconfirmedClusterId = null;
+    }
+    return unconfirmedClusterId != null;
   }
 
   /**

@@ -58,6 +58,9 @@ public final class ClientService {
   private final ReadReports readReports = new ReadReports();
   private volatile ServingView view;
 
+  /** Empty until the first lease. */
+  volatile String clusterId = "";
+
   public ClientService(
       EventLoop loop,
       RegistrySession session,
@@ -114,6 +117,7 @@ public final class ClientService {
 
   /** Follows a renewal, after the replicas have. */
   public void updateLease(ClusterImage previous, List<ImageDelta> deltas) {
+    clusterId = session.getClusterId();
     readRate.recordCount(metrics.readRequests.count(), loop.getNanoTime());
     if (deltas.isEmpty()) {
       if (view.awaitsErasures()) {
@@ -219,6 +223,8 @@ public final class ClientService {
         metrics.writeRequests.increment();
         materializer.write(write, reply, fail);
       }
+      case ClientRequest.ExpectCluster _ ->
+          throw new IllegalStateException("ClientConnection handles " + body);
       case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
       case ClientRequest.Ping _ ->
           reply.accept(

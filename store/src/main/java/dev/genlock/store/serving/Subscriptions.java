@@ -270,7 +270,8 @@ final class Subscriptions {
     ClientReply.Update update = getUpdateFrom(subscription.sentTopology);
     if (!routes.isEmpty()) {
       client.send(new ClientReply(0, withRoutes(update, routes)));
-    } else if (update.nodes().isEmpty()
+    } else if (update.clusterVersion() == subscription.sentTopology.image().clusterVersion()
+        && update.nodes().isEmpty()
         && update.keyspaces().isEmpty()
         && update.shards().isEmpty()
         && update.caches().isEmpty()) {
@@ -327,6 +328,7 @@ final class Subscriptions {
     boolean fits = routes.stream().mapToLong(RouteStates::computeWeight).sum() <= MAX_UPDATE_WEIGHT;
     return new ClientReply.Update(
         topology.clusterId(),
+        topology.clusterVersion(),
         topology.fromEpoch(),
         topology.epoch(),
         topology.nodes(),

@@ -58,7 +58,9 @@ final class TopologyUpdates {
               || !readers.removed().isEmpty()
               || !ShardLocation.of(before).equals(ShardLocation.of(after));
     }
-    return hasChanged ? Urgency.DEFERRABLE : Urgency.NONE;
+    return hasChanged || previous.clusterVersion() != image.clusterVersion()
+        ? Urgency.DEFERRABLE
+        : Urgency.NONE;
   }
 
   /** Returns the net change between two images, without routes. */
@@ -68,6 +70,7 @@ final class TopologyUpdates {
     ClusterImage to = newer.image();
     return new ClientReply.Update(
         clusterId,
+        to.clusterVersion(),
         from.epoch(),
         to.epoch(),
         collectChanges(from.nodes(), to.nodes(), node -> node),

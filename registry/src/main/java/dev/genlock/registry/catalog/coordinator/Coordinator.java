@@ -174,8 +174,10 @@ public final class Coordinator {
   private CompletableFuture<byte[]> dispatchRequest(AdminEnvelope call) {
     return switch (call.request()) {
       case AdminRequest.Query<?> query ->
-          leader.awaitBarrier().thenCompose(_ -> answerQuery(query));
-      case AdminRequest.Apply apply -> applyDefinitions(call, apply.files(), true);
+          leader.awaitBarrier().thenCompose(_ -> answerQuery(query, call.options()));
+      case AdminRequest.Apply apply ->
+          applyDefinitions(
+              call, apply.files(), true, call.options().hasAdminRole() || !call.options().dryRun());
       case AdminRequest.CreateManifest create ->
           registerManifest(call, editor -> ManifestManager.buildManifest(editor, create));
       case AdminRequest.ImportManifest request ->
@@ -214,7 +216,7 @@ public final class Coordinator {
     };
   }
 
-  private CompletableFuture<byte[]> answerQuery(AdminRequest.Query<?> query) {
+  private CompletableFuture<byte[]> answerQuery(AdminRequest.Query<?> query, AdminOptions options) {
     CatalogEditor editor = leader.createEditor();
     return switch (query) {
       case AdminRequest.GetSource get -> encodeReply(Queries.describeSource(editor, get));
@@ -249,13 +251,17 @@ public final class Coordinator {
         AdminEnvelope dryRun = new AdminEnvelope(plan, AdminOptions.DEFAULT.withDryRun(true));
         yield monitor
             .survey(ShardSurvey.Scope.ofSources(null))
-            .thenCompose(_ -> applyDefinitions(dryRun, plan.files(), false));
+            .thenCompose(
+                _ -> applyDefinitions(dryRun, plan.files(), false, options.hasAdminRole()));
       }
     };
   }
 
   private CompletableFuture<byte[]> applyDefinitions(
-      AdminEnvelope call, List<AdminRequest.DefinitionFile> files, boolean checkMemory) {
+      AdminEnvelope call,
+      List<AdminRequest.DefinitionFile> files,
+      boolean checkMemory,
+      boolean evaluateViews) {
     record Prepared(CheckedDefinitions definitions, CatalogSize growth) {}
     quota.checkTextLength(files);
     return prepare(
@@ -267,7 +273,7 @@ public final class Coordinator {
         .thenCompose(
             prepared ->
                 admission
-                    .measureDefinitions(prepared.definitions())
+                    .measureDefinitions(prepared.definitions(), evaluateViews)
                     .thenCompose(
                         report ->
                             executeDefinition(

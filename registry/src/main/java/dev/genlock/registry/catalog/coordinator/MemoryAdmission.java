@@ -34,7 +34,8 @@ final class MemoryAdmission {
   }
 
   /** Returns the report for an apply, with the sizes of its new views. */
-  CompletableFuture<MemoryReport> measureDefinitions(CheckedDefinitions definitions) {
+  CompletableFuture<MemoryReport> measureDefinitions(
+      CheckedDefinitions definitions, boolean evaluateViews) {
     CatalogEditor editor = leader.createEditor();
     Map<Integer, Map<String, ViewDefinition>> viewsBySourceId = new TreeMap<>();
     for (CheckedDefinitions.View view : definitions.views()) {
@@ -47,7 +48,7 @@ final class MemoryAdmission {
                 view.fingerprint(), view.body().toDefinition(editor.getSourceDefinition(sourceId)));
       }
     }
-    return measureViews(editor, viewsBySourceId);
+    return measureViews(editor, viewsBySourceId, evaluateViews);
   }
 
   /** Returns the report for a new backfill of a stopped view. */
@@ -63,12 +64,14 @@ final class MemoryAdmission {
             .put(view.fingerprint(), editor.getViewDefinition(viewId));
       }
     }
-    return measureViews(editor, viewsBySourceId);
+    return measureViews(editor, viewsBySourceId, /* evaluateViews= */ true);
   }
 
   /** Takes one source at a time, so that only one sample is held. */
   private CompletableFuture<MemoryReport> measureViews(
-      CatalogEditor editor, Map<Integer, Map<String, ViewDefinition>> viewsBySourceId) {
+      CatalogEditor editor,
+      Map<Integer, Map<String, ViewDefinition>> viewsBySourceId,
+      boolean evaluateViews) {
     Map<String, Double> rowBytes = new TreeMap<>();
     Map<Integer, List<ViewDefinition>> storedViews = new HashMap<>();
     for (ViewGeneration view : editor.image.views.getAll().values()) {
@@ -89,7 +92,8 @@ final class MemoryAdmission {
                             source,
                             rows,
                             views.getValue(),
-                            storedViews.getOrDefault(source.id(), List.of())))
+                            storedViews.getOrDefault(source.id(), List.of()),
+                            evaluateViews))
                 .thenAccept(rowBytes::putAll);
       }
     }
@@ -176,7 +180,9 @@ final class MemoryAdmission {
     return (rows.isEmpty() && ledger.getRowCount(source.id()) > 0
             ? measurer.fetchSample(source)
             : CompletableFuture.completedFuture(rows))
-        .thenCompose(sample -> measurer.measureRows(source, sample, views, List.of()))
+        .thenCompose(
+            sample ->
+                measurer.measureRows(source, sample, views, List.of(), /* evaluateViews= */ true))
         .thenApply(
             measured -> {
               Map<String, Double> rowBytes = new TreeMap<>(measured);

@@ -125,12 +125,15 @@ final class RowMeasurer {
    *
    * @param views by fingerprint; each reads {@code source} or a projection of it
    * @param storedViews those whose columns are stored already
+   * @param evaluateViews false to omit the sizes that an expression could make depend on the values
+   *     in {@code rows}
    */
   CompletableFuture<Map<String, Double>> measureRows(
       SourceGeneration source,
       List<Row> rows,
       Map<String, ViewDefinition> views,
-      List<ViewDefinition> storedViews) {
+      List<ViewDefinition> storedViews,
+      boolean evaluateViews) {
     return leader.runInBackground(
         () -> {
           Map<String, Double> rowBytes = new TreeMap<>();
@@ -150,7 +153,7 @@ final class RowMeasurer {
                 columns.removeIf(column -> !countedColumnIds.add(column.getId()));
                 if (columns.isEmpty()) {
                   rowBytes.put(fingerprint, 0.0);
-                } else if (!rows.isEmpty()) {
+                } else if (evaluateViews && !rows.isEmpty()) {
                   rowBytes.put(
                       fingerprint,
                       measureColumns(
