@@ -9,7 +9,7 @@ package dev.genlock.core.image;
 public final class ClusterVersion {
   /**
    * The state that release 0.1.0 stored. It holds only while that release's log is replayed, whose
-   * commands must have their original effect. The first leader then raises it to {@link #INITIAL}.
+   * commands must have their original effect. The first leader then raises it to its own version.
    */
   public static final int UNVERSIONED = 1;
 

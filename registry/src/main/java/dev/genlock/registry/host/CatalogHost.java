@@ -22,6 +22,11 @@ public interface CatalogHost {
   /** Returns the image after the last applied log entry. It is current only after a barrier. */
   ClusterImage getImage();
 
+  /** Returns whether entries are applied exactly as release 0.1.0 applied them. */
+  default boolean hasRelease1Rules() {
+    return false;
+  }
+
   /** Returns the cluster time, which never decreases. Valid on the leader, outside apply. */
   long getClusterTimeMicros();
 

@@ -51,6 +51,11 @@ record NodeCatalogHost(
   }
 
   @Override
+  public boolean hasRelease1Rules() {
+    return state.hasRelease1Rules();
+  }
+
+  @Override
   public long getClusterTimeMicros() {
     return clock.getTimeMicros();
   }

@@ -201,11 +201,16 @@ public final class RegistryNode implements LogListener {
   @Override
   public void apply(byte[] bytes) {
     LogEntry entry = LogEntry.decode(bytes);
+    boolean hadRelease1Rules = state.hasRelease1Rules();
     RegistryState.Outcome outcome = state.apply(entry, catalog);
     checkClusterVersion();
     clock.observeCommittedTime(state.getClusterTimeMicros());
     ImageDelta delta = outcome.delta();
-    if (delta != null) {
+    if (hadRelease1Rules && !state.hasRelease1Rules()) {
+      // The state may have replayed the earlier entries with other outcomes.
+      history.reset(state.getImage());
+      witness.recordSnapshot(state.getImage());
+    } else if (delta != null) {
       history.record(delta, transfers.getOldestEpoch());
       witness.recordDelta(delta);
       if (leader != null) {

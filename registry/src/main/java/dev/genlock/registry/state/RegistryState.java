@@ -15,6 +15,7 @@ import dev.genlock.registry.host.UnreadableCommandException;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.roster.RosterProposals;
 import dev.genlock.registry.roster.RosterRepair;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +52,9 @@ public final class RegistryState {
       ImageDelta image,
       byte[] catalog) {}
 
+  /** The entries of release 0.1.0 that this process has applied, and the state before them. */
+  private record UnversionedLog(Supplier<byte[]> encodeBase, List<LogEntry> entries) {}
+
   private String clusterId = "";
   private int replicationFactor;
   private long clusterTimeMicros;
@@ -58,6 +62,8 @@ public final class RegistryState {
   private NodeDirectory nodeDirectory = new NodeDirectory(Map.of(), Map.of());
   private int lastShardId;
   private ClusterImage image = ClusterImage.EMPTY;
+  private @Nullable UnversionedLog unversionedLog;
+  private boolean replayingAsRelease2;
 
   public ClusterImage getImage() {
     return image;
@@ -91,7 +97,42 @@ public final class RegistryState {
     return nodeDirectory;
   }
 
+  /** Returns whether entries are applied exactly as release 0.1.0 applied them. */
+  public boolean hasRelease1Rules() {
+    return image.clusterVersion() == ClusterVersion.UNVERSIONED && !replayingAsRelease2;
+  }
+
   public Outcome apply(LogEntry entry, Catalog catalog) {
+    boolean unversioned = hasRelease1Rules();
+    if (entry.command() instanceof Command.Initialize command) {
+      unversioned = command.clusterVersion() == 0 && (unversioned || clusterId.isEmpty());
+      if (unversionedLog != null && command.clusterVersion() == ClusterVersion.INITIAL) {
+        replayAsRelease2(unversionedLog, catalog);
+      }
+    }
+    if (unversioned) {
+      if (unversionedLog == null) {
+        unversionedLog = new UnversionedLog(captureSnapshot(catalog), new ArrayList<>());
+      }
+      unversionedLog.entries().add(entry);
+    } else {
+      unversionedLog = null;
+    }
+    return applyCommand(entry, catalog);
+  }
+
+  /**
+   * Release 0.2.0 gave some entries of release 0.1.0 other outcomes. If it has continued the log,
+   * its entries depend on those outcomes, so they replace the original ones.
+   */
+  private void replayAsRelease2(UnversionedLog log, Catalog catalog) {
+    decodeSnapshot(log.encodeBase().get(), catalog).run();
+    replayingAsRelease2 = true;
+    log.entries().forEach(entry -> applyCommand(entry, catalog));
+    replayingAsRelease2 = false;
+  }
+
+  private Outcome applyCommand(LogEntry entry, Catalog catalog) {
     clusterTimeMicros = Math.max(clusterTimeMicros, entry.clusterTimeMicros());
     ImageEditor editor = new ImageEditor(image);
     byte[] result = NO_RESULT;
@@ -145,7 +186,9 @@ public final class RegistryState {
     recordLivenessChanges(delta, false, catalog);
     recordLivenessChanges(delta, true, catalog);
     image = image.apply(delta);
-    lastShardId = delta.rosters().removed().stream().reduce(lastShardId, Math::max);
+    if (!hasRelease1Rules()) {
+      lastShardId = delta.rosters().removed().stream().reduce(lastShardId, Math::max);
+    }
     return new Outcome(delta, result, null);
   }
 
@@ -168,8 +211,9 @@ public final class RegistryState {
       replicationFactor = command.replicationFactor();
       image =
           ClusterImage.createEmpty(Math.max(command.clusterVersion(), ClusterVersion.UNVERSIONED));
-    } else if (command.clusterVersion() != 0) {
-      editor.raiseClusterVersion(ClusterVersion.INITIAL);
+    } else if (image.clusterVersion() == ClusterVersion.UNVERSIONED) {
+      // The upgrade from release 0.1.0 stops all nodes, so none needs an intermediate version.
+      editor.raiseClusterVersion(command.clusterVersion());
     }
   }
 
@@ -212,6 +256,7 @@ public final class RegistryState {
         new NodeDirectory(
             other.nodeDirectory.getProcessIds(), other.nodeDirectory.getCapabilities());
     image = other.image;
+    unversionedLog = null;
   }
 
   private Snapshot toSnapshot(byte[] catalog) {

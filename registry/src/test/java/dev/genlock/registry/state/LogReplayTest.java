@@ -1,14 +1,15 @@
 package dev.genlock.registry.state;
 
+import static dev.genlock.core.image.ClusterVersion.RELEASE_0_3;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.registry.catalog.state.CatalogState;
 import java.io.IOException;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
@@ -24,7 +25,6 @@ class LogReplayTest {
   }
 
   @Test
-  @ExpectedToFail("upgrade-replays-log-under-new-gate")
   void logsOfRelease1HaveTheirRecordedOutcomes() throws IOException {
     for (RecordedLog log : RecordedLog.readLogs("0.1.0")) {
       ReplayingNode node = new ReplayingNode();
@@ -33,6 +33,15 @@ class LogReplayTest {
       ReplayingNode expected = new ReplayingNode();
       expected.restoreSnapshot(log.lastSnapshot());
       assertThat(node.getImage()).as(log.name()).isEqualTo(expected.getImage());
+      CatalogState state = node.getCatalogState();
+      CatalogState expectedState = expected.getCatalogState();
+      assertThat(state.progress()).as(log.name()).isEqualTo(expectedState.progress());
+      assertThat(state.manifests()).usingRecursiveComparison().isEqualTo(expectedState.manifests());
+      assertThat(state.routeHistories()).as(log.name()).isEqualTo(expectedState.routeHistories());
+
+      node.applyEntry(new LogEntry(0, 0, 0, new Command.Initialize("", 3, RELEASE_0_3)));
+      assertThat(node.getImage().clusterVersion()).isEqualTo(RELEASE_0_3);
+      assertThat(node.getImage().deployments()).isEqualTo(expected.getImage().deployments());
     }
   }
 

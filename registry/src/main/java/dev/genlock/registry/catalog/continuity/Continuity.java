@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Judges one source generation at one time.
  *
  * @param feeders the newer generations whose writes also feed this one
+ * @param hasRelease1Rules true to judge as release 0.1.0 did
  */
 public record Continuity(
     SourceGeneration source,
     SourceProgress progress,
     List<SourceProgress> feeders,
-    long nowMicros) {
+    long nowMicros,
+    boolean hasRelease1Rules) {
 
   /** Returns each reason why the source is lagging. One that was never written is not. */
   public List<String> describeLags() {
@@ -97,12 +99,14 @@ public record Continuity(
   }
 
   private boolean isRedundant(WriterState feeder, List<SourceProgress> olderGenerations) {
-    return olderGenerations.stream()
-        .anyMatch(
-            older ->
-                new Handover(older.writers().values(), feeder)
-                    .isFeederRedundant(
-                        writer -> !isLate(writer.getLagStartMicros(progress.fullLoadMicros()))));
+    return !hasRelease1Rules
+        && olderGenerations.stream()
+            .anyMatch(
+                older ->
+                    new Handover(older.writers().values(), feeder)
+                        .isFeederRedundant(
+                            writer ->
+                                !isLate(writer.getLagStartMicros(progress.fullLoadMicros()))));
   }
 
   private boolean isLate(long progressMicros) {

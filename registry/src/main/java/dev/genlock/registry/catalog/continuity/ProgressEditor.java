@@ -33,6 +33,7 @@ public final class ProgressEditor {
 
   private final long maxLagMicros;
   private final long nowMicros;
+  private final boolean hasRelease1Rules;
   private final long historyMicros;
   private final List<Gap> reportedGaps;
   private final SortedMap<String, WriterState> writers;
@@ -49,7 +50,9 @@ public final class ProgressEditor {
   private @Nullable Arrival lastAsOf;
   private @Nullable Successor successor;
 
-  public ProgressEditor(SourceProgress progress, long maxLagMicros, long nowMicros) {
+  public ProgressEditor(
+      SourceProgress progress, long maxLagMicros, long nowMicros, boolean hasRelease1Rules) {
+    this.hasRelease1Rules = hasRelease1Rules;
     this.maxLagMicros = maxLagMicros;
     this.nowMicros = nowMicros;
     complete = progress.complete();
@@ -69,11 +72,12 @@ public final class ProgressEditor {
     writers = new TreeMap<>(progress.writers());
   }
 
+  /** Under the rules of release 0.1.0, newer fields are as in a snapshot of that release. */
   public SourceProgress toProgress() {
     return new SourceProgress(
         complete,
         covered,
-        writtenCovered,
+        hasRelease1Rules ? covered : writtenCovered,
         List.copyOf(reportedGaps),
         snapshotMicros,
         fullLoadMicros,
@@ -83,8 +87,8 @@ public final class ProgressEditor {
         provenEventTime,
         lastAsOf,
         successor,
-        replacedMicros,
-        historyMicros,
+        hasRelease1Rules ? 0 : replacedMicros,
+        hasRelease1Rules ? 0 : historyMicros,
         writers);
   }
 
@@ -110,6 +114,10 @@ public final class ProgressEditor {
 
   /** Records a checkpoint of a writer of a newer generation, whose rows also reach this one. */
   public void inheritProof(WriterState feeder, Proof proof) {
+    if (hasRelease1Rules) {
+      addProof(proof);
+      return;
+    }
     Handover handover = new Handover(writers.values(), feeder);
     WriterState behind = handover.findWriterBeforeStart();
     if (behind != null && behind.open()) {
@@ -156,7 +164,8 @@ public final class ProgressEditor {
   public void recordMissedRow(int number, long eventMicros) {
     if (successor == null || eventMicros > successor.newestEventMicros()) {
       long sinceMicros = successor == null ? nowMicros : successor.sinceMicros();
-      successor = new Successor(number, eventMicros, sinceMicros, nowMicros, false);
+      successor =
+          new Successor(number, eventMicros, sinceMicros, hasRelease1Rules ? 0 : nowMicros, false);
     }
   }
 
@@ -309,6 +318,9 @@ public final class ProgressEditor {
       observedProgressMicros = getLastProgressMicros();
     }
     newestEventMicros = Math.max(newestEventMicros, eventMicros);
+    if (hasRelease1Rules) {
+      reportedGaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
+    }
     complete = true;
     return current;
   }
@@ -358,7 +370,7 @@ public final class ProgressEditor {
                 known ->
                     known.reason().equals(gap.reason())
                         && known.endMicros() >= gap.startMicros()
-                        && known.endMicros() > snapshotMicros);
+                        && (hasRelease1Rules || known.endMicros() > snapshotMicros));
     if (!repeated) {
       reportedGaps.add(gap);
       reportedGaps.sort(Comparator.comparingLong(Gap::endMicros));

@@ -18,6 +18,8 @@ import java.util.TreeMap;
 
 /** Adds up the memory that new rows need on each store node, and refuses what does not fit. */
 public final class MemoryEstimator {
+  private static final int RELEASE_1_OVERHEAD_BYTES_PER_ROW = 32;
+
   private final CatalogEditor editor;
   private final MemoryReport report;
   private final Map<String, Long> requiredByNode = new TreeMap<>();
@@ -63,6 +65,10 @@ public final class MemoryEstimator {
       return 0;
     }
     double rowBytes = report.getRowBytes(view, editor.getSource(view.sourceId()));
+    if (editor.hasRelease1Rules) {
+      return addBytes(
+          view.keyspaceId(), (long) (rowCount * (rowBytes + RELEASE_1_OVERHEAD_BYTES_PER_ROW)));
+    }
     // Under rules version 0, each view had a table of its own.
     long ownRowCount = editor.rulesVersion == 0 ? rowCount : 0;
     return addBytes(

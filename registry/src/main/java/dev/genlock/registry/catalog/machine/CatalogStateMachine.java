@@ -178,6 +178,7 @@ public final class CatalogStateMachine {
 
   private Object executeCommand(Command command, CatalogEditor editor) {
     editor.rulesVersion = command.rulesVersion();
+    editor.hasRelease1Rules = command.rulesVersion() == 0 && host.hasRelease1Rules();
     command.options().checkExpectedEpoch(editor.getEpoch());
     if (!isAllowedDuringRestore(command.operation())) {
       RestoreManager.checkNotRestoring(editor);

@@ -116,7 +116,9 @@ public final class Gates {
           new Refusal(ErrorCode.UNAVAILABLE, editor.getSourceName(view.sourceId()) + reason));
       return;
     }
-    checkFirstRows(view, sources.getFirst(), refusals);
+    if (!editor.hasRelease1Rules) {
+      checkFirstRows(view, sources.getFirst(), refusals);
+    }
     Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
     List<String> problems = new ArrayList<>(continuity.describeLags());
     String gap = continuity.describeGap(view.definition().maxStaleness());

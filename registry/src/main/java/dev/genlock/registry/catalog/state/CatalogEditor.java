@@ -61,6 +61,12 @@ public final class CatalogEditor {
    */
   public int rulesVersion = RULES_VERSION;
 
+  /**
+   * True for a command that release 0.1.0 logged, unless release 0.2.0 has continued that log. That
+   * release replayed it with only the branches on {@link #rulesVersion}.
+   */
+  public boolean hasRelease1Rules;
+
   private final boolean dryRun;
   private int lastTableId;
   private final Map<Integer, SourceDefinition> retiredSources = new HashMap<>();
@@ -227,7 +233,8 @@ public final class CatalogEditor {
   /** Changes the progress of one source generation. */
   public void editProgress(int sourceId, Consumer<ProgressEditor> edit) {
     long maxLagMicros = getSource(sourceId).getMaxLagMicros();
-    ProgressEditor editor = new ProgressEditor(getProgress(sourceId), maxLagMicros, nowMicros);
+    ProgressEditor editor =
+        new ProgressEditor(getProgress(sourceId), maxLagMicros, nowMicros, hasRelease1Rules);
     edit.accept(editor);
     progress = progress.plus(sourceId, editor.toProgress());
   }
@@ -247,7 +254,7 @@ public final class CatalogEditor {
             .filter(successor -> successor.projectionIds().contains(sourceId))
             .map(successor -> getProgress(successor.id()))
             .toList();
-    return new Continuity(source, getProgress(sourceId), feeders, atMicros);
+    return new Continuity(source, getProgress(sourceId), feeders, atMicros, hasRelease1Rules);
   }
 
   public DataHistory getDataHistory(String sourceName) {
