@@ -16,6 +16,7 @@ import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
+import dev.genlock.ingest.kafka.MissingRevisionPolicy;
 import dev.genlock.launcher.cluster.NodeRole;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,12 +32,10 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,7 +144,7 @@ class KafkaEndToEndTest extends KafkaFixture {
 
     waitUntilCaughtUp(1);
     assertThat(readValue(1)).isEqualTo(10.0);
-    cluster.runCommand("promote", topic, manifest).assertFailure(1, "skipped positions 1 to 5");
+    cluster.runCommand("promote", topic, manifest).assertFailure(1, "gap", getFirstPartitionName());
   }
 
   @Test
@@ -339,31 +338,13 @@ class KafkaEndToEndTest extends KafkaFixture {
     for (int key = 0; key < 200; key++) {
       producer.send(new ProducerRecord<>(topic, formatRow(key, now, key)));
     }
+    sendRow(0, 1, 11);
     KafkaIngester old = startIngester(null);
-    waitUntilCaughtUp(200);
-    Path file = cluster.writeDefinitions(topic, "s");
-    Files.writeString(
-        file,
-        Files.readString(file)
-            .replace("max_lag: never", "max_lag: 2s")
-            .replace("unit: s}\n", "unit: s}\n      - {name: orders, type: float64}\n")
-            .replace("\"prep_seconds\"", "orders"));
-    assertThat(cluster.runCommand("apply", file, "--wait").assertSuccess().stderr())
-        .contains("is empty");
+    waitUntilCaughtUp(201);
+    addColumn();
     Path newManifest = directory.resolve(topic + "-new.json");
     cluster.runForJson("manifest", "create", topic + "@2:*", "-o", newManifest);
-    IngestSettings settings =
-        new IngestSettings(
-            new GenerationName(topic + "_stats", 2),
-            null,
-            "kafka",
-            topic,
-            null,
-            100,
-            Map.of("bootstrap.servers", broker.getAddress()),
-            RecordFormat.JSON,
-            null,
-            null);
+    IngestSettings settings = createSettings(2, "kafka", null);
     try (KafkaIngester _ = KafkaIngester.start(client, settings, meters)) {
       waitUntil(
           () ->
@@ -373,13 +354,12 @@ class KafkaEndToEndTest extends KafkaFixture {
                           .tag("source", topic + "_stats@2")
                           .counter()
                           .count())
-                  .isEqualTo(200));
+                  .isEqualTo(201));
     }
     cluster.runCommand("admit", topic + "=" + newManifest).assertFailure(1, "is empty");
     waitUntilWatermarkPasses(Instant.now().plusSeconds(3));
     assertPromotable();
 
-    sendRow(0, 1, 11);
     sendValue(0, formatRow(2, now, 22).replace("}", ", \"orders\": 5}"));
     waitUntilCaughtUp(202);
     old.close();
@@ -438,7 +418,9 @@ class KafkaEndToEndTest extends KafkaFixture {
               Map.of("bootstrap.servers", broker.getAddress()),
               RecordFormat.PROTOBUF,
               URI.create("http://127.0.0.1:" + registry.getAddress().getPort()),
-              null);
+              null,
+              null,
+              MissingRevisionPolicy.STOP);
       ingesters.add(KafkaIngester.start(client, settings, meters));
       waitUntilCaughtUp(5);
     } finally {
@@ -541,7 +523,9 @@ class KafkaEndToEndTest extends KafkaFixture {
                     properties,
                     RecordFormat.JSON,
                     null,
-                    null),
+                    null,
+                    null,
+                    MissingRevisionPolicy.STOP),
                 meters);
 
     properties.put("fetch.min.bytes", "many");
@@ -553,21 +537,5 @@ class KafkaEndToEndTest extends KafkaFixture {
     assertThatThrownBy(start::run).hasMessageContainingAll("isolation.level", "read_committed");
 
     assertThat(getSourceStatus().path("writers")).isEmpty();
-  }
-
-  private void waitUntilCompactedBefore(long offset) {
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(List.of(firstPartition));
-      waitUntil(
-          () -> {
-            consumer.seekToBeginning(List.of(firstPartition));
-            assertThat(consumer.poll(TIMEOUT).records(firstPartition).getFirst().offset())
-                .isGreaterThanOrEqualTo(offset);
-          });
-    }
   }
 }

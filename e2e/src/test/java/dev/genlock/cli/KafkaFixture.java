@@ -13,6 +13,7 @@ import dev.genlock.core.row.EpochUnit;
 import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.IngestSettings;
 import dev.genlock.ingest.kafka.KafkaIngester;
+import dev.genlock.ingest.kafka.MissingRevisionPolicy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,9 +29,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.awaitility.core.ThrowingRunnable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -140,8 +143,12 @@ abstract class KafkaFixture {
   }
 
   IngestSettings createSettings(String writerName, @Nullable EpochUnit epochUnit) {
+    return createSettings(1, writerName, epochUnit);
+  }
+
+  IngestSettings createSettings(int generation, String writerName, @Nullable EpochUnit epochUnit) {
     return new IngestSettings(
-        new GenerationName(topic + "_stats", 1),
+        new GenerationName(topic + "_stats", generation),
         null,
         writerName,
         topic,
@@ -150,7 +157,9 @@ abstract class KafkaFixture {
         Map.of("bootstrap.servers", broker.getAddress()),
         RecordFormat.JSON,
         null,
-        null);
+        null,
+        null,
+        MissingRevisionPolicy.STOP);
   }
 
   KafkaIngester startIngester(@Nullable EpochUnit epochUnit) {
@@ -205,5 +214,34 @@ abstract class KafkaFixture {
 
   static void waitUntil(ThrowingRunnable assertion) {
     await().pollInSameThread().atMost(TIMEOUT).untilAsserted(assertion);
+  }
+
+  /** Creates generation 2 of the source and of the view, with the column {@code orders}. */
+  void addColumn() throws IOException {
+    Path file = cluster.writeDefinitions(topic, "s");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("max_lag: never", "max_lag: 2s")
+            .replace("unit: s}\n", "unit: s}\n      - {name: orders, type: float64}\n")
+            .replace("\"prep_seconds\"", "orders"));
+    assertThat(cluster.runCommand("apply", file, "--wait").assertSuccess().stderr())
+        .contains("is empty");
+  }
+
+  void waitUntilCompactedBefore(long offset) {
+    waitUntil(() -> assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(offset));
+  }
+
+  long fetchFirstOffset() {
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(firstPartition));
+      consumer.seekToBeginning(List.of(firstPartition));
+      return consumer.poll(TIMEOUT).records(firstPartition).getFirst().offset();
+    }
   }
 }

@@ -4,8 +4,10 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.IngestSettings;
+import dev.genlock.ingest.kafka.MissingRevisionPolicy;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.URI;
@@ -80,6 +82,20 @@ final class IngestOptions {
           "Ingest: exit after more than N undecodable records in a row. Default: ${DEFAULT-VALUE}.")
   private long maxConsecutiveRejections = IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS;
 
+  @Option(
+      names = "--key-format",
+      paramLabel = "FORMAT",
+      description =
+          "Ingest: the encoding of record keys, one of ${COMPLETION-CANDIDATES}. Default: that of the topic's rows.")
+  private @Nullable KeyFormat keyFormat;
+
+  @Option(
+      names = "--missing-revision",
+      paramLabel = "POLICY",
+      description =
+          "Ingest: what to do at a record without the header genlock-revision if the source declares a revision, one of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private MissingRevisionPolicy missingRevisionPolicy = MissingRevisionPolicy.STOP;
+
   IngestSettings createSettings(String sourceName, String topicName, RecordFormat format) {
     Properties properties = new Properties();
     if (propertiesFile != null) {
@@ -107,7 +123,9 @@ final class IngestOptions {
         values,
         format,
         schemaRegistry,
-        parseStartTime());
+        parseStartTime(),
+        keyFormat,
+        missingRevisionPolicy);
   }
 
   private @Nullable Instant parseStartTime() {

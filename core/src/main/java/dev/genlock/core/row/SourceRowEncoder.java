@@ -62,9 +62,7 @@ public final class SourceRowEncoder {
               ? defaultCreatedTimeMicros
               : ValueCoercion.toTimestampMicros(createdTime);
       field = DELETE_FIELD;
-      Object delete = values.get(field);
-      if (delete != null
-          && ValueCoercion.toBoolean(ValueCoercion.decodeInput(ValueType.BOOL, delete))) {
+      if (isDeleteFlagSet(values.get(field))) {
         return writer.writeTombstone(eventTimeMicros, createdTimeMicros);
       }
       writer.begin(eventTimeMicros, createdTimeMicros);
@@ -77,6 +75,12 @@ public final class SourceRowEncoder {
     } catch (GenlockException e) {
       throw e.withContext("field " + field);
     }
+  }
+
+  /** Converts a value of {@value #DELETE_FIELD} as that of any bool column. */
+  public static boolean isDeleteFlagSet(@Nullable Object value) {
+    return value != null
+        && ValueCoercion.toBoolean(ValueCoercion.decodeInput(ValueType.BOOL, value));
   }
 
   /** Returns the array that holds the last row at offset 0. {@link #encodeRow} may replace it. */

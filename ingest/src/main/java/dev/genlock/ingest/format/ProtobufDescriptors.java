@@ -36,7 +36,26 @@ final class ProtobufDescriptors {
               + " message Decimal { bytes value = 1; int32 scale = 3; }",
           "google/type/date.proto",
           "syntax = \"proto3\"; package google.type;"
-              + " message Date { int32 year = 1; int32 month = 2; int32 day = 3; }");
+              + " message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
+          "google/type/dayofweek.proto",
+          """
+          syntax = "proto3"; package google.type;
+          enum DayOfWeek { DAY_OF_WEEK_UNSPECIFIED = 0; MONDAY = 1; TUESDAY = 2; WEDNESDAY = 3;
+            THURSDAY = 4; FRIDAY = 5; SATURDAY = 6; SUNDAY = 7; }
+          """,
+          "google/type/month.proto",
+          """
+          syntax = "proto3"; package google.type;
+          enum Month { MONTH_UNSPECIFIED = 0; JANUARY = 1; FEBRUARY = 2; MARCH = 3; APRIL = 4;
+            MAY = 5; JUNE = 6; JULY = 7; AUGUST = 8; SEPTEMBER = 9; OCTOBER = 10; NOVEMBER = 11;
+            DECEMBER = 12; }
+          """,
+          "google/type/calendar_period.proto",
+          """
+          syntax = "proto3"; package google.type;
+          enum CalendarPeriod { CALENDAR_PERIOD_UNSPECIFIED = 0; DAY = 1; WEEK = 2; FORTNIGHT = 3;
+            MONTH = 4; QUARTER = 5; HALF = 6; YEAR = 7; }
+          """);
 
   private final Map<String, FileDescriptor> files = new LinkedHashMap<>();
 

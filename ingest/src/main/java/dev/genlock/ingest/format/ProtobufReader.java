@@ -10,6 +10,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
 import dev.genlock.core.error.GenlockException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -39,8 +40,7 @@ final class ProtobufReader implements PayloadReader {
   public Object readPayload(byte[] bytes, int offset) throws IOException {
     CodedInputStream input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
     Descriptor type = readMessageType(input);
-    DynamicMessage message = DynamicMessage.parseFrom(type, input);
-    input.checkLastTagWas(0);
+    DynamicMessage message = parseSelectedFields(type, bytes, offset + input.getTotalBytesRead());
     Map<String, @Nullable Object> values = new HashMap<>();
     for (FieldDescriptor field : type.getFields()) {
       if (fieldSelector.test(field.getName())) {
@@ -52,6 +52,30 @@ final class ProtobufReader implements PayloadReader {
       }
     }
     return values;
+  }
+
+  /** Skips the other fields by their wire type, because their declared type may be unknown. */
+  private DynamicMessage parseSelectedFields(Descriptor type, byte[] bytes, int offset)
+      throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+    DynamicMessage.Builder message = DynamicMessage.newBuilder(type);
+    int unparsedOffset = offset;
+    while (!input.isAtEnd()) {
+      int fieldOffset = offset + input.getTotalBytesRead();
+      int tag = input.readTag();
+      if (!input.skipField(tag)) {
+        throw new IOException("an end-group tag has no start-group tag");
+      }
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      if (field != null && !fieldSelector.test(field.getName())) {
+        message.mergeFrom(bytes, unparsedOffset, fieldOffset - unparsedOffset);
+        unparsedOffset = offset + input.getTotalBytesRead();
+        if (field.getContainingOneof() != null) {
+          message.clearOneof(field.getContainingOneof());
+        }
+      }
+    }
+    return message.mergeFrom(bytes, unparsedOffset, bytes.length - unparsedOffset).build();
   }
 
   /** An empty list of indexes stands for the file's first message type. */

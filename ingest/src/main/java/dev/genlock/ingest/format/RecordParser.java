@@ -7,7 +7,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,21 +32,30 @@ public final class RecordParser {
 
   private record CachedSchema(int id, RecordFormat format, PayloadReader reader) {}
 
+  private record SchemaKey(int id, String subject) {}
+
+  private final String keySubject;
+  private final String valueSubject;
   private final RecordFormat format;
   private final @Nullable SchemaRegistryClient registry;
   private final Set<String> declaredFields;
   private final Set<String> reportedFields = new HashSet<>();
-  private final Map<Integer, CachedSchema> schemas = new HashMap<>();
+  private final Map<SchemaKey, CachedSchema> schemas = new HashMap<>();
 
   public RecordParser(
-      RecordFormat format, @Nullable SchemaRegistryClient registry, Set<String> declaredFields) {
+      String topic,
+      RecordFormat format,
+      @Nullable SchemaRegistryClient registry,
+      Set<String> declaredFields) {
+    keySubject = topic + "-key";
+    valueSubject = topic + "-value";
     this.format = format;
     this.registry = registry;
     this.declaredFields = declaredFields;
   }
 
   public Map<String, @Nullable Object> parseValue(byte[] value) {
-    CachedSchema schema = findSchema(value);
+    CachedSchema schema = findSchema(value, valueSubject);
     if (schema == null && format == RecordFormat.JSON) {
       return parseJson(value);
     } else if (schema == null) {
@@ -62,19 +70,18 @@ public final class RecordParser {
     throw invalidArgument("the value of schema " + schema.id() + " has no fields");
   }
 
-  /** A key has a schema of any format, or is a JSON object or, for a single field, its text. */
+  /** Returns whether {@code bytes} start with the id of a schema that can be looked up. */
+  public boolean hasSchema(byte[] bytes) {
+    return registry != null && hasHeader(bytes);
+  }
+
+  /** Parses a key that has a schema of any format, or is a JSON object. */
   public Map<String, @Nullable Object> parseKey(byte[] key, List<String> keyFields) {
-    CachedSchema schema = findSchema(key);
-    Object value;
-    if (schema != null) {
-      value = readPayload(schema, key);
-    } else {
-      String text = new String(key, StandardCharsets.UTF_8);
-      if (keyFields.size() != 1 || text.startsWith("{")) {
-        return parseJson(key);
-      }
-      value = text.startsWith("\"") ? JsonCodec.read(key, String.class) : text;
+    CachedSchema schema = findSchema(key, keySubject);
+    if (schema == null) {
+      return parseJson(key);
     }
+    Object value = readPayload(schema, key);
     Map<String, @Nullable Object> single = new HashMap<>();
     single.put(keyFields.getFirst(), value);
     return value instanceof Map<?, ?> fields ? selectFields(fields) : single;
@@ -92,19 +99,20 @@ public final class RecordParser {
     return bytes.length >= HEADER_SIZE && bytes[0] == 0;
   }
 
-  private @Nullable CachedSchema findSchema(byte[] bytes) {
+  private @Nullable CachedSchema findSchema(byte[] bytes, String subject) {
     if (registry == null || !hasHeader(bytes)) {
       return null;
     }
     int id = ByteBuffer.wrap(bytes).getInt(1);
-    CachedSchema schema = schemas.get(id);
+    SchemaKey schemaKey = new SchemaKey(id, subject);
+    CachedSchema schema = schemas.get(schemaKey);
     if (schema == null) {
-      RegisteredSchema registered = registry.fetchSchema(id);
+      RegisteredSchema registered = registry.fetchSchema(id, subject);
       schema = new CachedSchema(id, registered.format(), createReader(id, registered));
       if (schemas.size() == MAX_CACHED_SCHEMA_COUNT) {
         schemas.clear();
       }
-      schemas.put(id, schema);
+      schemas.put(schemaKey, schema);
     }
     return schema;
   }

@@ -4,7 +4,6 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.core.json.JsonCodec;
-import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -12,11 +11,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +35,30 @@ public final class SchemaRegistryClient implements AutoCloseable {
   private static final int MAX_REFERENCE_COUNT = 1000;
   private static final int SCHEMA_NOT_FOUND = 40403;
 
+  /** How long a replica of the registry may lack a schema that a producer already uses. */
+  private static final Duration UNKNOWN_ID_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How long the records of an unknown id cause no second wait. */
+  private static final Duration UNKNOWN_ID_RETENTION = Duration.ofMinutes(10);
+
   private final String baseUrl;
   private final HttpClient http;
   private final Supplier<Map<String, String>> headers;
-  private boolean hasFetchedSchema;
+  private final LongSupplier nanoClock;
+  private final Map<Integer, Long> unknownSinceNanos = new HashMap<>();
 
   /** {@code headers} is called for each request, so that it can renew a token. */
   public SchemaRegistryClient(
       URI url, @Nullable SSLContext sslContext, Supplier<Map<String, String>> headers) {
+    this(url, sslContext, headers, System::nanoTime);
+  }
+
+  SchemaRegistryClient(
+      URI url,
+      @Nullable SSLContext sslContext,
+      Supplier<Map<String, String>> headers,
+      LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     baseUrl = url.toString().replaceFirst("/+$", "");
     this.headers = headers;
     HttpClient.Builder builder =
@@ -45,18 +66,21 @@ public final class SchemaRegistryClient implements AutoCloseable {
     http = (sslContext == null ? builder : builder.sslContext(sslContext)).build();
   }
 
-  /** Throws INVALID_ARGUMENT for an unknown id, and {@link SchemaRegistryException} otherwise. */
-  RegisteredSchema fetchSchema(int id) {
-    String path = "/schemas/ids/" + id;
+  /**
+   * Throws INVALID_ARGUMENT for an id that stays unknown, and {@link SchemaRegistryException}
+   * otherwise. The registry needs {@code subject} to find an id outside its default context.
+   */
+  RegisteredSchema fetchSchema(int id, String subject) {
+    String path = "/schemas/ids/" + id + "?subject=" + encodeSubject(subject);
     HttpResponse<byte[]> response = sendRequest(path);
-    // Any other 404 may come from a mistyped URL, for which no record must be rejected.
+    // A 404 without this code comes from a proxy or a mistyped URL.
     if (response.statusCode() == 404
-        && (hasFetchedSchema
-            || parseBody(response).path("error_code").asInt(0) == SCHEMA_NOT_FOUND)) {
+        && parseBody(response).path("error_code").asInt(0) == SCHEMA_NOT_FOUND
+        && (id <= 0 || recordUnknownId(id) >= UNKNOWN_ID_TIMEOUT.toNanos())) {
       throw invalidArgument("the schema registry has no schema with id " + id);
     }
     JsonNode schema = parseSchema(path, response);
-    hasFetchedSchema = true;
+    unknownSinceNanos.remove(id);
     SequencedMap<String, String> references = new LinkedHashMap<>();
     fetchReferences(schema, references, new HashSet<>());
     String type = schema.path("schemaType").asString("");
@@ -73,15 +97,33 @@ public final class SchemaRegistryClient implements AutoCloseable {
     http.shutdownNow();
   }
 
+  /** Returns the nanoseconds since the registry first reported {@code id} as unknown. */
+  private long recordUnknownId(int id) {
+    long nowNanos = nanoClock.getAsLong();
+    unknownSinceNanos.values().removeIf(since -> nowNanos - since > UNKNOWN_ID_RETENTION.toNanos());
+    return nowNanos - unknownSinceNanos.computeIfAbsent(id, _ -> nowNanos);
+  }
+
+  private static String encodeSubject(String subject) {
+    return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+  }
+
+  /** A subject without the prefix {@code :.CONTEXT:} is in the context of {@code parentSubject}. */
+  private static String qualifySubject(String subject, String parentSubject) {
+    return subject.startsWith(":.") || !parentSubject.startsWith(":.")
+        ? subject
+        : parentSubject.substring(0, parentSubject.indexOf(':', 1) + 1) + subject;
+  }
+
   private void fetchReferences(JsonNode schema, Map<String, String> texts, Set<String> seenNames) {
     for (JsonNode reference : schema.path("references")) {
       String name = reference.path("name").asString("");
+      String subject =
+          qualifySubject(
+              reference.path("subject").asString(""), schema.path("subject").asString(""));
       String path =
-          "/subjects/%s/versions/%d?deleted=true"
-              .formatted(
-                  URLEncoder.encode(reference.path("subject").asString(""), UTF_8)
-                      .replace("+", "%20"),
-                  reference.path("version").asInt(0));
+          "/subjects/%s/versions/%s?deleted=true"
+              .formatted(encodeSubject(subject), reference.path("version").asInt(0));
       if (seenNames.add(name)) {
         if (seenNames.size() > MAX_REFERENCE_COUNT) {
           throw createException(
@@ -99,7 +141,8 @@ public final class SchemaRegistryClient implements AutoCloseable {
     int status = response.statusCode();
     if (status != 200) {
       String problem = ("status " + status + " " + body.path("message").asString("")).strip();
-      throw createException(path, problem, status >= 500 || status == 408 || status == 429, null);
+      throw createException(
+          path, problem, status >= 500 || status == 404 || status == 408 || status == 429, null);
     } else if (!body.path("schema").isString()) {
       throw createException(path, "the reply has no field schema", false, null);
     }
@@ -115,27 +158,34 @@ public final class SchemaRegistryClient implements AutoCloseable {
   }
 
   private HttpResponse<byte[]> sendRequest(String path) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(baseUrl + path)).timeout(TIMEOUT);
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
     try {
       headers.get().forEach(request::header);
     } catch (RuntimeException error) {
       throw createException(path, "cannot get a token: " + error.getMessage(), true, error);
     }
+    // HttpRequest.timeout would end at the reply's headers, and leave its body without a deadline.
+    CompletableFuture<HttpResponse<byte[]>> response =
+        http.sendAsync(
+            request.build(),
+            HttpResponse.BodyHandlers.limiting(
+                HttpResponse.BodyHandlers.ofByteArray(), MAX_REPLY_BYTES));
     try {
-      return http.send(
-          request.build(),
-          HttpResponse.BodyHandlers.limiting(
-              HttpResponse.BodyHandlers.ofByteArray(), MAX_REPLY_BYTES));
-    } catch (IOException error) {
+      return response.get(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException error) {
+      throw createException(
+          path, "no complete reply within " + TIMEOUT.toSeconds() + " s", true, error);
+    } catch (ExecutionException error) {
       boolean retryable = true;
       for (Throwable cause = error; cause != null; cause = cause.getCause()) {
         retryable &= !(cause instanceof CertificateException);
       }
-      throw createException(path, error.toString(), retryable, error);
+      throw createException(path, String.valueOf(error.getCause()), retryable, error);
     } catch (InterruptedException error) {
       Thread.currentThread().interrupt();
       throw createException(path, "interrupted", false, error);
+    } finally {
+      response.cancel(true);
     }
   }
 

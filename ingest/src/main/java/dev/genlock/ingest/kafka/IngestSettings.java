@@ -4,6 +4,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.EpochUnit;
+import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
 import java.net.URI;
 import java.time.Instant;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxConsecutiveRejections the undecodable records in a row above which the ingester fails
  * @param kafkaProperties the Kafka client's properties, with at least {@code bootstrap.servers}
  * @param startTime where a writer without a checkpoint starts, or null for the oldest record
+ * @param keyFormat the encoding of record keys, or null to infer it from the topic's rows
  */
 public record IngestSettings(
     GenerationName source,
@@ -31,7 +33,9 @@ public record IngestSettings(
     Map<String, String> kafkaProperties,
     RecordFormat format,
     @Nullable URI schemaRegistry,
-    @Nullable Instant startTime) {
+    @Nullable Instant startTime,
+    @Nullable KeyFormat keyFormat,
+    MissingRevisionPolicy missingRevisionPolicy) {
   public static final String DEFAULT_WRITER_NAME = "kafka";
   public static final long DEFAULT_MAX_CONSECUTIVE_REJECTIONS = 100;
 

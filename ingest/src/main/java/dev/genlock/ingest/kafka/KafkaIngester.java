@@ -6,7 +6,8 @@ import dev.genlock.client.WriterSession;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
-import dev.genlock.core.row.SourceRowEncoder;
+import dev.genlock.core.image.TimeLimits;
+import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.SchemaRegistryClient;
 import dev.genlock.ingest.format.SchemaRegistryException;
 import dev.genlock.protocol.admin.CreatedTimeBase;
@@ -18,10 +19,12 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +55,10 @@ public final class KafkaIngester implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 16 << 20;
   private static final int MAX_PENDING_BLOCK_COUNT = 8;
 
+  /** The state at one point of the topic, from which the next process resumes. */
+  private record Checkpoint(
+      Map<String, Long> positions, Map<String, Long> startPositions, Set<CreatedTimeBase> bases) {}
+
   private final GenlockClient client;
   private final IngestSettings settings;
   private final TopicReader reader;
@@ -60,18 +67,22 @@ public final class KafkaIngester implements AutoCloseable {
   private final RecordDecoder decoder;
   private final WatermarkTracker watermarks;
   private final long intervalNanos;
-  private final boolean feedsOlderGenerations;
+  private final DeleteOrderTracker deleteOrder = new DeleteOrderTracker();
   private final Counter savedRows;
   private final Counter supersededRows;
   private final Counter rejectedRecords;
   private final Counter predatingRecords;
   private final Counter gaps;
   private final TopicReader.Listener listener = new RecordListener();
+  private final SkippedOffsets skippedOffsets = new SkippedOffsets();
+  private final SkippedOffsets compactedOffsets = new SkippedOffsets();
+  private final Map<String, RejectionWindow> rejectionWindows = new HashMap<>();
   private final RowBatch batch;
   private final ArrayDeque<CompletableFuture<Void>> pendingWrites = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private Map<String, Long> savedPositions = Map.of();
   private @Nullable Instant savedWatermark;
+  private @Nullable Instant unsavedStartTime;
   private long nextBatchNanos = System.nanoTime();
   private long consecutiveRejectionCount;
   private volatile long lagOffsetCount;
@@ -94,8 +105,14 @@ public final class KafkaIngester implements AutoCloseable {
     session = client.openSession(writer, settings.writerName());
     reader.resumeSession(session);
     watermarks = new WatermarkTracker(session.getResumeWatermark());
-    decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry);
-    feedsOlderGenerations = !writer.getSource().projectionIds().isEmpty();
+    decoder = new RecordDecoder(writer.getSource(), settings, schemaRegistry, deleteOrder);
+    for (CheckpointMarker marker :
+        CheckpointMarker.decodeMarkers(
+            session.getResumeCreatedTimeBases(), CheckpointMarker.Kind.MAX_EVENT_TIME)) {
+      if (session.getResumePositions().containsKey(marker.partition())) {
+        deleteOrder.markEvicted(marker.value());
+      }
+    }
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -128,7 +145,7 @@ public final class KafkaIngester implements AutoCloseable {
       URI url = settings.schemaRegistry();
       schemaRegistry =
           url == null ? null : KafkaSecurity.createRegistryClient(url, settings.kafkaProperties());
-      reader = new TopicReader(settings);
+      reader = new TopicReader(settings, !writer.getSource().projectionIds().isEmpty());
     } catch (KafkaException error) {
       throw translateException(settings, error);
     }
@@ -225,8 +242,7 @@ public final class KafkaIngester implements AutoCloseable {
    * @return false if the ingester stopped before they were saved
    */
   private boolean readCompactedBatch() {
-    Map<String, Long> positions = reader.getPositions();
-    Set<CreatedTimeBase> bases = new LinkedHashSet<>(reader.getCreatedTimeBases());
+    Checkpoint checkpoint = captureCheckpoint();
     do {
       long nanos = batch.isEmpty() ? POLL_TIMEOUT.toNanos() : nextBatchNanos - System.nanoTime();
       reader.pollRecords(
@@ -236,9 +252,9 @@ public final class KafkaIngester implements AutoCloseable {
       return true;
     }
     nextBatchNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(MIN_INTERVAL_MICROS);
-    bases.addAll(reader.getCreatedTimeBases());
-    Instant watermark = Objects.requireNonNull(watermarks.computeWatermark(positions));
-    while (!tryCheckpoint(positions, List.copyOf(bases), watermark)) {
+    checkpoint.bases().addAll(reader.getCreatedTimeBases());
+    Instant watermark = Objects.requireNonNull(watermarks.computeWatermark(checkpoint.positions()));
+    while (!tryCheckpoint(checkpoint, watermark)) {
       if (stopping) {
         return false;
       }
@@ -274,20 +290,47 @@ public final class KafkaIngester implements AutoCloseable {
     if (watermark != null
         && !positions.isEmpty()
         && !(positions.equals(savedPositions) && watermark.equals(savedWatermark))) {
-      tryCheckpoint(positions, reader.getCreatedTimeBases(), watermark);
+      tryCheckpoint(captureCheckpoint(), watermark);
     }
   }
 
+  private Checkpoint captureCheckpoint() {
+    Map<String, Long> positions = reader.getPositions();
+    Set<CreatedTimeBase> bases = new LinkedHashSet<>(reader.getCreatedTimeBases());
+    reader.getMarkers().forEach(marker -> bases.add(marker.encodeBase()));
+    // The value holds for the whole topic, so any one partition can have it.
+    Map.Entry<String, Long> position = positions.entrySet().iterator().next();
+    bases.add(
+        new CheckpointMarker(
+                CheckpointMarker.Kind.MAX_EVENT_TIME,
+                position.getKey(),
+                position.getValue(),
+                deleteOrder.getMaxEventMicros())
+            .encodeBase());
+    return new Checkpoint(positions, reader.getStartPositions(), bases);
+  }
+
   /** Waits for the earlier writes. Returns false if the registry did not answer. */
-  private boolean tryCheckpoint(
-      Map<String, Long> positions, List<CreatedTimeBase> bases, Instant watermark) {
+  private boolean tryCheckpoint(Checkpoint checkpoint, Instant watermark) {
+    Map<String, Long> positions = checkpoint.positions();
     while (!pendingWrites.isEmpty()) {
       pendingWrites.removeFirst().join();
     }
+    for (SkippedOffsets.Range range : skippedOffsets.drainRanges(positions)) {
+      listener.onLoss(range.partition(), range.fromOffset(), range.toOffset(), range.cause());
+    }
+    // A range would end when another writer reads these offsets, although it cannot get the
+    // deletes.
+    for (SkippedOffsets.Range range : compactedOffsets.drainRanges(positions)) {
+      listener.onLoss(range.partition(), range.fromOffset(), range.fromOffset(), range.cause());
+    }
     try {
-      session.setCreatedTimeBases(bases);
-      if (feedsOlderGenerations) {
-        session.setStartPositions(reader.getStartPositions());
+      session.setCreatedTimeBases(List.copyOf(checkpoint.bases()));
+      session.setStartPositions(checkpoint.startPositions());
+      if (unsavedStartTime != null) {
+        // The registry takes a writer's first watermark as the time from which it reads.
+        session.checkpoint(positions, unsavedStartTime);
+        unsavedStartTime = null;
       }
       session.checkpoint(positions, watermark);
       savedPositions = positions;
@@ -325,10 +368,20 @@ public final class KafkaIngester implements AutoCloseable {
     }
   }
 
+  private static String formatPosition(ConsumerRecord<byte[], byte[]> record) {
+    return "topic %s partition %d offset %d"
+        .formatted(record.topic(), record.partition(), record.offset());
+  }
+
+  private OptionalLong countRejection(
+      ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor) {
+    return rejectionWindows
+        .computeIfAbsent(cursor.getName(), _ -> new RejectionWindow())
+        .addRejection(record.offset(), record.timestamp());
+  }
+
   private void rejectRecord(ConsumerRecord<byte[], byte[]> record, GenlockException error) {
-    String position =
-        "topic %s partition %d offset %d"
-            .formatted(record.topic(), record.partition(), record.offset());
+    String position = formatPosition(record);
     String reason = (position + ": " + error.getMessage()).replaceAll("\\p{Cntrl}", " ");
     reason = reason.substring(0, Math.min(reason.length(), Names.MAX_TEXT_LENGTH));
     if (++consecutiveRejectionCount > settings.maxConsecutiveRejections()) {
@@ -370,25 +423,74 @@ public final class KafkaIngester implements AutoCloseable {
         PartitionCursor cursor,
         long createdMicros,
         long clusterMicros) {
-      watermarks.observeRecord(record.timestamp());
+      long offset = record.offset();
       try {
+        decoder.requireRevision(record);
         Map<String, @Nullable Object> fields = parseRecord(record);
-        boolean deletes =
-            record.value() == null
-                || Boolean.TRUE.equals(fields.get(SourceRowEncoder.DELETE_FIELD));
-        if (!deletes
-            && decoder.predatesColumns(fields)
-            && cursor.tryMoveStart(record.offset() + 1)) {
-          predatingRecords.increment();
-          return;
+        if (decoder.lacksColumn(fields)) {
+          if (cursor.tryPassOver(offset)) {
+            predatingRecords.increment();
+            return;
+          } else if (decoder.mayFitOlderGeneration(fields)) {
+            skippedOffsets.addRange(
+                cursor.getName(), offset, offset + 1, "records lack an added column");
+          }
         }
-        decoder.appendRow(batch, fields, createdMicros, clusterMicros);
+        decoder.appendRow(batch, record, fields, createdMicros, clusterMicros);
         consecutiveRejectionCount = 0;
-        if (!deletes) {
+        if (!RecordDecoder.isDelete(fields)) {
           cursor.markFirstRow();
         }
+      } catch (AmbiguousRecordException error) {
+        throw new GenlockException(
+            ErrorCode.INVALID_ARGUMENT, formatPosition(record) + ": " + error.getMessage(), error);
       } catch (GenlockException error) {
         rejectRecord(record, error);
+        countRejection(record, cursor)
+            .ifPresent(
+                firstOffset ->
+                    skippedOffsets.addRange(
+                        cursor.getName(),
+                        firstOffset,
+                        offset + 1,
+                        "more than "
+                            + RejectionWindow.MAX_REJECTION_COUNT
+                            + " records were rejected"));
+      }
+    }
+
+    @Override
+    public void onRereadRecord(
+        ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor, long clusterMicros) {
+      try {
+        decoder.observeSavedRow(record, parseRecord(record), clusterMicros);
+      } catch (GenlockException error) {
+        countRejection(record, cursor);
+      } catch (AmbiguousRecordException error) {
+        LOG.debug("An earlier process has decided the record at {}", formatPosition(record), error);
+      }
+    }
+
+    @Override
+    public void onFirstStart(Instant startTime) {
+      unsavedStartTime = startTime;
+      watermarks.initializeWatermark(startTime);
+    }
+
+    /** Compaction keeps a delete for {@code deleteRetention} after it removes the key's rows. */
+    @Override
+    public void onMissingOffsets(PartitionCursor cursor, long toOffset, Duration deleteRetention) {
+      long expiredMicros =
+          client.getClusterTimeMicros() - TimeUnit.MICROSECONDS.convert(deleteRetention);
+      long fromOffset = cursor.getDeleteCheckOffset(expiredMicros);
+      if (fromOffset < toOffset
+          && cursor.getPreviousTimestampMicros() - TimeLimits.MAX_FUTURE_MICROS <= expiredMicros
+          && watermarks.findMinAppendMicros(cursor.getName(), fromOffset) <= expiredMicros) {
+        compactedOffsets.addRange(
+            cursor.getName(),
+            fromOffset,
+            toOffset,
+            "compaction may have removed deletes that were older than delete.retention.ms");
       }
     }
 

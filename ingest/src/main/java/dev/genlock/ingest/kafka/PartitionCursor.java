@@ -1,10 +1,13 @@
 package dev.genlock.ingest.kafka;
 
+import dev.genlock.ingest.kafka.CheckpointMarker.Kind;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position in one partition, and the created times of its records.
@@ -15,20 +18,36 @@ import java.util.TreeMap;
  * because the record that set one can be removed. See journal/kafka-ordering.md.
  */
 final class PartitionCursor {
+  static final int UNKNOWN_EPOCH = -1;
   private static final long MICROS_PER_MILLI = 1000;
 
   private final String name;
   private final NavigableMap<Long, Long> laterBases = new TreeMap<>();
   private long nextOffset;
   private long baseMicros;
+  private long previousTimestampMicros;
   private long endOffset;
   private long startOffset;
-  private boolean beforeFirstRow;
+  private long passOverEndOffset;
+  private @Nullable CheckpointMarker firstStart;
+  private long leaderEpoch;
 
   /** {@code name} identifies the partition in checkpoints. */
   PartitionCursor(String name, long nextOffset, List<CreatedTimeBase> savedBases) {
     this.name = name;
-    savedBases.forEach(base -> laterBases.merge(base.position(), base.baseMicros(), Math::max));
+    firstStart =
+        CheckpointMarker.decodeMarkers(savedBases, Kind.FIRST_START_TIME).stream()
+            .max(Comparator.comparingLong(CheckpointMarker::value))
+            .orElse(null);
+    leaderEpoch =
+        CheckpointMarker.decodeMarkers(savedBases, Kind.LEADER_EPOCH).stream()
+            .filter(marker -> marker.offset() == nextOffset)
+            .mapToLong(CheckpointMarker::value)
+            .min()
+            .orElse(UNKNOWN_EPOCH);
+    savedBases.stream()
+        .filter(base -> !CheckpointMarker.isMarker(base))
+        .forEach(base -> laterBases.merge(base.position(), base.baseMicros(), Math::max));
     advanceTo(nextOffset);
   }
 
@@ -48,26 +67,73 @@ final class PartitionCursor {
     return bases;
   }
 
-  /** Returns the offset from which no record was passed over. */
+  /**
+   * Returns the offset from which no record is passed over. While records may still be, that is
+   * after the next offset, which is how a checkpoint keeps the limit for the next process.
+   */
   long getStartOffset() {
-    return startOffset;
+    return nextOffset < passOverEndOffset ? passOverEndOffset : startOffset;
   }
 
+  /** The records from the next offset up to {@code offset} may be passed over. */
   void setStartOffset(long offset) {
-    startOffset = offset;
-    beforeFirstRow = offset >= nextOffset;
+    startOffset = Math.min(offset, nextOffset);
+    passOverEndOffset = offset;
   }
 
-  /** Passes over the records before {@code offset}, unless the first row has been read. */
-  boolean tryMoveStart(long offset) {
-    if (beforeFirstRow) {
-      startOffset = Math.max(startOffset, offset);
+  /** Passes over the record at {@code offset}, unless it follows the start or the first row. */
+  boolean tryPassOver(long offset) {
+    if (offset >= passOverEndOffset) {
+      return false;
     }
-    return beforeFirstRow;
+    startOffset = offset + 1;
+    return true;
   }
 
   void markFirstRow() {
-    beforeFirstRow = false;
+    passOverEndOffset = 0;
+  }
+
+  /** Notes when a new writer began to read the offsets before {@code backlogEndOffset}. */
+  void setFirstStart(long backlogEndOffset, long clusterMicros) {
+    firstStart = new CheckpointMarker(Kind.FIRST_START_TIME, name, backlogEndOffset, clusterMicros);
+  }
+
+  /**
+   * Returns the first unread offset at which a delete from before {@code expiredMicros} may concern
+   * a saved row. Compaction had removed the rows of such a delete before a later first start.
+   */
+  long getDeleteCheckOffset(long expiredMicros) {
+    return firstStart != null && firstStart.value() > expiredMicros
+        ? Math.max(nextOffset, firstStart.offset())
+        : nextOffset;
+  }
+
+  void setLeaderEpoch(int epoch) {
+    leaderEpoch = epoch;
+  }
+
+  /**
+   * Returns whether a record of {@code epoch} before the next offset replaced one that was read.
+   */
+  boolean isReplacedRecord(int epoch) {
+    return leaderEpoch != UNKNOWN_EPOCH && epoch > leaderEpoch;
+  }
+
+  List<CheckpointMarker> getMarkers() {
+    List<CheckpointMarker> markers = new ArrayList<>();
+    if (firstStart != null && firstStart.offset() > nextOffset) {
+      markers.add(firstStart);
+    }
+    if (leaderEpoch != UNKNOWN_EPOCH) {
+      markers.add(new CheckpointMarker(Kind.LEADER_EPOCH, name, nextOffset, leaderEpoch));
+    }
+    return markers;
+  }
+
+  /** Returns the timestamp of the previous record, or 0 if this cursor has read none. */
+  long getPreviousTimestampMicros() {
+    return previousTimestampMicros;
   }
 
   void setEndOffset(long endOffset) {
@@ -92,6 +158,7 @@ final class PartitionCursor {
     if (timestampMicros > maxCreatedMicros) {
       return timestampMicros;
     }
+    previousTimestampMicros = timestampMicros;
     raiseBase(offset, timestampMicros, maxCreatedMicros);
     return baseMicros + offset;
   }

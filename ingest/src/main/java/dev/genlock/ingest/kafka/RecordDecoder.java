@@ -14,11 +14,16 @@ import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.format.AmbiguousRecordException;
+import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordParser;
 import dev.genlock.ingest.format.SchemaRegistryClient;
+import dev.genlock.ingest.format.SingleKeyParser;
+import dev.genlock.ingest.kafka.DeleteOrderTracker.RowTimes;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,16 +42,22 @@ final class RecordDecoder {
   private static final long CLOCK_MARGIN_MICROS = 1_000_000;
 
   private final SourceGeneration source;
-  private final @Nullable EpochUnit epochUnit;
+  private final IngestSettings settings;
   private final SourceRowEncoder encoder;
   private final List<String> keyFields;
   private final List<String> timestampFields = new ArrayList<>();
   private final RecordParser parser;
+  private final @Nullable SingleKeyParser singleKeyParser;
+  private final DeleteOrderTracker deleteOrder;
 
   RecordDecoder(
-      SourceGeneration source, IngestSettings settings, @Nullable SchemaRegistryClient registry) {
+      SourceGeneration source,
+      IngestSettings settings,
+      @Nullable SchemaRegistryClient registry,
+      DeleteOrderTracker deleteOrder) {
+    this.deleteOrder = deleteOrder;
     this.source = source;
-    epochUnit = settings.epochUnit();
+    this.settings = settings;
     Set<String> knownFields = new HashSet<>();
     SourceDefinition definition = source.definition();
     encoder = new SourceRowEncoder(definition);
@@ -62,24 +73,86 @@ final class RecordDecoder {
     knownFields.addAll(keyFields);
     knownFields.addAll(timestampFields);
     knownFields.add(SourceRowEncoder.DELETE_FIELD);
-    parser = new RecordParser(settings.format(), registry, knownFields);
+    parser = new RecordParser(settings.topic(), settings.format(), registry, knownFields);
+    singleKeyParser =
+        keyFields.size() == 1
+            ? new SingleKeyParser(
+                keyFields.getFirst(),
+                definition.entities().getFirst().type() == ValueType.STRING,
+                settings.keyFormat())
+            : null;
+  }
+
+  /** Throws {@link AmbiguousRecordException} if the record must state a revision and does not. */
+  void requireRevision(ConsumerRecord<byte[], byte[]> record) {
+    if (settings.missingRevisionPolicy() == MissingRevisionPolicy.STOP && lacksRevision(record)) {
+      throw new AmbiguousRecordException(
+          describeRevision("absent")
+              + ". Make the producer send it. To continue, set --missing-revision to accept if"
+              + " such records have that revision, or to reject if they do not.");
+    }
   }
 
   Map<String, @Nullable Object> parseRecord(ConsumerRecord<byte[], byte[]> record) {
     checkRevision(record);
-    return record.value() == null ? createTombstone(record) : parser.parseValue(record.value());
+    if (record.value() == null) {
+      return createTombstone(record);
+    }
+    Map<String, @Nullable Object> fields = parser.parseValue(record.value());
+    if (singleKeyParser != null && record.key() != null) {
+      singleKeyParser.observeRow(record.key(), fields);
+    }
+    return fields;
   }
 
-  /** Returns whether the row may be one of an older generation, to which this one adds columns. */
-  boolean predatesColumns(Map<String, @Nullable Object> fields) {
-    return !source.projectionIds().isEmpty()
+  static boolean isDelete(Map<String, @Nullable Object> fields) {
+    try {
+      return SourceRowEncoder.isDeleteFlagSet(fields.get(SourceRowEncoder.DELETE_FIELD));
+    } catch (GenlockException error) {
+      throw error.withContext("field " + SourceRowEncoder.DELETE_FIELD);
+    }
+  }
+
+  boolean lacksColumn(Map<String, @Nullable Object> fields) {
+    return !isDelete(fields)
         && !source.definition().columns().stream()
             .allMatch(column -> fields.containsKey(column.name()));
+  }
+
+  /** Returns whether a row that lacks a column may be valid in a generation that this one feeds. */
+  boolean mayFitOlderGeneration(Map<String, @Nullable Object> fields) {
+    return !source.projectionIds().isEmpty()
+        && fields.keySet().containsAll(keyFields)
+        && fields.containsKey(source.definition().timestampField())
+        && source.definition().columns().stream()
+            .anyMatch(column -> fields.containsKey(column.name()));
   }
 
   /** Appends a row, or throws {@link GenlockException} and leaves the batch as it is. */
   void appendRow(
       RowBatch batch,
+      ConsumerRecord<byte[], byte[]> record,
+      Map<String, @Nullable Object> fields,
+      long createdMicros,
+      long clusterMicros) {
+    byte[] key = encoder.encodeKey(fields);
+    int length = encodeRow(key, record, fields, createdMicros, clusterMicros);
+    batch.addRow(key, encoder.getOutput(), length);
+  }
+
+  /** Like {@link #appendRow} for a row that an earlier process saved, which later ones follow. */
+  void observeSavedRow(
+      ConsumerRecord<byte[], byte[]> record,
+      Map<String, @Nullable Object> fields,
+      long clusterMicros) {
+    encodeRow(encoder.encodeKey(fields), record, fields, 0, clusterMicros);
+    deleteOrder.markEvicted(RowHeader.getEventTimeMicros(encoder.getOutput(), 0));
+  }
+
+  /** Returns the length of the row in the encoder's output. */
+  private int encodeRow(
+      byte[] key,
+      ConsumerRecord<byte[], byte[]> record,
       Map<String, @Nullable Object> fields,
       long createdMicros,
       long clusterMicros) {
@@ -87,21 +160,29 @@ final class RecordDecoder {
       try {
         Object value = fields.get(name);
         if (value != null) {
-          fields.put(name, EpochUnit.convertNumbers(epochUnit, value));
+          fields.put(name, EpochUnit.convertNumbers(settings.epochUnit(), value));
         }
       } catch (GenlockException error) {
         throw error.withContext("field " + name);
       }
     }
-    byte[] key = encoder.encodeKey(fields);
     int length = encoder.encodeRow(fields, createdMicros);
-    checkTime(
-        "field " + source.definition().timestampField(),
-        RowHeader.getEventTimeMicros(encoder.getOutput(), 0),
-        clusterMicros);
-    checkTime(
-        "created time", RowHeader.getCreatedTimeMicros(encoder.getOutput(), 0), clusterMicros);
-    batch.addRow(key, encoder.getOutput(), length);
+    RowTimes stated =
+        new RowTimes(
+            RowHeader.getEventTimeMicros(encoder.getOutput(), 0),
+            RowHeader.getCreatedTimeMicros(encoder.getOutput(), 0));
+    checkTime("field " + source.definition().timestampField(), stated.eventMicros(), clusterMicros);
+    checkTime("created time", stated.createdMicros(), clusterMicros);
+    RowTimes ordered =
+        record.value() == null
+            ? deleteOrder.orderDelete(key, stated)
+            : deleteOrder.orderRow(
+                key, stated, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
+    if (ordered.equals(stated)) {
+      return length;
+    }
+    fields.put(source.definition().timestampField(), Timestamps.toInstant(ordered.eventMicros()));
+    return encoder.encodeRow(fields, ordered.createdMicros());
   }
 
   /** Returns the latest event time or created time that a record may have. */
@@ -117,19 +198,40 @@ final class RecordDecoder {
     }
   }
 
-  private void checkRevision(ConsumerRecord<byte[], byte[]> record) {
+  private static @Nullable String findRevision(ConsumerRecord<byte[], byte[]> record) {
     Header header = record.headers().lastHeader(REVISION_HEADER);
-    if (header != null && header.value() != null) {
-      String stated = new String(header.value(), StandardCharsets.UTF_8);
-      if (!stated.equals(source.definition().revision())) {
-        throw invalidArgument(
-            "header %s is %s, but the source declares revision %s"
-                .formatted(
-                    REVISION_HEADER,
-                    formatValue(stated),
-                    formatValue(source.definition().revision())));
-      }
+    return header == null || header.value() == null
+        ? null
+        : new String(header.value(), StandardCharsets.UTF_8);
+  }
+
+  private boolean lacksRevision(ConsumerRecord<byte[], byte[]> record) {
+    return source.definition().revision() != null && findRevision(record) == null;
+  }
+
+  private String describeRevision(String stated) {
+    return "header %s is %s, but the source declares revision %s"
+        .formatted(REVISION_HEADER, stated, formatValue(source.definition().revision()));
+  }
+
+  private void checkRevision(ConsumerRecord<byte[], byte[]> record) {
+    String stated = findRevision(record);
+    if (stated != null && !stated.equals(source.definition().revision())) {
+      throw invalidArgument(describeRevision(formatValue(stated)));
     }
+    if (settings.missingRevisionPolicy() == MissingRevisionPolicy.REJECT && lacksRevision(record)) {
+      throw invalidArgument(describeRevision("absent"));
+    }
+  }
+
+  private Map<String, @Nullable Object> parseKey(byte[] key) {
+    if (singleKeyParser == null
+        || (settings.keyFormat() != KeyFormat.TEXT && parser.hasSchema(key))) {
+      return parser.parseKey(key, keyFields);
+    }
+    Map<String, @Nullable Object> fields = new HashMap<>();
+    fields.put(keyFields.getFirst(), singleKeyParser.parseKey(key));
+    return fields;
   }
 
   /** A record without a value deletes its key at the record's timestamp. */
@@ -137,7 +239,7 @@ final class RecordDecoder {
     if (record.key() == null || record.timestamp() < 0) {
       throw invalidArgument("a record without a value needs a key and a timestamp");
     }
-    Map<String, @Nullable Object> fields = parser.parseKey(record.key(), keyFields);
+    Map<String, @Nullable Object> fields = parseKey(record.key());
     fields.put(source.definition().timestampField(), Instant.ofEpochMilli(record.timestamp()));
     fields.put(SourceRowEncoder.DELETE_FIELD, true);
     return fields;

@@ -1,9 +1,12 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.client.WriterSession;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.ingest.kafka.TopicAdmin.LogRange;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,17 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -30,24 +25,23 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the Kafka clients of one topic and the position in each of its partitions. Not thread-safe.
  *
- * <p>Offsets are not consecutive in compacted and transactional topics, so records count as lost
- * only if a position is outside the broker's log. A partition's name includes the topic's id,
+ * <p>Offsets are not consecutive in compacted and transactional topics, so a missing offset is a
+ * certain loss only if it is outside the broker's log. A partition's name includes the topic's id,
  * because the offsets of a recreated topic are unrelated to the old ones.
  */
 final class TopicReader implements AutoCloseable {
-  private static final int REQUEST_TIMEOUT_MILLIS = 5000;
+  /**
+   * The offsets before a position that are read again after a seek. They restore the listener's
+   * state, and give the consumer the leader epoch with which it detects a truncation.
+   */
+  static final int REREAD_OFFSET_COUNT = 1000;
 
   /** Receives each record once, in the order of its partition, and each range of lost offsets. */
   interface Listener {
@@ -57,18 +51,27 @@ final class TopicReader implements AutoCloseable {
         long createdMicros,
         long clusterMicros);
 
+    /** Receives a record before the position, which must not be saved again. */
+    void onRereadRecord(
+        ConsumerRecord<byte[], byte[]> record, PartitionCursor cursor, long clusterMicros);
+
+    /** Receives the time from which a writer without a checkpoint reads, before any record. */
+    void onFirstStart(Instant startTime);
+
+    /** A compacted topic has no record from the cursor's next offset up to {@code toOffset}. */
+    void onMissingOffsets(PartitionCursor cursor, long toOffset, Duration deleteRetention);
+
+    /** An empty range is a loss of unknown offsets. */
     void onLoss(String partition, long fromOffset, long toOffset, String cause);
   }
 
-  /**
-   * {@code endOffset} is the high watermark, so records behind an open transaction count as lag.
-   */
-  private record LogRange(long startOffset, long endOffset) {}
-
   private final IngestSettings settings;
-  private final Admin admin;
+  private final boolean feedsOlderGenerations;
+  private final TopicAdmin admin;
   private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
   private final Set<TopicPartition> truncatedPartitions = new HashSet<>();
+  private final Set<TopicPartition> unpositionedPartitions = new HashSet<>();
+  private final Map<TopicPartition, Long> outOfRangeOffsets = new HashMap<>();
   private KafkaConsumer<byte[], byte[]> consumer;
   private Map<String, Long> resumePositions = Map.of();
   private Map<String, List<CreatedTimeBase>> resumeBases = Map.of();
@@ -76,15 +79,15 @@ final class TopicReader implements AutoCloseable {
   private long resumeWatermarkMillis;
   private @Nullable String namePrefix;
   private boolean positionsValid;
-  private boolean configurationReadable = true;
-  private boolean compacted;
+  private @Nullable Duration deleteRetention;
 
   /** Throws {@link KafkaException} for invalid properties. It does not wait for the broker. */
-  TopicReader(IngestSettings settings) {
+  TopicReader(IngestSettings settings, boolean feedsOlderGenerations) {
+    this.feedsOlderGenerations = feedsOlderGenerations;
     this.settings = settings;
     consumer = createConsumer();
     try {
-      admin = Admin.create(new HashMap<String, Object>(settings.kafkaProperties()));
+      admin = new TopicAdmin(settings);
     } catch (KafkaException error) {
       closeConsumer();
       throw error;
@@ -108,33 +111,31 @@ final class TopicReader implements AutoCloseable {
    * @return the end offset of each partition, by name
    */
   Map<String, Long> refreshPartitions(Listener listener, long clusterMicros) {
-    TopicDescription topic = describeTopic();
-    Map<TopicPartition, LogRange> ranges = fetchLogRanges(topic);
-    compacted = !configurationReadable || fetchCompacted();
+    TopicDescription topic = admin.describeTopic();
+    Map<TopicPartition, LogRange> ranges = admin.fetchLogRanges(topic);
+    deleteRetention = admin.fetchDeleteRetention();
     String prefix = topic.name() + "/" + topic.topicId() + "/";
     Map<TopicPartition, ListOffsetsResultInfo> newestRecords =
-        namePrefix == null && lacksBase(prefix) ? fetchNewestRecords(topic) : Map.of();
-    Instant startTime = settings.startTime();
-    Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
-        startTime != null && namePrefix == null && resumePositions.isEmpty()
-            ? fetchOffsets(topic, OffsetSpec.forTimestamp(Math.max(0, startTime.toEpochMilli())))
-            : Map.of();
-    if (namePrefix != null && !namePrefix.equals(prefix)) {
+        namePrefix == null && lacksBase(prefix) ? admin.fetchNewestRecords(topic) : Map.of();
+    if (namePrefix == null && resumePositions.isEmpty()) {
+      listener.onFirstStart(createFirstCursors(topic, prefix, ranges, clusterMicros));
+    } else if (namePrefix == null) {
+      reportChangedTopic(prefix, listener);
+    } else if (!namePrefix.equals(prefix)) {
       resumePositions = getPositions();
       cursors.clear();
+      truncatedPartitions.clear();
+      outOfRangeOffsets.clear();
       closeConsumer();
       consumer = createConsumer();
+      reportChangedTopic(prefix, listener);
     }
     boolean resumed =
         !cursors.isEmpty()
             || resumePositions.keySet().stream().anyMatch(name -> name.startsWith(prefix));
-    if (!resumed && !resumePositions.isEmpty()) {
-      Map.Entry<String, Long> old = new TreeMap<>(resumePositions).firstEntry();
-      listener.onLoss(old.getKey(), old.getValue(), old.getValue(), "the topic was replaced");
-    }
     namePrefix = prefix;
     // A broker with old metadata may omit a partition that another has already reported.
-    Set<TopicPartition> assignment = new HashSet<>(cursors.keySet());
+    Set<TopicPartition> assignment = new HashSet<>(consumer.assignment());
     if (assignment.addAll(ranges.keySet())) {
       consumer.assign(assignment);
     }
@@ -145,22 +146,9 @@ final class TopicReader implements AutoCloseable {
           if (!cursors.containsKey(partition)) {
             // A partition that was added later starts at 0, so that its expired records are
             // noticed.
-            long offset = resumePositions.getOrDefault(name, resumed ? 0 : range.startOffset());
-            ListOffsetsResultInfo first = firstRecords.get(partition);
-            if (first != null) {
-              // An offset of -1 means that every record is older.
-              offset =
-                  first.offset() < 0
-                      ? range.endOffset()
-                      : Math.clamp(first.offset(), offset, range.endOffset());
-            }
-            cursors.put(partition, new PartitionCursor(name, offset, getResumeBases(name)));
-            getCursor(partition)
-                .setStartOffset(
-                    resumePositions.containsKey(name)
-                        ? resumeStarts.getOrDefault(name, 0L)
-                        : offset);
-            positionsValid = false;
+            long startOffset = resumed ? resumeStarts.getOrDefault(name, 0L) : range.startOffset();
+            addCursor(partition, name, resumePositions.getOrDefault(name, startOffset))
+                .setStartOffset(startOffset);
           }
           PartitionCursor cursor = getCursor(partition);
           cursor.setEndOffset(range.endOffset());
@@ -175,10 +163,8 @@ final class TopicReader implements AutoCloseable {
           }
           endOffsets.put(name, range.endOffset());
         });
-    if (!positionsValid) {
-      ranges.forEach((partition, range) -> seekPartition(partition, range, listener));
-      positionsValid = true;
-    }
+    ranges.forEach((partition, range) -> seekPartition(partition, range, listener));
+    positionsValid = true;
     return endOffsets;
   }
 
@@ -195,18 +181,31 @@ final class TopicReader implements AutoCloseable {
       if (error instanceof LogTruncationException) {
         truncatedPartitions.addAll(error.partitions());
       }
+      outOfRangeOffsets.putAll(error.offsetOutOfRangePartitions());
       positionsValid = false;
       return;
     }
     for (TopicPartition partition : records.partitions()) {
       PartitionCursor cursor = getCursor(partition);
       for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+        int leaderEpoch = record.leaderEpoch().orElse(PartitionCursor.UNKNOWN_EPOCH);
+        if (record.offset() < cursor.getNextOffset()) {
+          if (cursor.isReplacedRecord(leaderEpoch)) {
+            truncatedPartitions.add(partition);
+            positionsValid = false;
+            break;
+          }
+          listener.onRereadRecord(record, cursor, clusterMicros);
+          continue;
+        }
+        advanceCursor(cursor, record.offset(), listener);
         long createdMicros =
             cursor.assignCreatedMicros(
                 record.offset(),
                 record.timestamp(),
                 RecordDecoder.computeMaxTimeMicros(clusterMicros));
         listener.onRecord(record, cursor, createdMicros, clusterMicros);
+        cursor.setLeaderEpoch(leaderEpoch);
         cursor.advanceTo(record.offset() + 1);
       }
     }
@@ -215,9 +214,17 @@ final class TopicReader implements AutoCloseable {
         .nextOffsets()
         .forEach(
             (partition, next) -> {
-              getCursor(partition).advanceTo(next.offset());
-              getCursor(partition).tryMoveStart(next.offset());
+              if (!truncatedPartitions.contains(partition)) {
+                advanceCursor(getCursor(partition), next.offset(), listener);
+              }
             });
+  }
+
+  private void advanceCursor(PartitionCursor cursor, long offset, Listener listener) {
+    if (deleteRetention != null && offset > cursor.getNextOffset()) {
+      listener.onMissingOffsets(cursor, offset, deleteRetention);
+    }
+    cursor.advanceTo(offset);
   }
 
   /** Returns the next offset of each partition, by name. */
@@ -236,108 +243,127 @@ final class TopicReader implements AutoCloseable {
     return cursors.values().stream().flatMap(cursor -> cursor.getBases().stream()).toList();
   }
 
+  List<CheckpointMarker> getMarkers() {
+    return cursors.values().stream().flatMap(cursor -> cursor.getMarkers().stream()).toList();
+  }
+
   /** Returns whether the broker may remove records from within the log, which is no gap. */
   boolean isCompacted() {
-    return compacted;
+    return deleteRetention != null;
   }
 
   @Override
   public void close() {
     closeConsumer();
-    admin.close(Duration.ZERO);
+    admin.close();
   }
 
+  /** Positions a writer without a checkpoint, and returns the time from which it reads. */
+  private Instant createFirstCursors(
+      TopicDescription topic,
+      String prefix,
+      Map<TopicPartition, LogRange> ranges,
+      long clusterMicros) {
+    Instant startTime = settings.startTime();
+    Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
+        admin.fetchFirstRecords(topic, Objects.requireNonNullElse(startTime, Instant.EPOCH));
+    long oldestMillis = Timestamps.toInstant(clusterMicros).toEpochMilli();
+    for (Map.Entry<TopicPartition, LogRange> entry : ranges.entrySet()) {
+      LogRange range = entry.getValue();
+      ListOffsetsResultInfo first = Objects.requireNonNull(firstRecords.get(entry.getKey()));
+      long offset = range.startOffset();
+      if (startTime != null) {
+        offset =
+            first.offset() < 0
+                ? range.endOffset()
+                : Math.clamp(first.offset(), offset, range.endOffset());
+      }
+      // Retention may have deleted records between the start time and the log's first record.
+      if (startTime != null && (offset == 0 || offset > range.startOffset())) {
+        oldestMillis = Math.min(oldestMillis, startTime.toEpochMilli());
+      } else if (offset < range.endOffset()) {
+        oldestMillis = Math.min(oldestMillis, first.timestamp());
+      }
+      String name = prefix + entry.getKey().partition();
+      PartitionCursor cursor = addCursor(entry.getKey(), name, offset);
+      cursor.setStartOffset(feedsOlderGenerations ? range.endOffset() : offset);
+      // The bases tell how far the source's other writers have saved this partition's rows.
+      cursor.setFirstStart(
+          getResumeBases(name).stream()
+              .mapToLong(CreatedTimeBase::position)
+              .max()
+              .orElse(range.endOffset()),
+          clusterMicros);
+    }
+    return Instant.ofEpochMilli(Math.max(0, oldestMillis));
+  }
+
+  private PartitionCursor addCursor(TopicPartition partition, String name, long offset) {
+    PartitionCursor cursor = new PartitionCursor(name, offset, getResumeBases(name));
+    cursors.put(partition, cursor);
+    unpositionedPartitions.add(partition);
+    return cursor;
+  }
+
+  /** The positions of earlier topics remain, but only those of the last checkpoint have bases. */
+  private void reportChangedTopic(String prefix, Listener listener) {
+    boolean isNewTopic =
+        resumePositions.keySet().stream().noneMatch(name -> name.startsWith(prefix));
+    if (isNewTopic || lacksBase(prefix)) {
+      new TreeMap<>(resumePositions)
+          .entrySet().stream()
+              .filter(old -> !old.getKey().startsWith(prefix) && (isNewTopic || hasBase(old)))
+              .max(Comparator.comparing(this::hasBase))
+              .ifPresent(
+                  old ->
+                      listener.onLoss(
+                          old.getKey(), old.getValue(), old.getValue(), "the topic was replaced"));
+    }
+  }
+
+  /** Leaves a valid position as it is, because a seek discards the consumer's leader epoch. */
   private void seekPartition(TopicPartition partition, LogRange range, Listener listener) {
-    String name = getCursor(partition).getName();
-    long offset = getCursor(partition).getNextOffset();
-    List<CreatedTimeBase> bases = getCursor(partition).getBases();
-    if (truncatedPartitions.remove(partition) || offset > range.endOffset()) {
-      listener.onLoss(
-          name, Math.min(offset, range.endOffset()), offset, "the broker truncated its log");
-      offset = range.startOffset();
-      bases = List.of();
+    PartitionCursor cursor = getCursor(partition);
+    String name = cursor.getName();
+    long offset = cursor.getNextOffset();
+    Long outOfRangeOffset = outOfRangeOffsets.remove(partition);
+    boolean needsSeek = unpositionedPartitions.remove(partition) || outOfRangeOffset != null;
+    // A truncated log may have grown past the refused offset again.
+    if (truncatedPartitions.remove(partition)
+        || offset > range.endOffset()
+        || (outOfRangeOffset != null && outOfRangeOffset >= range.startOffset())) {
+      long startOffset =
+          Math.clamp(cursor.getStartOffset(), range.startOffset(), range.endOffset());
+      offset = Math.clamp(offset, range.startOffset(), startOffset);
+      listener.onLoss(name, offset, offset, "the broker truncated its log");
+      cursor = new PartitionCursor(name, offset, List.of());
+      cursor.setStartOffset(startOffset);
+      cursor.setEndOffset(range.endOffset());
+      cursors.put(partition, cursor);
+    } else if (!needsSeek) {
+      return;
     } else if (offset < range.startOffset()) {
       listener.onLoss(name, offset, range.startOffset(), "the broker deleted them");
       offset = range.startOffset();
+      cursor.advanceTo(offset);
     }
-    PartitionCursor cursor = new PartitionCursor(name, offset, bases);
-    cursor.setStartOffset(Math.min(getCursor(partition).getStartOffset(), range.endOffset()));
-    cursor.setEndOffset(range.endOffset());
-    cursors.put(partition, cursor);
-    consumer.seek(partition, offset);
+    long minOffset = Math.clamp(cursor.getStartOffset(), range.startOffset(), offset);
+    consumer.seek(partition, Math.max(minOffset, offset - REREAD_OFFSET_COUNT));
   }
 
   /** Returns whether version 0.1, which saved no bases, wrote this topic's checkpoint. */
   private boolean lacksBase(String prefix) {
     return resumePositions.entrySet().stream()
-        .anyMatch(
-            saved ->
-                saved.getKey().startsWith(prefix)
-                    && getResumeBases(saved.getKey()).stream()
-                        .noneMatch(base -> base.position() == saved.getValue()));
+        .anyMatch(saved -> saved.getKey().startsWith(prefix) && !hasBase(saved));
+  }
+
+  private boolean hasBase(Map.Entry<String, Long> position) {
+    return getResumeBases(position.getKey()).stream()
+        .anyMatch(base -> base.position() == position.getValue());
   }
 
   private List<CreatedTimeBase> getResumeBases(String partition) {
     return resumeBases.getOrDefault(partition, List.of());
-  }
-
-  /** A topic whose configuration the principal may not describe counts as compacted. */
-  private boolean fetchCompacted() {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
-    DescribeConfigsOptions options = new DescribeConfigsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
-    try {
-      Config config =
-          awaitResult(admin.describeConfigs(List.of(resource), options).all()).get(resource);
-      ConfigEntry policy = config == null ? null : config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
-      return policy == null || !TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value());
-    } catch (AuthorizationException | UnsupportedVersionException error) {
-      configurationReadable = false;
-      return true;
-    }
-  }
-
-  private Map<TopicPartition, ListOffsetsResultInfo> fetchNewestRecords(TopicDescription topic) {
-    try {
-      return fetchOffsets(topic, OffsetSpec.maxTimestamp());
-    } catch (UnsupportedVersionException error) {
-      // Brokers before 3.0 cannot tell. These results have no timestamp, so the watermark decides.
-      return fetchOffsets(topic, OffsetSpec.latest());
-    }
-  }
-
-  private TopicDescription describeTopic() {
-    DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
-    return Objects.requireNonNull(
-        awaitResult(admin.describeTopics(List.of(settings.topic()), options).allTopicNames())
-            .get(settings.topic()));
-  }
-
-  private Map<TopicPartition, LogRange> fetchLogRanges(TopicDescription topic) {
-    Map<TopicPartition, ListOffsetsResultInfo> startOffsets =
-        fetchOffsets(topic, OffsetSpec.earliest());
-    Map<TopicPartition, LogRange> ranges = new HashMap<>();
-    fetchOffsets(topic, OffsetSpec.latest())
-        .forEach(
-            (partition, end) -> {
-              long endOffset = end.offset();
-              long startOffset = Objects.requireNonNull(startOffsets.get(partition)).offset();
-              ranges.put(partition, new LogRange(startOffset, endOffset));
-              PartitionCursor cursor = cursors.get(partition);
-              if (cursor != null && cursor.getNextOffset() > endOffset) {
-                positionsValid = false;
-              }
-            });
-    return ranges;
-  }
-
-  private Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(
-      TopicDescription topic, OffsetSpec offset) {
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    topic
-        .partitions()
-        .forEach(info -> request.put(new TopicPartition(topic.name(), info.partition()), offset));
-    ListOffsetsOptions options = new ListOffsetsOptions().timeoutMs(REQUEST_TIMEOUT_MILLIS);
-    return awaitResult(admin.listOffsets(request, options).all());
   }
 
   private PartitionCursor getCursor(TopicPartition partition) {
@@ -353,13 +379,5 @@ final class TopicReader implements AutoCloseable {
 
   private void closeConsumer() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
-  }
-
-  private static <T> T awaitResult(KafkaFuture<T> future) {
-    try {
-      return future.toCompletionStage().toCompletableFuture().join();
-    } catch (CompletionException error) {
-      throw error.getCause() instanceof KafkaException cause ? cause : error;
-    }
   }
 }

@@ -32,12 +32,19 @@ final class WatermarkTracker {
     samples.add(new Sample(clusterMicros, endOffsets));
   }
 
-  /** A new writer's backlog starts at its first record, so it lags until it reaches a sample. */
-  void observeRecord(long timestampMillis) {
-    if (watermark == null && !samples.isEmpty()) {
-      long sampleMillis = samples.getFirst().clusterMicros() / 1000;
-      watermark = Instant.ofEpochMilli(Math.clamp(timestampMillis, 0, sampleMillis));
+  /** A new writer's backlog starts at {@code time}, so it lags until it reaches a sample. */
+  void initializeWatermark(Instant time) {
+    watermark = time;
+  }
+
+  /** Returns a time at which {@code partition} did not hold {@code offset} yet. */
+  long findMinAppendMicros(String partition, long offset) {
+    for (Sample sample : samples.reversed()) {
+      if (sample.endOffsets().getOrDefault(partition, Long.MAX_VALUE) <= offset) {
+        return sample.clusterMicros();
+      }
     }
+    return watermark == null ? 0 : Timestamps.toMicros(watermark);
   }
 
   /** Returns the watermark at {@code positions}, or null if there is none yet. */

@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class RecordParserTest {
   private static final String AVRO_ENUM =
@@ -82,7 +84,11 @@ class RecordParserTest {
   private static final Set<String> FIELDS =
       Set.of("id time day price absent kind scores zero large wrapped chosen".split(" ", -1));
 
+  private static final Object UNKNOWN_ID_REPLY = Map.of("error_code", 40403);
+  private static final Object INCOMPLETE_REPLY = new Object();
+
   private final Map<String, Object> replies = new ConcurrentHashMap<>();
+  private long nowNanos;
   private HttpServer server;
   private SchemaRegistryClient registry;
 
@@ -92,14 +98,22 @@ class RecordParserTest {
     server.createContext(
         "/",
         exchange -> {
-          Object reply = replies.getOrDefault(exchange.getRequestURI().getPath(), 404);
-          exchange.sendResponseHeaders(reply instanceof Integer status ? status : 200, 0);
+          URI uri = exchange.getRequestURI();
+          Object reply =
+              replies.getOrDefault(uri.toString(), replies.getOrDefault(uri.getPath(), 404));
+          int defaultStatus = reply.equals(UNKNOWN_ID_REPLY) ? 404 : 200;
+          exchange.sendResponseHeaders(reply instanceof Integer status ? status : defaultStatus, 0);
+          if (reply.equals(INCOMPLETE_REPLY)) {
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+            return;
+          }
           JsonCodec.getMapper().writeValue(exchange.getResponseBody(), reply);
           exchange.close();
         });
     server.start();
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
-    registry = new SchemaRegistryClient(url, null, Map::of);
+    registry = new SchemaRegistryClient(url, null, Map::of, () -> nowNanos);
     registerSchema(1, "AVRO", AVRO_RECORD.replace('\'', '"'), "Kind", AVRO_ENUM.replace('\'', '"'));
     registerSchema(
         2,
@@ -148,18 +162,18 @@ class RecordParserTest {
   void typeThatNoColumnHoldsIsRefusedOnlyIfItIsDeclared() {
     assertThatThrownBy(
             () ->
-                new RecordParser(RecordFormat.AVRO, registry, Set.of("tags"))
+                new RecordParser("orders", RecordFormat.AVRO, registry, Set.of("tags"))
                     .parseValue(encodeAvro()))
         .hasMessageContainingAll("field tags", "map");
     assertThatThrownBy(
             () ->
-                new RecordParser(RecordFormat.PROTOBUF, registry, Set.of("tags"))
+                new RecordParser("orders", RecordFormat.PROTOBUF, registry, Set.of("tags"))
                     .parseValue(encodeProtobuf()))
         .hasMessageContainingAll("field tags", "map");
   }
 
   @Test
-  void keyHasASchemaOfAnyFormatOrIsText() {
+  void keyHasASchemaOfAnyFormat() {
     replies.put("/schemas/ids/3", Map.of("schema", "\"long\""));
     RecordParser parser = createParser(RecordFormat.PROTOBUF);
     List<String> keyFields = List.of("id");
@@ -167,7 +181,6 @@ class RecordParserTest {
     assertThat(parser.parseKey(frame(3, new byte[] {14}), keyFields)).isEqualTo(Map.of("id", 7L));
     assertThat(parser.parseKey(frame(2, new byte[] {0, 10, 1, '7'}), keyFields))
         .isEqualTo(Map.of("id", "7"));
-    assertThat(parser.parseKey("7".getBytes(UTF_8), keyFields)).isEqualTo(Map.of("id", "7"));
   }
 
   @Test
@@ -179,14 +192,89 @@ class RecordParserTest {
       assertThatThrownBy(() -> parser.parseValue(value))
           .isInstanceOfSatisfying(
               SchemaRegistryException.class,
-              error -> assertThat(error.isRetryable()).isEqualTo(status == 503));
+              error -> assertThat(error.isRetryable()).isEqualTo(status != 401));
     }
 
     parser.parseValue(encodeAvro());
     replies.remove("/schemas/ids/9");
+    assertRetried(parser, value);
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertRetried(parser, value);
+  }
+
+  @Test
+  void unknownSchemaIdIsRetriedBeforeItsRecordsAreRejected() {
+    RecordParser parser = createParser(RecordFormat.JSON);
+    byte[] value = frame(9, "{\"id\": \"a\"}".getBytes(UTF_8));
+    replies.put("/schemas/ids/9", UNKNOWN_ID_REPLY);
+    assertRetried(parser, value);
+    nowNanos += Duration.ofSeconds(29).toNanos();
+    assertRetried(parser, value);
+
+    nowNanos += Duration.ofSeconds(1).toNanos();
     assertThatThrownBy(() -> parser.parseValue(value))
         .isInstanceOf(GenlockException.class)
         .hasMessageContaining("no schema with id 9");
+
+    replies.put("/schemas/ids/9", Map.of("schemaType", "JSON", "schema", "{}"));
+    assertThat(parser.parseValue(value)).containsEntry("id", "a");
+  }
+
+  @Test
+  @Timeout(60)
+  void replyThatStopsInItsBodyIsRetried() {
+    replies.put("/schemas/ids/9", INCOMPLETE_REPLY);
+    assertRetried(createParser(RecordFormat.AVRO), frame(9, new byte[0]));
+  }
+
+  @Test
+  void schemaAndItsReferencesAreFoundInTheContextOfTheSubject() {
+    replies.put("/schemas/ids/9", UNKNOWN_ID_REPLY);
+    replies.put("/subjects/:.eu:kind/versions/1", Map.of("schema", AVRO_ENUM.replace('\'', '"')));
+    replies.put("/schemas/ids/9?subject=orders-key", Map.of("schema", "\"long\""));
+    replies.put(
+        "/schemas/ids/9?subject=orders-value",
+        Map.of(
+            "subject", ":.eu:orders-value",
+            "schema",
+                "{'type':'record','name':'R','fields':[{'name':'kind','type':'Kind'}]}"
+                    .replace('\'', '"'),
+            "references", List.of(Map.of("name", "Kind", "subject", "kind", "version", 1))));
+    RecordParser parser = createParser(RecordFormat.AVRO);
+
+    assertThat(parser.parseValue(frame(9, new byte[] {2}))).containsEntry("kind", "PIZZA");
+    assertThat(parser.parseKey(frame(9, new byte[] {2}), List.of("id"))).containsEntry("id", 1L);
+  }
+
+  @Test
+  void undeclaredProtobufFieldsAreNotParsedAndCommonEnumsNeedNoReference() {
+    String schema =
+        """
+        syntax = "proto2";
+        import "google/type/dayofweek.proto";
+        import "unregistered.proto";
+        message Row {
+          repeated unregistered.Color colors = 1 [packed = true];
+          optional string id = 2;
+          optional string note = 3;
+          optional google.type.DayOfWeek day = 4;
+          oneof choice { int32 chosen = 5; int32 other = 6; }
+        }
+        """;
+    replies.put("/schemas/ids/9", Map.of("schemaType", "PROTOBUF", "schema", schema));
+    byte[] payload = {0, 10, 1, 1, 18, 1, 'a', 26, 1, (byte) 0xff, 32, 2, 40, 1, 48, 1};
+
+    assertThat(createParser(RecordFormat.PROTOBUF).parseValue(frame(9, payload)))
+        .hasSize(3)
+        .containsEntry("id", "a")
+        .containsEntry("day", "TUESDAY")
+        .containsEntry("chosen", null);
+  }
+
+  private static void assertRetried(RecordParser parser, byte[] value) {
+    assertThatThrownBy(() -> parser.parseValue(value))
+        .isInstanceOfSatisfying(
+            SchemaRegistryException.class, error -> assertThat(error.isRetryable()).isTrue());
   }
 
   @Test
@@ -194,7 +282,9 @@ class RecordParserTest {
     assertThatThrownBy(() -> createParser(RecordFormat.AVRO).parseValue(encodeProtobuf()))
         .hasMessage("schema 2 is protobuf, but --format is avro");
     assertThatThrownBy(
-            () -> new RecordParser(RecordFormat.JSON, null, FIELDS).parseValue(encodeAvro()))
+            () ->
+                new RecordParser("orders", RecordFormat.JSON, null, FIELDS)
+                    .parseValue(encodeAvro()))
         .hasMessageContaining("--schema-registry");
   }
 
@@ -225,7 +315,7 @@ class RecordParserTest {
   }
 
   private RecordParser createParser(RecordFormat format) {
-    return new RecordParser(format, registry, FIELDS);
+    return new RecordParser("orders", format, registry, FIELDS);
   }
 
   private void registerSchema(

@@ -64,4 +64,49 @@ class PartitionCursorTest {
     assertThat(restarted.assignCreatedMicros(2, NOW_MILLIS - 5, MAX_CREATED_MICROS))
         .isEqualTo(removedMicros + 1);
   }
+
+  @Test
+  void onlyOffsetsThatExistedAtTheFirstStartArePassedOverAcrossRestarts() {
+    PartitionCursor original = new PartitionCursor("p", 0, List.of());
+    assertThat(original.tryPassOver(0)).as("an added partition").isFalse();
+    original.setStartOffset(2);
+    assertThat(original.tryPassOver(0)).isTrue();
+    original.advanceTo(1);
+
+    PartitionCursor restarted = new PartitionCursor("p", 1, original.getBases());
+    restarted.setStartOffset(original.getStartOffset());
+    assertThat(restarted.tryPassOver(1)).isTrue();
+    restarted.advanceTo(2);
+
+    assertThat(restarted.tryPassOver(2)).isFalse();
+    assertThat(restarted.getStartOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void backlogNeedsNoDeleteCheckUntilTheFirstStartIsOlderThanTheDeleteRetention() {
+    PartitionCursor original = new PartitionCursor("p", 0, List.of());
+    original.setFirstStart(100, MAX_CREATED_MICROS);
+    original.advanceTo(40);
+
+    PartitionCursor restarted =
+        new PartitionCursor(
+            "p", 40, original.getMarkers().stream().map(CheckpointMarker::encodeBase).toList());
+
+    assertThat(restarted.getDeleteCheckOffset(MAX_CREATED_MICROS - 1)).isEqualTo(100);
+    assertThat(restarted.getDeleteCheckOffset(MAX_CREATED_MICROS)).isEqualTo(40);
+  }
+
+  @Test
+  void recordOfALaterLeaderEpochBeforeTheCheckpointShowsATruncation() {
+    PartitionCursor original = new PartitionCursor("p", 100, List.of());
+    assertThat(original.isReplacedRecord(1)).as("a checkpoint without an epoch").isFalse();
+    original.setLeaderEpoch(0);
+
+    PartitionCursor restarted =
+        new PartitionCursor(
+            "p", 100, original.getMarkers().stream().map(CheckpointMarker::encodeBase).toList());
+
+    assertThat(restarted.isReplacedRecord(0)).isFalse();
+    assertThat(restarted.isReplacedRecord(1)).isTrue();
+  }
 }

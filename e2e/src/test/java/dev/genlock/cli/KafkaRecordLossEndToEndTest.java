@@ -1,0 +1,199 @@
+package dev.genlock.cli;
+
+import static dev.genlock.cli.TestCluster.formatRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.client.WriterSession;
+import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.ingest.kafka.KafkaIngester;
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Tests that each record of a real broker is served, or that its loss is a gap. */
+class KafkaRecordLossEndToEndTest extends KafkaFixture {
+  @Test
+  void offsetOrdersADeleteWithinItsMillisecondAcrossARestartAndRemovedRecords() throws Exception {
+    createTopic(1, Map.of());
+    for (int key = 1; key <= 3; key++) {
+      sendRecord(now, key, formatRow(key, now.plusNanos(300_000), 10));
+    }
+    sendRecord(now, 1, null);
+    sendRecord(now, 2, null);
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(5);
+    }
+    deleteRecordsBefore(5);
+    sendRecord(now, 2, formatRow(2, now.plusNanos(400_000), 20));
+    sendRecord(now, 3, null);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(7);
+    assertThat(List.of(readValue(1), readValue(2), readValue(3)))
+        .containsExactly(FeatureStatus.NOT_FOUND, 20.0, FeatureStatus.NOT_FOUND);
+  }
+
+  @Test
+  void deleteThatCompactionRemovedAfterTheCheckpointIsAGap() throws Exception {
+    createTopic(
+        1,
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "1",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "delete.retention.ms",
+            "1"));
+    sendRecord(now, 1, formatRow(1, now, 10));
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(1);
+    }
+    assertThat(getSourceStatus().path("gaps")).isEmpty();
+    sendRecord(Instant.now(), 1, null);
+    waitUntil(
+        () -> {
+          sendRecord(Instant.now(), 2, formatRow(2, now, 20));
+          assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(2);
+        });
+
+    startIngester(null);
+
+    waitUntilWatermarkPasses(Instant.now());
+    assertGap();
+  }
+
+  @Test
+  void recordWithoutAnAddedColumnInANewPartitionIsReportedAsSkipped() throws Exception {
+    createTopic(1, Map.of());
+    sendValue(0, formatRow(1, now, 10).replace("}", ", \"orders\": 5}"));
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(1);
+      addColumn();
+      ingesters.add(KafkaIngester.start(client, createSettings(2, "kafka", null), meters));
+      waitUntil(() -> assertThat(ingesters.getLast().isReady()).isTrue());
+    }
+
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    sendRow(1, 1, 20);
+
+    for (String metric : List.of("genlock.ingest.gaps", "genlock.ingest.rejected.records")) {
+      waitUntil(
+          () ->
+              assertThat(meters.get(metric).tag("source", topic + "_stats@2").counter().count())
+                  .isEqualTo(1));
+    }
+  }
+
+  @Test
+  void sustainedRejectionIsAGapDespiteValidRecordsAndARestart() throws Exception {
+    createTopic(1, Map.of());
+    for (int round = 1; round <= 2; round++) {
+      assertThat(getSourceStatus().path("gaps")).isEmpty();
+      for (int key = 0; key < 60; key++) {
+        producer.send(new ProducerRecord<>(topic, "not json"));
+        producer.send(new ProducerRecord<>(topic, formatRow(key, now, 1)));
+      }
+      try (KafkaIngester _ = startIngester(null)) {
+        waitUntilCaughtUp(120L * round);
+      }
+    }
+    assertThat(getSourceStatus().path("gaps")).isNotEmpty();
+  }
+
+  @Test
+  void returnToAnEarlierTopicIsAGap() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 10);
+    WriterSession session =
+        client.openSession(client.openWriter(topic + "_stats", 1, null), "kafka");
+    session.setCreatedTimeBases(List.of(new CreatedTimeBase("other/id/0", 7, 0)));
+    session.checkpoint(Map.of(getFirstPartitionName(), 1L, "other/id/0", 7L), null);
+
+    startIngester(null);
+
+    waitUntil(() -> assertThat(meters.get("genlock.ingest.gaps").counter().count()).isEqualTo(1));
+    waitUntilWatermarkPasses(Instant.now());
+    assertGap();
+  }
+
+  /** The open transaction keeps the older record unread. */
+  @Test
+  void firstWatermarkIsTheOldestFirstRecordOfAllPartitions() throws Exception {
+    createTopic(2, Map.of());
+    sendRow(0, 1, 10);
+    Instant backlogTime = now.minusSeconds(3600);
+    try (KafkaProducer<String, String> transactional =
+        broker.createProducer(Map.of("transactional.id", topic))) {
+      transactional.initTransactions();
+      transactional.beginTransaction();
+      transactional
+          .send(
+              new ProducerRecord<>(
+                  topic, 1, backlogTime.toEpochMilli(), null, formatRow(2, now, 20)))
+          .get();
+
+      startIngester(null);
+
+      waitUntilWatermarkPasses(Instant.EPOCH);
+      assertThat(getWatermark()).isEqualTo(backlogTime);
+    }
+  }
+
+  /** The push stands for the row that an ingester saved before it crashed without a checkpoint. */
+  @Test
+  @ExpectedToFail("known-compaction-enabled-after-crash")
+  void laterOffsetWinsIfCompactionIsEnabledAfterACrash() throws Exception {
+    createTopic(1, Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(0);
+    }
+    sendRecord(now.minusSeconds(10), 1, formatRow(1, now, 1));
+    cluster.runForJson(
+        "push",
+        topic + "_stats@1",
+        formatRow(1, now, 1)
+            .replace("}", ", \"_created_time\": \"" + now.minusSeconds(10) + "\"}"));
+    sendRecord(now.minusSeconds(20), 1, formatRow(1, now, 2));
+    sendRecord(now, 2, formatRow(2, now, 0));
+    AlterConfigOp compaction =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(compaction)))
+        .all()
+        .get();
+    waitUntilCompactedBefore(1);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(3);
+    assertThat(readValue(1))
+        .satisfiesAnyOf(
+            value -> assertThat(value).isEqualTo(2.0),
+            _ -> assertThat(getSourceStatus().path("gaps")).isNotEmpty());
+  }
+
+  private void assertGap() {
+    cluster.runCommand("promote", topic, manifest).assertFailure(1, "gap");
+  }
+
+  private void sendRecord(Instant timestamp, int key, @Nullable String value) throws Exception {
+    producer
+        .send(
+            new ProducerRecord<>(topic, 0, timestamp.toEpochMilli(), Integer.toString(key), value))
+        .get();
+  }
+}

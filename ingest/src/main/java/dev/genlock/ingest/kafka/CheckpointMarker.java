@@ -1,0 +1,48 @@
+package dev.genlock.ingest.kafka;
+
+import dev.genlock.protocol.admin.CreatedTimeBase;
+import java.util.List;
+
+/**
+ * A non-negative value that a checkpoint keeps for the next reader of a partition.
+ *
+ * <p>It is saved as a created-time base below zero. That is a valid lower bound without any effect,
+ * so registry and ingest nodes of version 0.2.0 accept it during a rolling upgrade.
+ */
+record CheckpointMarker(Kind kind, String partition, long offset, long value) {
+  private static final int KIND_BIT_COUNT = 4;
+  private static final int KIND_MASK = (1 << KIND_BIT_COUNT) - 1;
+
+  enum Kind {
+    /** The time in microseconds at which a new writer began to read the offsets before this one. */
+    FIRST_START_TIME(1),
+    /** The greatest event time of the rows before the offset that is no whole millisecond. */
+    MAX_EVENT_TIME(2),
+    /** The leader epoch of the last record before the offset. */
+    LEADER_EPOCH(3);
+
+    private final int number;
+
+    Kind(int number) {
+      this.number = number;
+    }
+  }
+
+  static boolean isMarker(CreatedTimeBase base) {
+    return base.baseMicros() < 0;
+  }
+
+  static List<CheckpointMarker> decodeMarkers(List<CreatedTimeBase> bases, Kind kind) {
+    return bases.stream()
+        .filter(base -> isMarker(base) && (-base.baseMicros() & KIND_MASK) == kind.number)
+        .map(
+            base ->
+                new CheckpointMarker(
+                    kind, base.partition(), base.position(), -base.baseMicros() >> KIND_BIT_COUNT))
+        .toList();
+  }
+
+  CreatedTimeBase encodeBase() {
+    return new CreatedTimeBase(partition, offset, -((value << KIND_BIT_COUNT) | kind.number));
+  }
+}
