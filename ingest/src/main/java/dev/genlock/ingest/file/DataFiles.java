@@ -4,6 +4,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.core.error.GenlockException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -88,14 +89,26 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
     return new FileRows(parts, matcher);
   }
 
-  /** Requires Parquet files, and refuses a named column that DuckDB cannot copy as it is. */
-  public void checkCopyable(List<String> columnNames) {
+  /** Lists a Parquet file's columns, and refuses any of {@code copiedNames} that DuckDB changes. */
+  public static List<String> listCopyableColumns(Path file, List<String> copiedNames) {
+    ParquetFooter footer = new ParquetFooter(file);
+    footer.getColumns().stream()
+        .filter(column -> copiedNames.contains(column.name()))
+        .forEach(footer::checkCopyable);
+    return footer.getColumns().stream().map(ParquetFooter.Column::name).toList();
+  }
+
+  /** Returns a value that differs once any of the files has been rewritten or replaced. */
+  public List<String> readVersions() {
+    List<String> versions = new ArrayList<>();
     for (Path file : paths) {
-      ParquetFooter footer = new ParquetFooter(file);
-      footer.getColumns().stream()
-          .filter(column -> columnNames.contains(column.name()))
-          .forEach(footer::checkCopyable);
+      try {
+        versions.add(Files.readAttributes(file, "fileKey,size,lastModifiedTime").toString());
+      } catch (IOException e) {
+        throw invalidArgument(file + " cannot be read: " + e);
+      }
     }
+    return versions;
   }
 
   /** Returns whether {@link #openRows} reads {@code file} as Parquet. */

@@ -108,6 +108,8 @@ final class FileFinder {
       }
     } else if (exists(base.resolve(name))) {
       expandGlob(base.resolve(name), glob, index + 1, Set.of());
+    } else {
+      TableFormats.checkJobFinished(base);
     }
   }
 
@@ -125,6 +127,7 @@ final class FileFinder {
   }
 
   private static List<Path> listChildren(Path directory, PathMatcher isMatch) throws IOException {
+    TableFormats.checkJobFinished(directory);
     try (Stream<Path> children = Files.list(directory)) {
       return children.filter(isMatch::matches).sorted().toList();
     }

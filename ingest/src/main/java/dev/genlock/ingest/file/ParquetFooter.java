@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
@@ -50,9 +51,14 @@ final class ParquetFooter {
    *
    * @param leaf its last primitive element, which for a list is the type of the elements
    * @param leafIndex the index of that element's chunk in a row group
+   * @param hasWideDecimal whether any of its elements is one
    */
-  record Column(String name, SchemaElement leaf, int leafIndex) {
+  record Column(String name, SchemaElement leaf, int leafIndex, boolean hasWideDecimal) {
     boolean isWideDecimal() {
+      return isWideDecimal(leaf);
+    }
+
+    static boolean isWideDecimal(SchemaElement leaf) {
       return (leaf.getConverted_type() == ConvertedType.DECIMAL
               || (leaf.isSetLogicalType() && leaf.getLogicalType().isSetDECIMAL()))
           && leaf.getPrecision() > MAX_EXACT_DECIMAL_PRECISION;
@@ -74,13 +80,15 @@ final class ParquetFooter {
       while (columns.size() < columnCount) {
         SchemaElement root = elements.next();
         SchemaElement leaf = root;
+        boolean hasWideDecimal = Column.isWideDecimal(root);
         leafCount += root.getNum_children() == 0 ? 1 : 0;
         for (int remaining = root.getNum_children(); remaining > 0; remaining--) {
           leaf = elements.next();
+          hasWideDecimal |= Column.isWideDecimal(leaf);
           remaining += leaf.getNum_children();
           leafCount += leaf.getNum_children() == 0 ? 1 : 0;
         }
-        columns.add(new Column(root.getName(), leaf, leafCount - 1));
+        columns.add(new Column(root.getName(), leaf, leafCount - 1, hasWideDecimal));
       }
       Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())
           .forEach(this::findDurations);
@@ -110,7 +118,7 @@ final class ParquetFooter {
   /** Refuses a column that would change if DuckDB copied it from this file. */
   void checkCopyable(Column column) {
     checkNotDuration(column);
-    if (column.isWideDecimal()) {
+    if (column.hasWideDecimal()) {
       throw invalidArgument(
           "%s: column %s is a decimal of more than %d digits, which cannot be copied; convert or drop it"
               .formatted(path, formatValue(column.name()), MAX_EXACT_DECIMAL_PRECISION));
@@ -188,6 +196,13 @@ final class ParquetFooter {
           durationNames.add(schema.fields(index).name());
         }
       }
+    } else if (entry.getKey().equals("pandas") && entry.getValue().contains("timedelta64")) {
+      // fastparquet writes no Arrow schema, and stores a duration as a time of day.
+      for (JsonNode column : JsonCodec.getMapper().readTree(entry.getValue()).path("columns")) {
+        if (column.path("numpy_type").asString("").startsWith("timedelta64")) {
+          durationNames.add(column.path("field_name").asString(""));
+        }
+      }
     } else if (entry.getKey().equals("org.apache.spark.sql.parquet.row.metadata")) {
       for (JsonNode field : JsonCodec.getMapper().readTree(entry.getValue()).path("fields")) {
         if (field.path("type").toString().contains("\"interval ")) {
@@ -204,7 +219,8 @@ final class ParquetFooter {
       }
     }
     return field.typeType() == Type.Duration
-        || (field.childrenLength() == 1 && isArrowDuration(field.children(0)));
+        || IntStream.range(0, field.childrenLength())
+            .anyMatch(index -> isArrowDuration(field.children(index)));
   }
 
   private static FileMetaData readMetadata(Path path) throws IOException {

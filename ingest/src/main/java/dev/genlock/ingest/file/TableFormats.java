@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ final class TableFormats {
     }
     Path directory = file.toRealPath().getParent();
     if (DataFiles.isTaskOutput(file)) {
-      checkJobFinished(directory);
+      checkAncestorJobsFinished(directory);
     }
     for (;
         directory != null && checkedDirectories.add(directory);
@@ -45,18 +47,44 @@ final class TableFormats {
     }
   }
 
-  /** Hadoop's committer moves each task's files out of {@code _temporary}, then marks success. */
-  private void checkJobFinished(@Nullable Path directory) {
-    if (directory == null || !finishedDirectories.add(directory)) {
+  private void checkAncestorJobsFinished(@Nullable Path directory) throws IOException {
+    if (directory != null && finishedDirectories.add(directory)) {
+      checkJobFinished(directory);
+      checkAncestorJobsFinished(directory.getParent());
+    }
+  }
+
+  /**
+   * Hadoop's committer moves each task's files out of {@code _temporary}, then marks success. A job
+   * that appends, or overwrites partitions, leaves the previous job's mark until then.
+   */
+  static void checkJobFinished(Path directory) throws IOException {
+    if (!Files.isReadable(directory)) {
       return;
     }
-    if (Files.exists(directory.resolve("_temporary"))
-        && !Files.exists(directory.resolve("_SUCCESS"))) {
-      throw invalidArgument(
-          directory
-              + " has _temporary but no _SUCCESS, so the job that writes it has not finished");
+    Path success = directory.resolve("_SUCCESS");
+    try (DirectoryStream<Path> children =
+        Files.newDirectoryStream(directory, "{_temporary,.spark-staging-*}")) {
+      for (Path staging : children) {
+        if (!Files.exists(success) || hasFileSince(staging, Files.getLastModifiedTime(success))) {
+          throw invalidArgument(
+              ("%1$s has %2$s but no later _SUCCESS, so the job that writes it has not finished; wait"
+                      + " for it or run it again, or delete %2$s if the files are complete")
+                  .formatted(directory, staging.getFileName()));
+        }
+      }
     }
-    checkJobFinished(directory.getParent());
+  }
+
+  private static boolean hasFileSince(Path directory, FileTime time) throws IOException {
+    try (Stream<Path> newerPaths =
+        Files.find(
+            directory,
+            Integer.MAX_VALUE,
+            (_, attributes) ->
+                attributes.isRegularFile() && attributes.lastModifiedTime().compareTo(time) >= 0)) {
+      return newerPaths.findAny().isPresent();
+    }
   }
 
   private static @Nullable String findFormat(Path directory) throws IOException {

@@ -36,7 +36,7 @@ final class LoadInput {
     fields = new SourceFields(source.definition(), request.createdTimeColumn(), _ -> true);
     files = DataFiles.findFiles(request.patterns());
     rows = files.openRows(database, fields.getFields(), request.fileOptions());
-    tiedRows = new TiedRows(database);
+    tiedRows = new TiedRows(database, loadTimeMicros);
   }
 
   /** Runs the first pass, which throws the first error in file order. */
@@ -64,8 +64,8 @@ final class LoadInput {
   }
 
   /**
-   * Runs the last pass, without the rows that tie with a later row. Several threads call {@code
-   * blockConsumer}, which must not keep the block.
+   * Runs the last pass, without the {@link TiedRows}. Several threads call {@code blockConsumer},
+   * which must not keep the block.
    */
   void readBlocks(Consumer<RowBlockWriter> blockConsumer) {
     encodeRowsAgain(

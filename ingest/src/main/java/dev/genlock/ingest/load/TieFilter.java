@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a 64-bit hash of each row's key and times in the heap, which proves for most loads that no
- * rows tie, at a fraction of the cost of {@link TiedRows}.
+ * Keeps a 64-bit hash of each row's key and event time in the heap, which proves for most loads
+ * that no rows tie, at a fraction of the cost of {@link TiedRows}.
  */
 final class TieFilter {
   /** The hashes take 8 bytes each, and up to as much again while their buffers grow. */
@@ -75,8 +75,6 @@ final class TieFilter {
 
   private static long computeHash(RowBlockReader row) {
     long eventTimeMicros = RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset());
-    long createdTimeMicros = RowHeader.getCreatedTimeMicros(row.getBuffer(), row.getRowOffset());
-    return KeyHash.computeInt64(
-        KeyHash.computeInt64(row.computeKeyHash() ^ eventTimeMicros) ^ createdTimeMicros);
+    return KeyHash.computeInt64(row.computeKeyHash() ^ eventTimeMicros);
   }
 }

@@ -15,17 +15,24 @@ import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
 /**
- * Finds the rows of a load that {@linkplain RowTies tie} with a later row. The rows that may tie go
- * to a DuckDB table, which can spill to disk. The result takes at most a bit per row.
+ * Finds the rows of a load that lose to another of the same key and event time. As in a training
+ * set, the greater created time wins, then the later row, and a row without a created time counts
+ * as created at its event time. The store cannot decide that, because such a row is saved with the
+ * load's time, so that it replaces the rows of earlier loads.
+ *
+ * <p>The rows that may tie go to a DuckDB table, which can spill to disk. The result takes at most
+ * a bit per row.
  */
 final class TiedRows {
   private static final int PAGE_BITS = 16;
 
   private final DuckDatabase database;
+  private final long loadTimeMicros;
   private final Map<Long, BitSet> positionsByPage = new HashMap<>();
   private long rowCount;
 
-  TiedRows(DuckDatabase database) {
+  TiedRows(DuckDatabase database, long loadTimeMicros) {
+    this.loadTimeMicros = loadTimeMicros;
     this.database = database;
     database.executeStatement(
         "CREATE TABLE row_times (key BLOB, event BIGINT, created BIGINT, position BIGINT)");
@@ -42,11 +49,13 @@ final class TiedRows {
         if (!isCandidate.test(row)) {
           continue;
         }
+        long eventMicros = RowHeader.getEventTimeMicros(bytes, row.getRowOffset());
+        long createdMicros = RowHeader.getCreatedTimeMicros(bytes, row.getRowOffset());
         appender
             .beginRow()
             .append(Arrays.copyOfRange(bytes, row.getKeyOffset(), row.getRowOffset()))
-            .append(RowHeader.getEventTimeMicros(bytes, row.getRowOffset()))
-            .append(RowHeader.getCreatedTimeMicros(bytes, row.getRowOffset()))
+            .append(eventMicros)
+            .append(createdMicros == loadTimeMicros ? eventMicros : createdMicros)
             .append(position)
             .endRow();
       }
@@ -60,25 +69,26 @@ final class TiedRows {
   void findTies() {
     database.executeStatement(
         """
+        CREATE VIEW row_ranks AS
+        SELECT key, event, position, created * (1::HUGEINT << 63) + position AS rank FROM row_times;
         CREATE TABLE last_rows AS
-        SELECT key, event, created, max(position) AS last_position FROM row_times
-        GROUP BY key, event, created HAVING count(*) > 1""");
+        SELECT key, event, max(rank) AS last_rank FROM row_ranks
+        GROUP BY key, event HAVING count(*) > 1""");
     try {
       database.runQuery(
-          "SELECT position FROM row_times JOIN last_rows USING (key, event, created)"
-              + " WHERE position < last_position",
+          "SELECT position FROM row_ranks JOIN last_rows USING (key, event) WHERE rank < last_rank",
           row -> addPosition(row.getLong(1)));
     } catch (SQLException e) {
       throw DuckDatabase.createInternalError(e);
     }
-    database.executeStatement("DROP TABLE row_times; DROP TABLE last_rows");
+    database.executeStatement("DROP VIEW row_ranks; DROP TABLE row_times; DROP TABLE last_rows");
   }
 
   long getRowCount() {
     return rowCount;
   }
 
-  /** Returns the rows of {@code block} that tie with no later row. Thread-safe. */
+  /** Returns the rows of {@code block} that lose to no other row. Thread-safe. */
   RowBlockWriter removeTiedRows(RowBlockWriter block, long firstPosition) {
     return rowCount == 0
         ? block

@@ -8,6 +8,10 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.FileOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -111,11 +115,12 @@ class FileLoaderTest extends LoadFixture {
   }
 
   @Test
-  void globsAndDirectoriesSkipMarkersAndReadEachFileOnce() {
+  void globsAndDirectoriesSkipMarkersAndReadEachFileOnce() throws IOException {
     String first = writeText("out/day=1/a.csv", "id,time,n\n1,2020-01-01,1\n");
     writeText("out/day=2/part-0", "{\"id\": 2, \"time\": \"2020-01-01\", \"n\": 2}");
     writeText("out/_SUCCESS", "");
-    writeText("out/_temporary/b.csv", "incomplete");
+    Files.setLastModifiedTime(
+        Path.of(writeText("out/_temporary/b.csv", "incomplete")), FileTime.fromMillis(0));
     LoadResult result = loadFiles(target, directory + "/**/*.csv", first, directory + "/out");
     assertThat(result.fileCount()).isEqualTo(2);
     assertThat(result.rowCount()).isEqualTo(2);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -84,6 +85,48 @@ class InputAccountingTest extends LoadFixture {
     writeRow("out/day=1/part-00000.csv", 1);
     writeRow("out/_temporary/0/day=1/part-00001.csv", 2);
     assertRefused(target, directory + "/out", "has not finished");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"out", "out/*", "out/*/*.csv", "out/**/*.csv", "out/*/a.csv"})
+  void partitionWhoseJobHasCommittedNoFileIsRefused(String pattern) {
+    writeRow("out/region=north/a.csv", 1);
+    writeRow("out/region=south/_temporary/0/task_0/a.csv", 2);
+    assertThatThrownBy(() -> loadFiles(target, directory + "/" + pattern))
+        .hasMessageContainingAll("region=south", "has not finished");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary", ".spark-staging-1f"})
+  void successOfAnEarlierJobDoesNotCoverALaterOne(String stagingName) throws IOException {
+    writeRow("out/part-0.csv", 1);
+    Path success = Path.of(writeText("out/_SUCCESS", ""));
+    Path staged = Path.of(writeRow("out/" + stagingName + "/0/part-1.csv", 2));
+    Files.setLastModifiedTime(staged, FileTime.fromMillis(2000));
+    Files.setLastModifiedTime(success, FileTime.fromMillis(1000));
+    assertRefused(target, directory + "/out", "has not finished");
+
+    Files.setLastModifiedTime(success, FileTime.fromMillis(3000));
+    assertThat(loadFiles(target, directory + "/out").rowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rowWithoutACreatedTimeCountsAsCreatedAtItsEventTimeWithinALoad() {
+    String corrections =
+        writeText(
+            "a.csv",
+            """
+            id,time,x,_created_time
+            1,2020-01-02,corrected,2020-01-03
+            2,2020-01-02,forecast,2020-01-01
+            3,2020-01-02,corrected,2020-01-03
+            3,2020-01-02,exported,
+            """);
+    loadFiles(
+        target,
+        corrections,
+        writeText("b.csv", HEADER + "1,2020-01-02,exported\n2,2020-01-02,exported\n"));
+    assertThat(listValues()).containsExactly("1=corrected", "2=exported", "3=corrected");
   }
 
   @Test

@@ -31,6 +31,7 @@ final class EntityRows {
   private static final int HEAP_BYTES_PER_LOOKUP = 300;
 
   private final DataFiles files;
+  private final List<String> fileVersions;
   private final List<Field> fields = new ArrayList<>();
   private final List<@Nullable Object[]> rows = new ArrayList<>();
   private final Set<String> otherColumns = new LinkedHashSet<>();
@@ -54,6 +55,7 @@ final class EntityRows {
     keyTypes.forEach((name, type) -> fields.add(new Field(name, type, Field.Kind.IDENTITY)));
     fields.add(new Field(request.timeColumn(), ValueType.TIMESTAMP, Field.Kind.IDENTITY));
     files = DataFiles.findFiles(List.of(request.entityPattern()));
+    fileVersions = files.readVersions();
     readFiles(
         database,
         request.fileOptions(),
@@ -90,6 +92,10 @@ final class EntityRows {
 
   DataFiles getFiles() {
     return files;
+  }
+
+  boolean haveFilesChanged() {
+    return !files.readVersions().equals(fileVersions);
   }
 
   List<Field> getFields() {

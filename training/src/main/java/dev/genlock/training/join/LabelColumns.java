@@ -1,13 +1,13 @@
 package dev.genlock.training.join;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.file.Field;
 import dev.genlock.ingest.file.FileRows;
 import dev.genlock.ingest.file.UntypedValue;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,23 +28,16 @@ final class LabelColumns {
   static Selection createSelection(
       DuckDatabase database, EntityRows entities, TrainingSetRequest request, List<String> warnings)
       throws SQLException {
-    return entities.getFiles().paths().stream().allMatch(DataFiles::isParquet)
-        ? selectParquet(entities)
-        : selectText(database, entities, request, warnings);
-  }
-
-  private static Selection selectParquet(EntityRows entities) {
-    entities.getFiles().checkCopyable(entities.getOtherColumns());
-    String files =
-        entities.getFiles().paths().stream().map(DuckDatabase::quotePath).collect(joining(", "));
-    return new Selection(
-        "read_parquet([%s], hive_partitioning = false, union_by_name = true) AS %s"
-            .formatted(files, TABLE),
-        entities.getOtherColumns().stream()
-            .map(
-                name ->
-                    new Selection.Column(name, TABLE + "." + DuckDatabase.quoteIdentifier(name)))
-            .toList());
+    List<Path> files = entities.getFiles().paths();
+    Selection selection =
+        files.stream().allMatch(DataFiles::isParquet)
+            ? new ParquetLabels(database).writeTable(TABLE, files, entities.getOtherColumns())
+            : selectText(database, entities, request, warnings);
+    if (entities.haveFilesChanged()) {
+      throw GenlockException.invalidArgument(
+          request.entityPattern() + " changed while it was read");
+    }
+    return selection;
   }
 
   /** Reads the files again with the same reader, so that it skips the same lines. */

@@ -18,12 +18,15 @@ import dev.genlock.ingest.file.FileOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrainingSetBuilderTest {
   private static final String DEFINITIONS =
@@ -222,6 +225,68 @@ class TrainingSetBuilderTest {
     assertThat(directory.resolve("output.parquet")).hasContent("unchanged");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1234567890123456789 | NULL::DOUBLE | 1234567890123456789 | NULL
+          12::DECIMAL(38, 0) | 19.99::DECIMAL(38, 2) | 12.00 | 19.99
+          2::FLOAT | 123456789::BIGINT | 2 | 123456789
+          1::BIGINT | 0.5::DOUBLE | 1.0 | 0.5
+          1::BIGINT | 18446744073709551615::UBIGINT | 1 | 18446744073709551615
+          NULL::DOUBLE | [1] | NULL | [1]
+          '-0.0'::DOUBLE | 0.0::DOUBLE | -0.0 | 0.0
+          """)
+  void labelsKeepTheirValuesIfTheirTypesDifferBetweenFiles(
+      String firstLabel, String secondLabel, String firstExpected, String secondExpected)
+      throws Exception {
+    writeLabel("a.parquet", firstLabel);
+    writeLabel("b.parquet", secondLabel);
+
+    TrainingSetBuilder.build(createRequest(directory.resolve("?.parquet")));
+
+    assertThat(queryOutput("tip"))
+        .containsExactly("(" + firstExpected + ")", "(" + secondExpected + ")");
+  }
+
+  @Test
+  void labelsThatNoFileTypeHoldsAreRefused() {
+    writeLabel("a.parquet", "1234567890123456789");
+    writeLabel("b.parquet", "0.5::DOUBLE");
+
+    assertThatThrownBy(
+            () -> TrainingSetBuilder.build(createRequest(directory.resolve("?.parquet"))))
+        .hasMessageContainingAll("tip", "BIGINT in", "a.parquet", "DOUBLE in", "b.parquet");
+  }
+
+  @Test
+  void labelFileThatIsReplacedAfterItsKeysWereReadIsRefused() throws Exception {
+    TrainingSetRequest request = createRequest(writeLabel("a.parquet", "1"));
+    try (DuckDatabase database = new DuckDatabase()) {
+      EntityRows entities = new EntityRows(database, request, 1);
+      Files.move(
+          writeLabel("b.parquet", "2"),
+          directory.resolve("a.parquet"),
+          StandardCopyOption.ATOMIC_MOVE);
+
+      assertThatThrownBy(
+              () -> LabelColumns.createSelection(database, entities, request, new ArrayList<>()))
+          .hasMessageContaining("changed while it was read");
+    }
+  }
+
+  private Path writeLabel(String fileName, String expression) {
+    Path file = directory.resolve(fileName);
+    try (DuckDatabase database = new DuckDatabase()) {
+      database.executeStatement(
+          "COPY (SELECT 1 AS id, TIMESTAMP '2020-01-01' AS event_time, %s AS tip) TO %s"
+              .formatted(expression, DuckDatabase.quoteText(file.toString())));
+    }
+    return file;
+  }
+
   private Manifest createManifest() {
     ViewDefinition view =
         DefinitionParser.parse("features.yaml", definitions)
@@ -237,18 +302,22 @@ class TrainingSetBuilderTest {
   }
 
   private TrainingSetResult build(String entityFileName, String entities) throws IOException {
-    Path historyFile = Files.writeString(directory.resolve("history.csv"), history);
     return TrainingSetBuilder.build(
-        new TrainingSetRequest(
-            createManifest(),
-            Files.writeString(directory.resolve(entityFileName), entities).toString(),
-            "event_time",
-            Map.of(
-                new GenerationName("stats", 1),
-                new TrainingSetRequest.History(List.of(historyFile.toString()), null)),
-            FileOptions.DEFAULT,
-            directory.resolve(outputFileName),
-            directory.resolve("output.json")));
+        createRequest(Files.writeString(directory.resolve(entityFileName), entities)));
+  }
+
+  private TrainingSetRequest createRequest(Path entityPattern) throws IOException {
+    Path historyFile = Files.writeString(directory.resolve("history.csv"), history);
+    return new TrainingSetRequest(
+        createManifest(),
+        entityPattern.toString(),
+        "event_time",
+        Map.of(
+            new GenerationName("stats", 1),
+            new TrainingSetRequest.History(List.of(historyFile.toString()), null)),
+        FileOptions.DEFAULT,
+        directory.resolve(outputFileName),
+        directory.resolve("output.json"));
   }
 
   private List<String> queryOutput(String selectList) throws SQLException {
