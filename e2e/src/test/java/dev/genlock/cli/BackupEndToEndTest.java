@@ -66,7 +66,9 @@ class BackupEndToEndTest {
       original
           .runCommand("backup", "--output", backup)
           .assertFailure(ExitCodes.REFUSED, "is not empty");
-      original.runCommand("restore", backup).assertFailure(ExitCodes.REFUSED, "empty cluster");
+      original
+          .runCommand("restore", backup, "--erasures", backup)
+          .assertFailure(ExitCodes.REFUSED, "empty cluster");
       original.getProcesses().killAllNodes();
 
       // The new cluster has the old one's addresses, so the old client reaches it.
@@ -74,7 +76,7 @@ class BackupEndToEndTest {
           GenlockClient client = restored.connectClient()) {
         assertDamageIsRefused(restored, backup);
         assertPartialRestoreServesNothing(restored, client, backup, minutes);
-        restored.runCommand("restore", backup).assertSuccess();
+        restored.runCommand("restore", backup, "--erasures", backup).assertSuccess();
         assertThat(restored.runCommand("status").stdout()).doesNotContain("has not finished");
 
         FeatureReader reader = client.openReader("eta", minutes);
@@ -184,11 +186,13 @@ class BackupEndToEndTest {
         for (byte[] damaged : List.of(changed, Arrays.copyOf(content, content.length / 2))) {
           Files.write(file, damaged);
           cluster
-              .runCommand("restore", backup)
+              .runCommand("restore", backup, "--erasures", backup)
               .assertFailure(ExitCodes.REFUSED, file.getFileName().toString(), "is damaged");
         }
         Files.delete(file);
-        cluster.runCommand("restore", backup).assertFailure(ExitCodes.REFUSED, file.toString());
+        cluster
+            .runCommand("restore", backup, "--erasures", backup)
+            .assertFailure(ExitCodes.REFUSED, file.toString());
         Files.write(file, content);
       }
     }

@@ -53,6 +53,8 @@ class BackupFaultsEndToEndTest {
               () -> countSourceRows(restored) > 0,
               restored.getProcesses()::killAllNodes,
               "restore",
+              backup,
+              "--erasures",
               backup)
           .assertFailure(ExitCodes.UNAVAILABLE, "error: ");
       restored.getProcesses().startMissingNodes();
@@ -67,6 +69,8 @@ class BackupFaultsEndToEndTest {
               () -> countSourceRows(restored) > savedRowCount,
               () -> List.of("store-2", leader).forEach(restored.getProcesses()::killNode),
               "restore",
+              backup,
+              "--erasures",
               backup)
           .assertSuccess();
       assertAllRowsAreServed(restored, manifest);

@@ -269,7 +269,7 @@ class DataVersionEndToEndTest {
     }
 
     try (TestCluster restored = new TestCluster()) {
-      restored.runForJson("restore", backup);
+      restored.runForJson("restore", backup, "--erasures", backup);
 
       JsonNode replay =
           restored.runForJson("push", "saved_stats@1", badRow, formatRow(3, DAY_1, 100));

@@ -89,11 +89,14 @@ class ErasureEndToEndTest {
       restored
           .runCommand("restore", earlierBackup, "--erasures", earlierBackup.resolve("backup.json"))
           .assertFailure(ExitCodes.REFUSED, "backup.json is damaged, or is not");
+      restored
+          .runCommand("restore", earlierBackup)
+          .assertFailure(ExitCodes.REFUSED, "--erasures is required");
       restored.runCommand("restore", earlierBackup, "--erasures", export).assertSuccess();
       assertErased(restored);
     }
     try (TestCluster restored = new TestCluster(options.withStoreNodeCount(1))) {
-      restored.runCommand("restore", laterBackup).assertSuccess();
+      restored.runCommand("restore", laterBackup, "--erasures", laterBackup).assertSuccess();
       assertThat(readLabel(restored, "profile@1", CUSTOMER, 1)).isEqualTo("returned!");
       assertThat(push(restored, "trips@1", formatRow(CUSTOMER, 1, startTime, SECRET))).isOne();
       assertThat(restored.runForJson("erasures", "import", export).path("key_count").asInt())

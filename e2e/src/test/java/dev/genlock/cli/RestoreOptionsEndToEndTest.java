@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Restores one backup, whose rows its retention has expired since. */
@@ -58,7 +57,6 @@ class RestoreOptionsEndToEndTest {
   }
 
   @Test
-  @ExpectedToFail("known-restore-serves-erased-customer")
   void erasuresMustBeStated() {
     CommandResult.runCommand(
             "restore", backup, "--url=http://127.0.0.1:" + OPTIONS.withFreeBasePort().basePort())
@@ -66,7 +64,6 @@ class RestoreOptionsEndToEndTest {
   }
 
   @Test
-  @ExpectedToFail("restore-applies-outdated-retention")
   void retentionThatExpiredRowsMustBeStated() {
     try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort())) {
       cluster

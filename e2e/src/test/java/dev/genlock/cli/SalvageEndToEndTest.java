@@ -123,7 +123,7 @@ class SalvageEndToEndTest {
 
     try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort().withStoreNodeCount(1));
         GenlockClient client = cluster.connectClient()) {
-      cluster.runCommand("restore", salvaged).assertSuccess();
+      cluster.runCommand("restore", salvaged, "--erasures", salvaged).assertSuccess();
 
       assertThat(cluster.runForJson("erasures", "list").path("key_count").asInt()).isOne();
       FeatureReader reader = client.openReader("prep", prepManifest);

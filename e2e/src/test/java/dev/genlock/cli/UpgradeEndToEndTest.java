@@ -83,7 +83,8 @@ class UpgradeEndToEndTest {
                 .withFreeBasePort()
                 .withRegistryNodeCount(1)
                 .withStoreNodeCount(1))) {
-      cluster.runForJson("restore", directory.resolve("backup"), "--no-gap");
+      Path backup = directory.resolve("backup");
+      cluster.runForJson("restore", backup, "--erasures", backup, "--no-gap");
       assertRecordedState(cluster);
       assertChangesApply(cluster);
     }

@@ -8,13 +8,18 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.StatusReply;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,9 +69,39 @@ public final class BackupCommand implements Callable<Integer> {
         "Copying", status.sources().stream().mapToLong(StatusReply.Source::rowCount).sum());
     List<BackupIndex.Source> sources =
         new RowCopier(client, directory, bar).copySources(catalog.sources());
+    CatalogReply finalCatalog = fetchCatalog(client);
+    checkRetentions(catalog, finalCatalog);
     // These include the erasures of rows that were copied meanwhile.
     List<Erasure> erasures = client.callAdmin(new AdminRequest.ExportErasures()).records();
-    return directory.writeCatalog(catalog, sources, erasures);
+    return directory.writeCatalog(catalog, sources, erasures, finalCatalog.time(), false);
+  }
+
+  /** Refuses if a source may have removed rows that the retention in {@code savedCatalog} keeps. */
+  static void checkRetentions(CatalogReply savedCatalog, CatalogReply finalCatalog) {
+    long nowMicros = Timestamps.toMicros(finalCatalog.time());
+    Map<Integer, SourceGeneration> finalSources =
+        CatalogExport.decodeCatalog(finalCatalog.catalog()).image().sources();
+    for (SourceGeneration saved :
+        CatalogExport.decodeCatalog(savedCatalog.catalog()).image().sources().values()) {
+      SourceGeneration current = finalSources.get(saved.id());
+      if (current == null
+          || computeExpiryMicros(current, nowMicros) > computeExpiryMicros(saved, nowMicros)) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "source %s@%d %s during the backup; start a new backup"
+                .formatted(
+                    saved.definition().name(),
+                    saved.number(),
+                    current == null ? "was retired" : "got a shorter retention"));
+      }
+    }
+  }
+
+  /** Returns the event time before which any retention so far may have removed rows. */
+  private static long computeExpiryMicros(SourceGeneration source, long nowMicros) {
+    return Math.max(
+        source.getRetentionFloorMicros(nowMicros),
+        Objects.requireNonNullElse(source.expiredBeforeMicros(), Long.MIN_VALUE));
   }
 
   /** Returns the whole catalog. A new leader has no export of the old one, so that starts again. */

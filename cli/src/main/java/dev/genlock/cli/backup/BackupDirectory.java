@@ -26,6 +26,7 @@ import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,11 @@ final class BackupDirectory {
 
   /** Completes the backup, which is on disk when this returns. */
   BackupIndex writeCatalog(
-      CatalogReply catalog, List<BackupIndex.Source> sources, List<Erasure> erasures)
+      CatalogReply catalog,
+      List<BackupIndex.Source> sources,
+      List<Erasure> erasures,
+      Instant endTime,
+      boolean salvaged)
       throws IOException {
     BackupIndex index =
         new BackupIndex(
@@ -123,6 +128,8 @@ final class BackupDirectory {
             catalog.clusterId(),
             catalog.epoch(),
             catalog.time(),
+            endTime,
+            salvaged,
             sources);
     writeFile(CATALOG_FILE, catalog.catalog());
     writeFile(ERASURE_FILE, ErasureFile.encode(erasures));

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code backup.json}.
  *
  * @param time the backup holds every write that was acknowledged before it
+ * @param endTime when its last row had been copied; null before release 0.3.0
+ * @param salvaged whether it holds the final state of a stopped cluster
  */
 record BackupIndex(
     int formatVersion,
@@ -19,6 +21,8 @@ record BackupIndex(
     String clusterId,
     long epoch,
     Instant time,
+    @Nullable Instant endTime,
+    @Nullable Boolean salvaged,
     List<Source> sources) {
   /** Version 1 has no erasures. */
   static final int FORMAT_VERSION = 2;

@@ -13,13 +13,16 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -65,8 +68,15 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--erasures",
       paramLabel = "FILE|DIR",
       description =
-          "Also apply the erasures of this export or newer backup, before any row is written. Repeatable.")
+          "Apply the erasures of this export or newer backup, before any row is written. Name the backup itself if no key was erased after it. Required, and repeatable.")
   private List<Path> erasurePaths = List.of();
+
+  @Option(
+      names = "--retention",
+      paramLabel = "SOURCE=DURATION",
+      description =
+          "The last retention that the source had in the old cluster, or never. Required if the backup's retention would remove rows. Repeatable.")
+  private Map<String, String> statedRetentions = new LinkedHashMap<>();
 
   private final ArrayDeque<UnsavedBlock> unsavedBlocks = new ArrayDeque<>();
   private long unsavedBytes;
@@ -75,15 +85,22 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     BackupDirectory directory = BackupDirectory.open(backupDirectory);
     BackupIndex index = directory.readIndex();
-    List<byte[]> catalogParts = CatalogReply.splitCatalog(directory.readCatalog());
+    byte[] catalog = directory.readCatalog();
+    List<byte[]> catalogParts = CatalogReply.splitCatalog(catalog);
+    RestoreRetentions retentions =
+        new RestoreRetentions(
+            index, CatalogExport.decodeCatalog(catalog).image().sources(), statedRetentions);
+    Map<String, AdminRequest.RetentionChange> retentionChanges = retentions.listChanges();
     List<Erasure> erasures = readErasures(directory);
     try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       bar.startPhase("Verifying", index.countRows());
       for (BackupIndex.Source source : index.sources()) {
-        directory.readRows(source.table(), _ -> {});
+        directory.readRows(
+            source.table(), block -> retentions.recordRows(source.table().tableId(), block));
         bar.addRows(source.rowCount());
       }
       try (GenlockClient client = gatewayOptions.connectToStores()) {
+        retentions.checkExpiry(client.getClusterTimeMicros());
         int uploadedCount = catalogParts.size() - 1;
         for (int partIndex = 0; partIndex < uploadedCount; partIndex++) {
           client.callAdmin(
@@ -96,7 +113,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 catalogParts.getLast(),
                 uploadedCount,
                 skippedGenerationCount,
-                index.getCopiedVersions()));
+                index.getCopiedVersions(),
+                retentionChanges));
         ErasureFile.importRecords(client, erasures);
         ErasureFile.waitForErasures(client, ErasureReply.State.EXECUTED);
         bar.startPhase("Writing", index.countRows());
@@ -105,7 +123,7 @@ public final class RestoreCommand implements Callable<Integer> {
               source.table(), block -> writeBlock(client, source.table().keyspaceId(), block, bar));
         }
         unsavedBlocks.forEach(block -> block.saved().join());
-        finishRestore(client, index.id());
+        finishRestore(client, index.id(), retentions);
       }
     }
     output.printResult(index, () -> formatResult(index));
@@ -113,6 +131,12 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private List<Erasure> readErasures(BackupDirectory directory) throws IOException {
+    if (erasurePaths.isEmpty()) {
+      throw GenlockException.invalidArgument(
+          "--erasures is required, because the backup holds the rows of keys that were erased after it."
+              + " Name the newest file of 'genlock erasures export' or the newest backup; if no key was erased since, add: --erasures "
+              + backupDirectory);
+    }
     List<Erasure> erasures = new ArrayList<>(directory.readErasures());
     for (Path path : erasurePaths) {
       erasures.addAll(
@@ -138,9 +162,11 @@ public final class RestoreCommand implements Callable<Integer> {
     unsavedBytes += block.length;
   }
 
-  private void finishRestore(GenlockClient client, String backupId) throws InterruptedException {
+  private void finishRestore(GenlockClient client, String backupId, RestoreRetentions retentions)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + BACKFILL_TIMEOUT.toNanos();
     while (true) {
+      retentions.checkExpiry(client.getClusterTimeMicros());
       try {
         client.callAdmin(new AdminRequest.FinishRestore(backupId, !noGap));
         return;
@@ -158,11 +184,7 @@ public final class RestoreCommand implements Callable<Integer> {
     String text =
         "Restored backup %s: the catalog and %d rows. Restart the clients of the old cluster."
             .formatted(index.id(), index.countRows());
-    if (erasurePaths.isEmpty()) {
-      text +=
-          "%nIf keys were erased after the backup, apply that with 'genlock erasures import'."
-              .formatted();
-    }
+
     return noGap
         ? text
         : "%s%nEach source has a gap from %s, until its writers resume or a snapshot is loaded with --mode replace."

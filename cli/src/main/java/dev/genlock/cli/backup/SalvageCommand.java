@@ -13,6 +13,7 @@ import dev.genlock.registry.server.RegistryDirectory;
 import dev.genlock.store.salvage.StoreDirectories;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -132,7 +133,8 @@ public final class SalvageCommand implements Callable<Integer> {
       erasures.addAll(BackupDirectory.open(catalogSource.backupDirectory).readErasures());
     }
     return new Result(
-        directory.writeCatalog(export.reply(), sources, erasures.stream().distinct().toList()),
+        directory.writeCatalog(
+            export.reply(), sources, erasures.stream().distinct().toList(), Instant.now(), true),
         export.changes(),
         incompleteShardIds);
   }

@@ -84,6 +84,20 @@ public record SourceDefinition(
         owner);
   }
 
+  public SourceDefinition withRetention(@Nullable Duration newRetention) {
+    return new SourceDefinition(
+        name,
+        entities,
+        timestampField,
+        revision,
+        columns,
+        initialLoad,
+        maxLag,
+        newRetention,
+        description,
+        owner);
+  }
+
   /** Returns the event time before which rows have expired, or {@code Long.MIN_VALUE}. */
   public long computeRetentionFloorMicros(long nowMicros) {
     return retention == null

@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.SourceDefinition;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataVersions in the order in which they were staged
  * @param expiredBeforeMicros rows dated before this may have expired under an earlier retention, so
  *     such writes stay ignored; null if the retention was never lengthened
+ * @param restoring true while a restore writes its rows; never set below cluster version 3
  */
 public record SourceGeneration(
     int id,
@@ -26,7 +28,8 @@ public record SourceGeneration(
     List<Integer> projectionIds,
     Map<String, Long> writerTokens,
     List<DataVersion> dataVersions,
-    @Nullable Long expiredBeforeMicros) {
+    @Nullable Long expiredBeforeMicros,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restoring) {
 
   /** Snapshots of format version 1 have no {@code dataVersions}. */
   public SourceGeneration {
@@ -52,7 +55,8 @@ public record SourceGeneration(
         projectionIds,
         writerTokens,
         List.of(DataVersion.createInitial(id)),
-        null);
+        null,
+        false);
   }
 
   /** Returns {@code max_lag}, or {@code Long.MAX_VALUE} for never. */
@@ -112,7 +116,8 @@ public record SourceGeneration(
         projectionIds,
         writerTokens,
         dataVersions,
-        expiredBeforeMicros);
+        expiredBeforeMicros,
+        restoring);
   }
 
   public SourceGeneration withProjectionIds(List<Integer> newProjectionIds) {
@@ -125,7 +130,8 @@ public record SourceGeneration(
         newProjectionIds,
         writerTokens,
         dataVersions,
-        expiredBeforeMicros);
+        expiredBeforeMicros,
+        restoring);
   }
 
   public SourceGeneration withWriterTokens(Map<String, Long> newWriterTokens) {
@@ -138,7 +144,8 @@ public record SourceGeneration(
         projectionIds,
         newWriterTokens,
         dataVersions,
-        expiredBeforeMicros);
+        expiredBeforeMicros,
+        restoring);
   }
 
   public SourceGeneration withDataVersions(List<DataVersion> newDataVersions) {
@@ -151,7 +158,8 @@ public record SourceGeneration(
         projectionIds,
         writerTokens,
         newDataVersions,
-        expiredBeforeMicros);
+        expiredBeforeMicros,
+        restoring);
   }
 
   /** Raises its floor, and that of each data version which a shard may have archived. */
@@ -176,6 +184,21 @@ public record SourceGeneration(
         projectionIds,
         writerTokens,
         versions,
-        expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros));
+        expiredBeforeMicros == null ? floorMicros : Math.max(expiredBeforeMicros, floorMicros),
+        restoring);
+  }
+
+  public SourceGeneration withRestoring(boolean newRestoring) {
+    return new SourceGeneration(
+        id,
+        number,
+        fingerprint,
+        definition,
+        keyspaceId,
+        projectionIds,
+        writerTokens,
+        dataVersions,
+        expiredBeforeMicros,
+        newRestoring);
   }
 }

@@ -1,10 +1,12 @@
 package dev.genlock.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.Timestamps;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -581,6 +583,8 @@ public sealed interface AdminRequest<R> {
    * @param catalog its last part, which follows {@code uploadedPartCount} others
    * @param skippedGenerationCount how many source generation numbers to leave unused
    * @param copiedVersions by {@code source@N}; an absent one has the catalog's version
+   * @param retentions by source name, those that are longer than the catalog's; from cluster
+   *     version 3
    */
   @SuppressWarnings("ArrayRecordComponent")
   record BeginRestore(
@@ -588,17 +592,36 @@ public sealed interface AdminRequest<R> {
       byte[] catalog,
       int uploadedPartCount,
       int skippedGenerationCount,
-      Map<String, CopiedVersion> copiedVersions)
+      Map<String, CopiedVersion> copiedVersions,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RetentionChange> retentions)
       implements Change {
     /** The log of release 0.1.0 has no {@code copiedVersions}. */
     public BeginRestore {
       copiedVersions = copiedVersions == null ? Map.of() : new TreeMap<>(copiedVersions);
+      retentions = retentions == null ? Map.of() : new TreeMap<>(retentions);
+    }
+
+    public BeginRestore(
+        String backupId,
+        byte[] catalog,
+        int uploadedPartCount,
+        int skippedGenerationCount,
+        Map<String, CopiedVersion> copiedVersions) {
+      this(backupId, catalog, uploadedPartCount, skippedGenerationCount, copiedVersions, Map.of());
     }
 
     public BeginRestore(String backupId, byte[] catalog, int skippedGenerationCount) {
       this(backupId, catalog, 0, skippedGenerationCount, Map.of());
     }
   }
+
+  /**
+   * A retention that a source got after its backup.
+   *
+   * @param retention null keeps all rows
+   * @param timeMicros the time until which the catalog's retention has removed rows
+   */
+  record RetentionChange(@Nullable Duration retention, long timeMicros) {}
 
   /**
    * The data version whose rows a backup holds. They are copied after the catalog, so it can differ

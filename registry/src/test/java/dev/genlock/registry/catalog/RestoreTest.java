@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -138,6 +139,20 @@ class RestoreTest extends CatalogFixture {
     assertThat(target.call(new AdminRequest.CollectGarbage()).removedManifestCount()).isEqualTo(6);
     host.catalog.onLeadershipChanged(true);
     assertRefused(ErrorCode.CONFLICT, new AdminRequest.GetCatalogPart(export.exportId(), 1));
+  }
+
+  @Test
+  void sourcesAcceptRestoredRowsOnlyUntilTheRestoreFinishes() {
+    target.call(new AdminRequest.UpgradeCluster());
+    target.call(createBegin(100));
+    assertThat(target.host.getImage().sources().values())
+        .singleElement()
+        .matches(SourceGeneration::restoring);
+
+    target.completeBackfills();
+    target.call(FINISH);
+
+    assertThat(target.host.getImage().sources().values()).noneMatch(SourceGeneration::restoring);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.image.SourceGeneration;
@@ -51,6 +52,7 @@ final class GenerationIndex {
 
   private List<View> uncompilableViews = List.of();
   private boolean unknownViewsAreFenced;
+  private boolean imageMarksRestores;
   private long wholeImageCount;
   private int compilingCount;
 
@@ -86,6 +88,10 @@ final class GenerationIndex {
   /** Returns the source generation that has the data version with this table id. */
   @Nullable IndexedSource findSourceOfVersion(int versionId) {
     return sourcesByVersionId.get(versionId);
+  }
+
+  boolean acceptsRestoredRows(IndexedSource source) {
+    return source.generation().restoring() || !imageMarksRestores;
   }
 
   Collection<IndexedSource> getSources() {
@@ -152,6 +158,7 @@ final class GenerationIndex {
   }
 
   void update(ClusterImage image, List<ImageDelta> deltas) {
+    imageMarksRestores = image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
     Set<Integer> sourceIds = new TreeSet<>();
     Set<Integer> viewIds = new TreeSet<>();
     for (ImageDelta delta : deltas) {

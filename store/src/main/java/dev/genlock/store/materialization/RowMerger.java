@@ -46,6 +46,8 @@ final class RowMerger {
       WriteValidator.checkLoad(generations, write.argument);
     } else if (write.kind == Write.Kind.CORRECTION) {
       WriteValidator.checkCorrection(generations, write.readRemainingRows(), write.argument);
+    } else if (write.kind == Write.Kind.RESTORE) {
+      WriteValidator.checkRestore(generations, write.readRemainingRows());
     }
     prefetchRows(state, write, expandedRows);
     for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {

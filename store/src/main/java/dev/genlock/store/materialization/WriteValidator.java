@@ -108,6 +108,19 @@ final class WriteValidator {
     }
   }
 
+  /** Restored rows ignore the as-of times of data versions, so the end of a restore fences them. */
+  static void checkRestore(GenerationIndex generations, RowBlockReader rows) {
+    while (rows.next()) {
+      IndexedSource source = generations.findSource(rows.getTableId());
+      if (source != null && !generations.acceptsRestoredRows(source)) {
+        throw new GenlockException(
+            ErrorCode.WRITER_FENCED,
+            "no restore of %s is in progress; another run of the command may have finished it"
+                .formatted(source.getName()));
+      }
+    }
+  }
+
   private static void validateRow(
       IndexedSource source, RowBlockReader rows, ClientRequest.WriteKind kind) {
     if (kind == ClientRequest.WriteKind.RESTORE) {

@@ -37,6 +37,8 @@ final class AccessRules {
       return;
     }
     switch (body) {
+      case ClientRequest.Write write when write.kind() == ClientRequest.WriteKind.RESTORE ->
+          principal.checkAdmin();
       case ClientRequest.Write write -> checkRows(principal, write.rows(), image);
       // A load that replaces a source's rows scans them.
       case ClientRequest.Scan scan -> checkSourceTable(principal, scan.tableId(), image);

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterVersion;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreFenceTest {
   @Test
-  @ExpectedToFail("late-restore-writes-undo-replace")
   void rowOfAFinishedRestoreDoesNotUndoAReplace() {
     try (ShardFixture shard = new ShardFixture()) {
       shard.changeImage(editor -> editor.raiseClusterVersion(ClusterVersion.RELEASE_0_3));

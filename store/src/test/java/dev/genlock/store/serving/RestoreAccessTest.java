@@ -10,11 +10,9 @@ import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreAccessTest {
   @Test
-  @ExpectedToFail("writer-sends-restore-rows")
   void restoredRowsNeedTheAdminRole() {
     Principal writer = new Principal("job", List.of("writer:stats@1"));
     checkWrite(writer, ClientRequest.WriteKind.PUSH);

@@ -4,6 +4,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
@@ -115,6 +116,7 @@ public final class RestoreManager {
               .formatted(skippedCount, MAX_SKIPPED_GENERATION_COUNT));
     }
     if (isRestoring(editor, request.backupId())) {
+      prepareSources(editor, request);
       return;
     }
     checkEmpty(editor);
@@ -149,7 +151,29 @@ public final class RestoreManager {
               : view);
     }
     backup.image().deployments().values().forEach(editor.image.deployments::put);
+    prepareSources(editor, request);
     editor.recordChange("begin restore", "backup " + request.backupId(), List.of());
+  }
+
+  /** Makes the sources accept restored rows, under the retentions of {@code request}. */
+  private static void prepareSources(CatalogEditor editor, AdminRequest.BeginRestore request) {
+    if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      if (!request.retentions().isEmpty()) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "a restore with a longer retention needs cluster version 3; run 'genlock cluster upgrade'");
+      }
+      return;
+    }
+    for (SourceGeneration source : editor.image.sources.getAll().values()) {
+      AdminRequest.RetentionChange change = request.retentions().get(source.definition().name());
+      SourceGeneration restoring = source.withRestoring(true);
+      editor.image.sources.put(
+          change == null
+              ? restoring
+              : RetentionRules.lengthenRetention(
+                  restoring, change.retention(), change.timeMicros()));
+    }
   }
 
   public static void finishRestore(CatalogEditor editor, AdminRequest.FinishRestore request) {
@@ -181,6 +205,9 @@ public final class RestoreManager {
         editor.editProgress(source.id(), progress -> progress.addGap(gap));
         pendingWriters.addAll(listResumableWriters(editor, source));
       }
+    }
+    for (SourceGeneration source : editor.image.sources.getAll().values()) {
+      editor.image.sources.put(source.withRestoring(false));
     }
     editor.restore = restore.withFinished(pendingWriters);
     editor.recordChange(

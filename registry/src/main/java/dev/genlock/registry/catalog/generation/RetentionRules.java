@@ -11,6 +11,7 @@ import dev.genlock.registry.catalog.state.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Owns the rules that a source's {@code retention} adds to an apply. */
 final class RetentionRules {
@@ -29,6 +30,18 @@ final class RetentionRules {
       return redefined;
     }
     return redefined.withExpiredBeforeMicros(floorMicros);
+  }
+
+  /**
+   * Returns {@code source} with {@code retention} from {@code timeMicros} on, if that is longer.
+   */
+  static SourceGeneration lengthenRetention(
+      SourceGeneration source, @Nullable Duration retention, long timeMicros) {
+    SourceDefinition definition = source.definition().withRetention(retention);
+    return definition.computeRetentionFloorMicros(timeMicros)
+            < source.getRetentionFloorMicros(timeMicros)
+        ? redefineSource(source, definition, timeMicros)
+        : source;
   }
 
   /** Refuses an unretired view generation that would serve rows which its source has removed. */

@@ -1,0 +1,112 @@
+package dev.genlock.cli.backup;
+
+import dev.genlock.core.definition.Durations;
+import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowTrailer;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Decides the retentions of a restore. The old cluster may have lengthened one after the backup, so
+ * the backup's retention may remove rows only if the operator has stated it.
+ */
+final class RestoreRetentions {
+  private final BackupIndex index;
+  private final Map<Integer, SourceGeneration> sources;
+  private final Map<String, String> statedRetentions;
+
+  /** By source id, the time of the oldest row that had not expired when the backup began. */
+  private final Map<Integer, Long> oldestRowMicros = new HashMap<>();
+
+  /** {@code statedRetentions} maps source names to the durations of {@code --retention}. */
+  RestoreRetentions(
+      BackupIndex index,
+      Map<Integer, SourceGeneration> sources,
+      Map<String, String> statedRetentions) {
+    this.index = index;
+    this.sources = sources;
+    this.statedRetentions = statedRetentions;
+  }
+
+  /** Returns the stated retentions that are longer than the backup's. */
+  Map<String, AdminRequest.RetentionChange> listChanges() {
+    long endMicros = Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time()));
+    Set<String> unknownNames = new TreeSet<>(statedRetentions.keySet());
+    Map<String, AdminRequest.RetentionChange> changes = new HashMap<>();
+    for (SourceGeneration source : sources.values()) {
+      SourceDefinition definition = source.definition();
+      String text = statedRetentions.get(definition.name());
+      if (text != null) {
+        unknownNames.remove(definition.name());
+        SourceDefinition stated = definition.withRetention(Durations.parse(text));
+        if (stated.computeRetentionFloorMicros(endMicros)
+            < definition.computeRetentionFloorMicros(endMicros)) {
+          changes.put(
+              definition.name(), new AdminRequest.RetentionChange(stated.retention(), endMicros));
+        }
+      }
+    }
+    if (!unknownNames.isEmpty()) {
+      throw GenlockException.invalidArgument(
+          "--retention names sources that the backup does not have: " + unknownNames);
+    }
+    return changes;
+  }
+
+  void recordRows(int sourceId, byte[] block) {
+    long floorMicros =
+        Objects.requireNonNull(sources.get(sourceId))
+            .getRetentionFloorMicros(Timestamps.toMicros(index.time()));
+    long oldestMicros = getOldestMicros(sourceId);
+    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+      long rowMicros = RowTrailer.getOrderMicros(block, row.getRowOffset(), row.getRowLength());
+      if (rowMicros >= floorMicros) {
+        oldestMicros = Math.min(oldestMicros, rowMicros);
+      }
+    }
+    oldestRowMicros.put(sourceId, oldestMicros);
+  }
+
+  /**
+   * Refuses if a retention that is not stated has expired rows between the backup and {@code
+   * nowMicros}.
+   */
+  void checkExpiry(long nowMicros) {
+    if (Objects.requireNonNullElse(index.salvaged(), false)) {
+      return;
+    }
+    Map<String, String> optionsByName = new TreeMap<>();
+    for (SourceGeneration source : sources.values()) {
+      String name = source.definition().name();
+      if (!statedRetentions.containsKey(name)
+          && getOldestMicros(source.id()) < source.getRetentionFloorMicros(nowMicros)) {
+        optionsByName.put(
+            name, "--retention " + name + "=" + Durations.format(source.definition().retention()));
+      }
+    }
+    if (!optionsByName.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          ("rows of %s have expired since the backup, unless the retention was lengthened after it."
+                  + " State the last retention that each source had, or never; if none changed, add: %s")
+              .formatted(
+                  String.join(", ", optionsByName.keySet()),
+                  String.join(" ", optionsByName.values())));
+    }
+  }
+
+  /** Writers replay the rows from the backup's time on, so those count too. */
+  private long getOldestMicros(int sourceId) {
+    return oldestRowMicros.getOrDefault(sourceId, Timestamps.toMicros(index.time()));
+  }
+}

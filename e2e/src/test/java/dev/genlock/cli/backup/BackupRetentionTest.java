@@ -1,0 +1,50 @@
+package dev.genlock.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.cli.TestCluster;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.launcher.cluster.ClusterOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CatalogReply;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Compares the catalogs from the start and the end of a backup. */
+class BackupRetentionTest {
+  @Test
+  void backupFailsOnlyIfARetentionWasShorterMeanwhile() {
+    try (TestCluster cluster =
+            new TestCluster(
+                ClusterOptions.DEFAULT
+                    .withFreeBasePort()
+                    .withRegistryNodeCount(1)
+                    .withStoreNodeCount(1));
+        GenlockClient client = cluster.connectClient()) {
+      CatalogReply original = applyRetention(client, "never");
+      CatalogReply shortened = applyRetention(client, "1h");
+      CatalogReply reverted = applyRetention(client, "never");
+
+      BackupCommand.checkRetentions(original, original);
+      BackupCommand.checkRetentions(shortened, reverted);
+      for (CatalogReply finalCatalog : List.of(shortened, reverted)) {
+        assertThatThrownBy(() -> BackupCommand.checkRetentions(original, finalCatalog))
+            .hasMessageContaining("stats@1 got a shorter retention");
+      }
+    }
+  }
+
+  private static CatalogReply applyRetention(GenlockClient client, String retention) {
+    String definitions =
+        """
+        entities: [{name: item, key: id, type: int64}]
+        sources:
+          - {name: stats, entities: [item], timestamp_field: time, initial_load: none,
+             max_lag: never, retention: %s, columns: [{name: x, type: int64}]}
+        """
+            .formatted(retention);
+    client.callAdmin(
+        new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("a.yaml", definitions))));
+    return client.callAdmin(new AdminRequest.ExportCatalog());
+  }
+}
