@@ -14,13 +14,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Recovers every shard from the disk of a node that was down during an erasure. */
+/** Recovers every shard from the disk of a node that has missed entries. */
 class ForcedRecoveryTest {
   private static final int KEY_COUNT = 20_000;
+  private static final long OUTAGE_NANOS = 20_000_000_000L;
   private static final String DEFINITIONS =
       """
       entities: [{name: customer, key: id, type: int64}]
@@ -42,7 +45,7 @@ class ForcedRecoveryTest {
 
   @Test
   void recoveredShardServesNoErasedRow() {
-    writeRows();
+    writeRows(KEY_COUNT);
     FeatureReader reader = fixture.awaitResult(fixture.client.openViewReaderAsync("spending", 1));
     List<SimulatedStoreServer> stores = cluster.storeServers;
     stores.getFirst().getHost().stopProcess(false);
@@ -73,14 +76,64 @@ class ForcedRecoveryTest {
     assertThat(fixture.scheduler.getFailure()).isNull();
   }
 
-  private void writeRows() {
+  @Test
+  @ExpectedToFail("recover-divergence")
+  void restartedReplicasDiscardTheLostLog() {
+    assertWriteSurvivesReturn(store -> store.crash(false, OUTAGE_NANOS));
+  }
+
+  @Test
+  @ExpectedToFail("recover-divergence")
+  void runningReplicasDiscardTheLostLog() {
+    assertWriteSurvivesReturn(
+        store -> {
+          store.getHost().findProcess().pause(OUTAGE_NANOS);
+          cluster.network.resetConnections(1);
+        });
+  }
+
+  private void assertWriteSurvivesReturn(Consumer<SimulatedStoreServer> interruptStore) {
+    writeRows(10);
+    List<SimulatedStoreServer> stores = cluster.storeServers;
+    stores.getFirst().getHost().stopProcess(false);
+    fixture.runForSeconds(5);
+    for (int total = 2; total < 30; total++) {
+      writeTotal(total);
+    }
+    stores.subList(1, 3).forEach(interruptStore);
+    stores.getFirst().start();
+    fixture.runForSeconds(10);
+    for (int shardId : cluster.getImage().rosters().keySet()) {
+      fixture.callAdmin(new AdminRequest.RecoverShard(shardId));
+    }
+    writeTotal(500);
+
+    fixture.runForSeconds(40);
+    assertThat(cluster.getImage().rosters().values())
+        .allMatch(roster -> roster.durable().size() == 3);
+    stores.getFirst().getHost().stopProcess(false);
+    fixture.runForSeconds(5);
+
+    FeatureReader reader = fixture.awaitResult(fixture.client.openViewReaderAsync("spending", 1));
+    assertThat(fixture.awaitResult(reader.getVectorAsync(Map.of("id", 0))).getDouble(0))
+        .isEqualTo(500);
+    assertThat(fixture.scheduler.getFailure()).isNull();
+  }
+
+  private void writeTotal(double total) {
+    SourceWriter writer = fixture.awaitResult(fixture.client.openWriterAsync("orders", 1, null));
+    Instant time = Instant.EPOCH.plus(fixture.client.getClusterTimeMicros(), ChronoUnit.MICROS);
+    fixture.awaitResult(writer.writeAsync(List.of(Map.of("id", 0, "time", time, "total", total))));
+  }
+
+  private void writeRows(int keyCount) {
     fixture.callAdmin(new AdminRequest.Apply(List.of(new DefinitionFile("a.yaml", DEFINITIONS))));
     fixture.runForSeconds(5);
     SourceWriter writer = fixture.awaitResult(fixture.client.openWriterAsync("orders", 1, null));
     Instant time = Instant.EPOCH.plus(fixture.client.getClusterTimeMicros(), ChronoUnit.MICROS);
     fixture.awaitResult(
         writer.writeAsync(
-            IntStream.range(0, KEY_COUNT)
+            IntStream.range(0, keyCount)
                 .mapToObj(key -> Map.of("id", key, "time", time, "total", 1.0))
                 .toList()));
   }

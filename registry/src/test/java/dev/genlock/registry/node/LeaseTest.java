@@ -17,6 +17,7 @@ import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaseTest {
   private final TestRegistry registry = new TestRegistry(3);
@@ -217,6 +218,23 @@ class LeaseTest {
     assertThat(store.getReceived(RegistryMessage.Rejected.class).getFirst().reason())
         .contains("belongs to cluster other");
     assertThat(registry.getImage().nodes()).doesNotContainKey("n9");
+  }
+
+  @Test
+  @ExpectedToFail("changed-address-wipes-store")
+  void rejectsTheDiskOfAnotherNode() {
+    registry.createKeyspace(1);
+    registry.stores.values().forEach(FakeStoreNode::kill);
+
+    FakeStoreNode renamed = registry.startStore("n9", "zone0", "disk-n0");
+    FakeStoreNode swapped = registry.restartStore("n1", "disk-n2");
+    registry.loop.runForMillis(2000);
+
+    assertThat(renamed.getReceived(RegistryMessage.Rejected.class))
+        .anyMatch(rejected -> rejected.reason().contains("--id n0"));
+    assertThat(swapped.getReceived(RegistryMessage.Rejected.class))
+        .anyMatch(rejected -> rejected.reason().contains("--id n2"));
+    assertThat(List.of(renamed, swapped)).allMatch(node -> node.getIncarnation() == 0);
   }
 
   @Test

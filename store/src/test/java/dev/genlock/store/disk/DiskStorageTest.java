@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskStorageTest {
   @TempDir Path directory;
@@ -221,5 +223,30 @@ class DiskStorageTest {
       }
     }
     assertThat(recoverState(directory)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("deleted-spare-quarantines-data")
+  void deletedSparesAreSkipped() throws IOException {
+    try (DiskFixture fixture = new DiskFixture(directory)) {
+      for (int index = 1; index <= 30; index++) {
+        fixture.appendEntry(1, index, "x".repeat(200));
+      }
+      fixture.writeCheckpoint(1, 30, "h");
+      fixture.readEntries(1, 31, 31, 1); // Runs after the segments have become spares.
+      assertThat(listFiles(directory, ".spare")).isNotEmpty();
+      for (Path spare : listFiles(directory, ".spare")) {
+        Files.delete(spare);
+      }
+
+      AtomicInteger durableCount = new AtomicInteger();
+      for (int index = 31; index <= 60; index++) {
+        fixture.disk.append(1, index, new byte[200], durableCount::incrementAndGet);
+      }
+      fixture.runUntil(() -> durableCount.get() == 30 || !fixture.failures.isEmpty());
+
+      assertThat(fixture.failures).isEmpty();
+    }
+    assertThat(recoverState(directory).get(1)).hasSize(31);
   }
 }
