@@ -17,14 +17,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts a registry of one node from a copy that lacks a source. */
 class OldRegistryCopyEndToEndTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("stores-obey-older-registry")
   void storeRefusesTheCopyAndKeepsItsRows() throws IOException {
     try (TestCluster cluster =
         new TestCluster(

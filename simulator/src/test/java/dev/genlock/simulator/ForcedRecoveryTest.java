@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovers every shard from the disk of a node that has missed entries. */
 class ForcedRecoveryTest {
@@ -77,13 +76,11 @@ class ForcedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("recover-divergence")
   void restartedReplicasDiscardTheLostLog() {
     assertWriteSurvivesReturn(store -> store.crash(false, OUTAGE_NANOS));
   }
 
   @Test
-  @ExpectedToFail("recover-divergence")
   void runningReplicasDiscardTheLostLog() {
     assertWriteSurvivesReturn(
         store -> {

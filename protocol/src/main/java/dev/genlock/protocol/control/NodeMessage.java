@@ -1,5 +1,6 @@
 package dev.genlock.protocol.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Address;
@@ -41,6 +42,7 @@ public sealed interface NodeMessage {
    * @param completedBackfills committed on shards that this node leads, for generations that its
    *     image shows as BACKFILLING; repeated about once a second until the image changes
    * @param urgent whether a client's request waits for the grant
+   * @param position null until a grant has named a timeline
    */
   record LeaseRequest(
       long requestId,
@@ -50,8 +52,30 @@ public sealed interface NodeMessage {
       long memoryUsedBytes,
       List<Stall> stalls,
       List<CompletedBackfill> completedBackfills,
-      boolean urgent)
-      implements NodeMessage {}
+      boolean urgent,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RegistryPosition position)
+      implements NodeMessage {
+    public LeaseRequest(
+        long requestId,
+        String nodeId,
+        long incarnation,
+        long knownEpoch,
+        long memoryUsedBytes,
+        List<Stall> stalls,
+        List<CompletedBackfill> completedBackfills,
+        boolean urgent) {
+      this(
+          requestId,
+          nodeId,
+          incarnation,
+          knownEpoch,
+          memoryUsedBytes,
+          stalls,
+          completedBackfills,
+          urgent,
+          null);
+    }
+  }
 
   /**
    * A member that has stalled commits. The delays tell congestion from a failure.

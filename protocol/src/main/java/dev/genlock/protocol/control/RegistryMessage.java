@@ -1,5 +1,6 @@
 package dev.genlock.protocol.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ImageDelta;
@@ -26,8 +27,14 @@ public sealed interface RegistryMessage {
    * A lease on {@code epoch}, until the lease time after the node sent the request.
    *
    * @param deltas consecutive deltas from the request's {@code knownEpoch}, or one whole image
+   * @param timelineId see {@link RegistryPosition}
    */
-  record LeaseGrant(long requestId, long epoch, long clusterTimeMicros, List<ImageDelta> deltas)
+  record LeaseGrant(
+      long requestId,
+      long epoch,
+      long clusterTimeMicros,
+      List<ImageDelta> deltas,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String timelineId)
       implements RegistryMessage {}
 
   /**

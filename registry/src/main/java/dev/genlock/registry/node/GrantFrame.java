@@ -30,9 +30,11 @@ final class GrantFrame {
   }
 
   /** Returns null if the deltas are so large that they need an {@link ImageTransfer}. */
-  static @Nullable GrantFrame tryEncode(long epoch, List<ImageDelta> deltas) {
+  static @Nullable GrantFrame tryEncode(
+      long epoch, List<ImageDelta> deltas, @Nullable String timelineId) {
     RegistryMessage.LeaseGrant grant =
-        new RegistryMessage.LeaseGrant(REQUEST_ID_PLACEHOLDER, epoch, TIME_PLACEHOLDER, deltas);
+        new RegistryMessage.LeaseGrant(
+            REQUEST_ID_PLACEHOLDER, epoch, TIME_PLACEHOLDER, deltas, timelineId);
     byte[] bytes =
         MessageCodec.tryEncodeVersioned(FrameType.MESSAGE, grant, ImageTransfer.WINDOW_BYTES);
     return bytes == null ? null : new GrantFrame(bytes);

@@ -3,6 +3,7 @@ package dev.genlock.registry.node;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -25,8 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -252,6 +256,12 @@ final class Leader {
             .formatted(MAX_NAME_LENGTH, GenlockException.formatValue(name));
       }
     }
+    // Under another id the node would delete its replicas, as no roster names it.
+    SortedSet<String> ownerIds = findDiskOwners(request.diskId());
+    if (!ownerIds.isEmpty() && !ownerIds.contains(request.nodeId())) {
+      return "the data directory of node %s holds the replicas of node %s; start it with --id %2$s, or with its own --data-dir"
+          .formatted(request.nodeId(), ownerIds.getFirst());
+    }
     Map<String, NodeInfo> nodes = state.getImage().nodes();
     if (nodes.size() >= NodeDirectory.MAX_NODE_COUNT && !nodes.containsKey(request.nodeId())) {
       return "the cluster has reached its limit of "
@@ -259,6 +269,15 @@ final class Leader {
           + " store nodes";
     }
     return null;
+  }
+
+  /** Returns the ids under which the rosters record the disk. */
+  private SortedSet<String> findDiskOwners(String diskId) {
+    return state.getImage().rosters().values().stream()
+        .flatMap(roster -> roster.voters().stream())
+        .filter(voter -> voter.diskId().equals(diskId))
+        .map(Roster.Voter::nodeId)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private boolean answerIfRegistered(Registration registration) {

@@ -5,6 +5,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.state.RegistryState;
 import dev.genlock.registry.time.ClusterClock;
@@ -22,7 +23,7 @@ final class LeaseGranter {
   private final ClusterClock clock;
   private final Witness witness;
   private final Map<Long, GrantFrame> framesByBaseEpoch = new HashMap<>();
-  private long frameEpoch;
+  private RegistryPosition framePosition = RegistryPosition.NONE;
 
   LeaseGranter(
       RegistryState state,
@@ -56,9 +57,11 @@ final class LeaseGranter {
     if (!connection.isWritable()) {
       return;
     }
-    if (frameEpoch != image.epoch()) {
+    RegistryPosition position =
+        new RegistryPosition(state.getTimelines().findCurrentId(), image.epoch());
+    if (!framePosition.equals(position)) {
       framesByBaseEpoch.clear();
-      frameEpoch = image.epoch();
+      framePosition = position;
     }
     long baseEpoch = connection.selectBaseEpoch(request.knownEpoch(), clock.getTimeMicros());
     GrantFrame frame = framesByBaseEpoch.get(baseEpoch);
@@ -70,7 +73,7 @@ final class LeaseGranter {
         return;
       }
       List<ImageDelta> deltas = history.getDeltas(baseEpoch, image);
-      frame = GrantFrame.tryEncode(image.epoch(), deltas);
+      frame = GrantFrame.tryEncode(image.epoch(), deltas, position.timelineId());
       if (frame == null) {
         connection.send(transfers.startTransfer(deltas));
         return;
@@ -81,8 +84,7 @@ final class LeaseGranter {
     connection.sendGrant(image.epoch(), frame.getFrame(request.requestId(), clock.getTimeMicros()));
   }
 
-  private static @Nullable String findRejection(
-      NodeMessage.LeaseRequest request, ClusterImage image) {
+  private @Nullable String findRejection(NodeMessage.LeaseRequest request, ClusterImage image) {
     NodeInfo node = image.nodes().get(request.nodeId());
     if (node == null) {
       return "node " + request.nodeId() + " is not a member of this cluster; it was removed";
@@ -92,8 +94,11 @@ final class LeaseGranter {
           .formatted(request.incarnation(), node.id(), node.incarnation(), node.peerAddress());
     }
     if (request.knownEpoch() > image.epoch()) {
-      return "node %s has seen epoch %d, but the registry is at epoch %d"
-          .formatted(node.id(), request.knownEpoch(), image.epoch());
+      return new RegistryPosition(null, request.knownEpoch()).describeRefusal(node.id());
+    }
+    RegistryPosition position = request.position();
+    if (position != null && !state.getTimelines().containsPosition(position, image.epoch())) {
+      return position.describeRefusal(node.id());
     }
     return null;
   }

@@ -1,5 +1,6 @@
 package dev.genlock.registry.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
@@ -50,7 +51,8 @@ public final class RegistryState {
       Map<String, List<Long>> processIds,
       @Nullable Map<String, NodeCapabilities> capabilities,
       ImageDelta image,
-      byte[] catalog) {}
+      byte[] catalog,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Timelines timelines) {}
 
   /** The entries of release 0.1.0 that this process has applied, and the state before them. */
   private record UnversionedLog(Supplier<byte[]> encodeBase, List<LogEntry> entries) {}
@@ -61,6 +63,7 @@ public final class RegistryState {
   private long fencedEpoch;
   private NodeDirectory nodeDirectory = new NodeDirectory(Map.of(), Map.of());
   private int lastShardId;
+  private Timelines timelines = Timelines.EMPTY;
   private ClusterImage image = ClusterImage.EMPTY;
   private @Nullable UnversionedLog unversionedLog;
   private boolean replayingAsRelease2;
@@ -91,6 +94,10 @@ public final class RegistryState {
   /** Returns the highest id of a removed shard, or 0. */
   public int getLastShardId() {
     return lastShardId;
+  }
+
+  public Timelines getTimelines() {
+    return timelines;
   }
 
   public NodeDirectory getNodeDirectory() {
@@ -134,6 +141,7 @@ public final class RegistryState {
 
   private Outcome applyCommand(LogEntry entry, Catalog catalog) {
     clusterTimeMicros = Math.max(clusterTimeMicros, entry.clusterTimeMicros());
+    updateTimelines(entry);
     ImageEditor editor = new ImageEditor(image);
     byte[] result = NO_RESULT;
     switch (entry.command()) {
@@ -192,6 +200,20 @@ public final class RegistryState {
     return new Outcome(delta, result, null);
   }
 
+  /** Each leader starts a timeline, and so does the first entry at cluster version 3. */
+  private void updateTimelines(LogEntry entry) {
+    if (!image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      return;
+    }
+    if (entry.command() instanceof Command.Initialize command) {
+      // Each leader proposes another random cluster id.
+      timelines = timelines.startTimeline(command.clusterId(), image.epoch());
+    } else if (timelines.entries().isEmpty()) {
+      timelines =
+          timelines.startTimeline(Long.toHexString(entry.clusterTimeMicros()), image.epoch());
+    }
+  }
+
   /** Reports the known nodes whose liveness {@code delta} changes to {@code live}. */
   private void recordLivenessChanges(ImageDelta delta, boolean live, Catalog catalog) {
     List<String> nodeIds =
@@ -235,6 +257,7 @@ public final class RegistryState {
     decoded.clusterTimeMicros = snapshot.clusterTimeMicros();
     decoded.fencedEpoch = snapshot.fencedEpoch();
     decoded.lastShardId = snapshot.lastShardId();
+    decoded.timelines = Objects.requireNonNullElse(snapshot.timelines(), Timelines.EMPTY);
     decoded.nodeDirectory =
         new NodeDirectory(
             snapshot.processIds(), Objects.requireNonNullElse(snapshot.capabilities(), Map.of()));
@@ -252,6 +275,7 @@ public final class RegistryState {
     clusterTimeMicros = other.clusterTimeMicros;
     fencedEpoch = other.fencedEpoch;
     lastShardId = other.lastShardId;
+    timelines = other.timelines;
     nodeDirectory =
         new NodeDirectory(
             other.nodeDirectory.getProcessIds(), other.nodeDirectory.getCapabilities());
@@ -269,6 +293,7 @@ public final class RegistryState {
         nodeDirectory.getProcessIds(),
         nodeDirectory.getCapabilities(),
         image.computeDeltaFrom(ClusterImage.EMPTY),
-        catalog);
+        catalog,
+        timelines.entries().isEmpty() ? null : timelines);
   }
 }

@@ -17,7 +17,6 @@ import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaseTest {
   private final TestRegistry registry = new TestRegistry(3);
@@ -147,7 +146,7 @@ class LeaseTest {
   void lostGrantIsNotAssumedToBeInTransitAgain() {
     NodeConnection connection = new NodeConnection(store, 0);
     connection.selectBaseEpoch(5, 0);
-    connection.sendGrant(9, GrantFrame.tryEncode(9, List.of()).getFrame(0, 0));
+    connection.sendGrant(9, GrantFrame.tryEncode(9, List.of(), null).getFrame(0, 0));
 
     assertThat(connection.selectBaseEpoch(5, 250_000)).isEqualTo(9);
     assertThat(connection.selectBaseEpoch(5, 2_000_000)).isEqualTo(5);
@@ -156,11 +155,11 @@ class LeaseTest {
 
   @Test
   void sharedFrameCarriesAnyRequestIdAndTime() {
-    GrantFrame frame = GrantFrame.tryEncode(7, List.of());
+    GrantFrame frame = GrantFrame.tryEncode(7, List.of(), "t");
     for (long value : new long[] {0, 1, -1, 255, Long.MIN_VALUE, Long.MAX_VALUE}) {
       byte[] bytes = frame.getFrame(value, ~value);
       assertThat(MessageCodec.decodeFrame(bytes, 0, bytes.length, RegistryMessage.class))
-          .isEqualTo(new RegistryMessage.LeaseGrant(value, 7, ~value, List.of()));
+          .isEqualTo(new RegistryMessage.LeaseGrant(value, 7, ~value, List.of(), "t"));
     }
   }
 
@@ -221,7 +220,6 @@ class LeaseTest {
   }
 
   @Test
-  @ExpectedToFail("changed-address-wipes-store")
   void rejectsTheDiskOfAnotherNode() {
     registry.createKeyspace(1);
     registry.stores.values().forEach(FakeStoreNode::kill);

@@ -44,7 +44,7 @@ final class DirectoryLock implements AutoCloseable {
         throw e;
       }
     } catch (IOException e) {
-      throw DiskException.forIoError(directory, e);
+      throw DiskException.forScratchFile(directory, e);
     }
   }
 
@@ -53,7 +53,7 @@ final class DirectoryLock implements AutoCloseable {
     try {
       channel.close();
     } catch (IOException e) {
-      throw DiskException.forIoError(file, e);
+      throw DiskException.forScratchFile(file, e);
     } finally {
       HELD_FILES.remove(file);
     }

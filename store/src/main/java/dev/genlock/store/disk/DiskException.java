@@ -24,13 +24,16 @@ public final class DiskException extends RuntimeException {
     return new DiskException("cannot open " + file + ": " + reason, false, null);
   }
 
+  /** {@code file} holds saved data, so its absence is corruption. */
   static DiskException forIoError(Path file, IOException cause) {
     return cause instanceof NoSuchFileException
         ? new DiskException(file + " is missing", true, cause)
         : new DiskException("I/O error on " + file + ": " + cause, false, cause);
   }
 
-  /** A scratch file is rebuilt at start, so its loss is no corruption. */
+  /**
+   * The loss of {@code file} is no corruption by itself: the next start verifies what is needed.
+   */
   static DiskException forScratchFile(Path file, Throwable cause) {
     return new DiskException("I/O error on " + file + ": " + cause, false, cause);
   }

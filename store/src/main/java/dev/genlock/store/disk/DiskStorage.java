@@ -1,6 +1,7 @@
 package dev.genlock.store.disk;
 
 import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.process.LogBounds;
 import dev.genlock.protocol.transport.EventLoop;
 import java.nio.ByteBuffer;
@@ -156,6 +157,15 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
   /** Replaces the saved layout durably. Call it on one thread, which it blocks. */
   public void saveLayout(ClusterLayout layout) {
     LayoutFile.writeLayout(directory, layout);
+  }
+
+  /** As {@link #saveLayout}. */
+  public void saveRegistryPosition(RegistryPosition position) {
+    LayoutFile.writePosition(directory, position);
+  }
+
+  public RegistryPosition readRegistryPosition() {
+    return LayoutFile.readPosition(directory);
   }
 
   /** Returns the size of the log and the current checkpoints. */

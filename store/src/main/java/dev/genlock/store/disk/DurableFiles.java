@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -22,7 +23,7 @@ final class DurableFiles {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     } catch (IOException e) {
-      throw DiskException.forIoError(path, e);
+      throw DiskException.forScratchFile(path, e);
     }
   }
 
@@ -35,7 +36,7 @@ final class DurableFiles {
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {
-      throw DiskException.forIoError(directory, e);
+      throw DiskException.forScratchFile(directory, e);
     }
     syncPath(parent);
   }
@@ -46,7 +47,7 @@ final class DurableFiles {
     try {
       Files.write(temporaryFile, content);
     } catch (IOException e) {
-      throw DiskException.forIoError(temporaryFile, e);
+      throw DiskException.forScratchFile(temporaryFile, e);
     }
     syncPath(temporaryFile);
     renamePath(temporaryFile, file);
@@ -57,9 +58,22 @@ final class DurableFiles {
     try {
       Files.move(source, target, ATOMIC_MOVE);
     } catch (IOException e) {
-      throw DiskException.forIoError(source, e);
+      throw DiskException.forScratchFile(source, e);
     }
     syncPath(target.toAbsolutePath().resolveSibling("."));
+  }
+
+  /** As {@link #renamePath}, but returns false if {@code source} does not exist. */
+  static boolean renameIfExists(Path source, Path target) {
+    try {
+      renamePath(source, target);
+      return true;
+    } catch (DiskException e) {
+      if (e.getCause() instanceof NoSuchFileException) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /**
@@ -77,8 +91,10 @@ final class DurableFiles {
         }
       }
       Files.deleteIfExists(file);
+    } catch (NoSuchFileException _) {
+      // An operator has deleted it meanwhile.
     } catch (IOException e) {
-      throw DiskException.forIoError(file, e);
+      throw DiskException.forScratchFile(file, e);
     }
   }
 
@@ -94,7 +110,7 @@ final class DurableFiles {
     try (Stream<Path> files = Files.list(directory)) {
       return files.toList();
     } catch (IOException e) {
-      throw DiskException.forIoError(directory, e);
+      throw DiskException.forScratchFile(directory, e);
     }
   }
 

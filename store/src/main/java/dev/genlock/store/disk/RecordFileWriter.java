@@ -26,7 +26,7 @@ final class RecordFileWriter implements AutoCloseable {
     try {
       channel = FileChannel.open(file.path(), CREATE, WRITE);
     } catch (IOException e) {
-      throw DiskException.forIoError(file.path(), e);
+      throw DiskException.forScratchFile(file.path(), e);
     }
   }
 
@@ -47,7 +47,7 @@ final class RecordFileWriter implements AutoCloseable {
         channel.write(buffer);
       }
     } catch (IOException e) {
-      throw DiskException.forIoError(file.path(), e);
+      throw DiskException.forScratchFile(file.path(), e);
     }
     buffer.clear();
   }
@@ -61,7 +61,7 @@ final class RecordFileWriter implements AutoCloseable {
     try {
       channel.force(false);
     } catch (IOException e) {
-      throw DiskException.forIoError(file.path(), e);
+      throw DiskException.forScratchFile(file.path(), e);
     }
     syncedSize = size;
   }
@@ -73,7 +73,7 @@ final class RecordFileWriter implements AutoCloseable {
         channel.truncate(size).force(false);
       }
     } catch (IOException e) {
-      throw DiskException.forIoError(file.path(), e);
+      throw DiskException.forScratchFile(file.path(), e);
     }
   }
 
@@ -91,7 +91,7 @@ final class RecordFileWriter implements AutoCloseable {
     try {
       channel.close();
     } catch (IOException e) {
-      throw DiskException.forIoError(file.path(), e);
+      throw DiskException.forScratchFile(file.path(), e);
     }
   }
 

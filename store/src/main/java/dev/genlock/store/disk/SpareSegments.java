@@ -35,10 +35,11 @@ final class SpareSegments {
   /** Opens the segment at {@code position}, and makes its directory entry durable. */
   RecordFileWriter openSegment(long position, ByteBuffer buffer) {
     RecordFile file = directory.getSegment(position);
-    Path spare = files.poll();
-    if (spare != null) {
-      DurableFiles.renamePath(spare, file.path());
-      return new RecordFileWriter(file, buffer);
+    // An operator may delete spares at any time.
+    for (Path spare; (spare = files.poll()) != null; ) {
+      if (DurableFiles.renameIfExists(spare, file.path())) {
+        return new RecordFileWriter(file, buffer);
+      }
     }
     RecordFileWriter writer = new RecordFileWriter(file, buffer);
     DurableFiles.syncPath(directory.getPath());

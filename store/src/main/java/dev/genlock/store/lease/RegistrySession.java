@@ -8,6 +8,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import java.util.ArrayDeque;
@@ -45,6 +46,7 @@ public final class RegistrySession {
   private final TreeMap<Long, AdminCall> adminCalls = new TreeMap<>();
   private final WitnessGrants witnessGrants = new WitnessGrants();
   private volatile ClusterImage image = ClusterImage.EMPTY;
+  private volatile RegistryPosition position = RegistryPosition.NONE;
   private Lease lease;
   private Roster.Reader self;
   private String clusterId = "";
@@ -111,8 +113,12 @@ public final class RegistrySession {
             loop, registryAddresses, connections::sendTo, () -> image.nodes().size());
   }
 
-  /** Registers. Before this call no client request can make the node register or load an image. */
-  public void start() {
+  /**
+   * Registers with a registry whose history has {@code savedPosition}. Before this call no client
+   * request can make the node register or load an image.
+   */
+  public void start(RegistryPosition savedPosition) {
+    position = savedPosition;
     started = true;
     sendRequest();
   }
@@ -124,6 +130,11 @@ public final class RegistrySession {
   /** Returns the epoch from which deltas are needed. The node may have no lease on it yet. */
   public long getReceivedEpoch() {
     return receiver.getEpoch();
+  }
+
+  /** Thread-safe, and never behind {@link #getImage}. */
+  public RegistryPosition getPosition() {
+    return position;
   }
 
   public Lease getLease() {
@@ -244,7 +255,11 @@ public final class RegistrySession {
   private void handleMessage(Address sender, RegistryMessage message) {
     switch (message) {
       case RegistryMessage.Registered registered -> {
-        if (self.incarnation() == 0) {
+        // An incarnation is the epoch of its registration, which follows all that the disk has
+        // seen.
+        if (self.incarnation() == 0 && registered.incarnation() <= position.epoch()) {
+          listener.onRejected(position.describeRefusal(self.nodeId()));
+        } else if (self.incarnation() == 0) {
           self = new Roster.Reader(self.nodeId(), registered.incarnation());
           clusterId = registered.clusterId();
           listener.onRegistered(clusterId);
@@ -297,6 +312,10 @@ public final class RegistrySession {
     ImageReceiver.Received granted = receiver.acceptGrant(grant);
     if (granted == null) {
       return;
+    }
+    if (grant.epoch() > position.epoch()
+        || (grant.epoch() == position.epoch() && position.timelineId() == null)) {
+      position = new RegistryPosition(grant.timelineId(), grant.epoch());
     }
     ClusterImage previous = image;
     image = granted.image();

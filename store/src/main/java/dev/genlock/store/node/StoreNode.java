@@ -6,6 +6,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
@@ -65,6 +66,7 @@ public final class StoreNode {
   private final SourceComparator sourceComparator;
   private final EpochAcknowledger acknowledger;
   private Consumer<Runnable> saveLayout = Runnable::run;
+  private Runnable onImage = () -> {};
   private boolean hasCompiledFirstImage;
 
   /**
@@ -166,17 +168,18 @@ public final class StoreNode {
 
   /** Loads the disk, which blocks, and then registers. Must be called on the protocol loop. */
   public void start() {
-    start(() -> {});
+    start(RegistryPosition.NONE, () -> {});
   }
 
   /**
-   * As {@link #start()}. {@code beforeRegistration} runs after the disk is loaded, and may block.
+   * As {@link #start()}, for a disk that has followed the registry up to {@code savedPosition}.
+   * {@code beforeRegistration} runs after the disk is loaded, and may block.
    */
-  public void start(Runnable beforeRegistration) {
+  public void start(RegistryPosition savedPosition, Runnable beforeRegistration) {
     replicas.recover();
     archives.endRecovery();
     beforeRegistration.run();
-    session.start();
+    session.start(savedPosition);
     congestion.start();
     tick();
   }
@@ -221,6 +224,16 @@ public final class StoreNode {
   /** Thread-safe. */
   public ClusterImage getImage() {
     return session.getImage();
+  }
+
+  /** Thread-safe. */
+  public RegistryPosition getRegistryPosition() {
+    return session.getPosition();
+  }
+
+  /** {@code listener} runs on the protocol loop before the node follows a new image. */
+  public void setImageListener(Runnable listener) {
+    onImage = listener;
   }
 
   /**
@@ -293,6 +306,7 @@ public final class StoreNode {
     @Override
     public void onLease(ClusterImage previous, List<ImageDelta> deltas) {
       if (!deltas.isEmpty()) {
+        onImage.run();
         links.updateImage(session.getImage(), deltas);
         replicas.updateImage(session.getImage(), deltas);
         materializer.updateImage(session.getImage(), deltas);
@@ -319,7 +333,8 @@ public final class StoreNode {
           host.tables.getUsedBytes(),
           congestion.describeStalls(replicas.getSuspects()),
           backfillReports.takeBatch(materializer::collectCompletedBackfills),
-          urgent);
+          urgent,
+          session.getPosition().timelineId() == null ? null : session.getPosition());
     }
 
     @Override

@@ -124,9 +124,26 @@ public final class ReplicaSet {
 
   public void receive(Roster.Reader sender, PeerMessage message) {
     ShardReplica replica = replicas.get(message.shardId());
-    if (hasImage && replica != null) {
-      replica.receive(sender, message);
+    if (!hasImage || replica == null) {
+      return;
     }
+    Roster roster = replica.getRoster();
+    // A forced recovery takes a term of its own, so none precedes the term after the roster's.
+    if (message.term() > roster.term() + 1) {
+      context.session.renewSoon();
+      return;
+    }
+    if (replica.mayHaveDiverged()) {
+      // The log is kept until a primary can replace it, because another recovery may need it.
+      if (mayServe(roster) || !sender.nodeId().equals(roster.primary())) {
+        return;
+      }
+      ReplicaKind kind = replica.getLog().getKind();
+      remove(roster.shardId());
+      replica = getOrCreate(roster.shardId(), kind);
+      replica.updateRoster(roster);
+    }
+    replica.receive(sender, message);
   }
 
   public void tick() {
@@ -147,8 +164,7 @@ public final class ReplicaSet {
     Roster.Reader self = context.session.getSelf();
     boolean needsDisk =
         roster.findVoter(self.nodeId()) != null || roster.target().voters().contains(self.nodeId());
-    boolean mayServe =
-        roster.readers().contains(self) || roster.hasDeparting(self.nodeId(), self.incarnation());
+    boolean mayServe = mayServe(roster);
     if (!needsDisk && !mayServe && !roster.target().caches().contains(self.nodeId())) {
       remove(shardId);
       return;
@@ -161,6 +177,12 @@ public final class ReplicaSet {
     if (!needsDisk && replica.getLog().hasDisk()) {
       replica.dropDisk();
     }
+  }
+
+  private boolean mayServe(Roster roster) {
+    Roster.Reader self = context.session.getSelf();
+    return roster.readers().contains(self)
+        || roster.hasDeparting(self.nodeId(), self.incarnation());
   }
 
   private ShardReplica getOrCreate(int shardId, ReplicaKind kind) {

@@ -40,6 +40,7 @@ public final class ShardReplica {
   private ReplicaRole role;
   private long replicaId;
   private long term;
+  private boolean mayHaveDiverged;
 
   /** The primary of {@link #term}, or null if the roster that named it has no such reader. */
   private Roster.@Nullable Reader primaryProcess;
@@ -140,7 +141,22 @@ public final class ShardReplica {
     return role instanceof Follower follower && follower.isReceivingSnapshot();
   }
 
+  /**
+   * Returns whether the log may hold entries that a forced recovery has discarded. Indexes cannot
+   * show that, because they are issued again. Only a durable member is known to have joined since.
+   */
+  boolean mayHaveDiverged() {
+    return mayHaveDiverged;
+  }
+
   void updateRoster(Roster newRoster) {
+    if (newRoster.forcedRecoveryEpoch() > (roster == null ? 0 : roster.forcedRecoveryEpoch())) {
+      String nodeId = context.session.getSelf().nodeId();
+      boolean isDurable =
+          newRoster.durable().contains(nodeId)
+              && newRoster.voters().contains(new Roster.Voter(nodeId, context.disk.getDiskId()));
+      mayHaveDiverged = !isDurable && (roster != null || log.getLastIndex() > 0);
+    }
     roster = newRoster;
     if (newRoster.term() > term) {
       advanceTerm(newRoster.term(), newRoster.primary(), findPrimaryProcess(newRoster));

@@ -3,6 +3,7 @@ package dev.genlock.store.server;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.transport.EventLoop;
@@ -81,17 +82,21 @@ final class StoreIncarnation implements AutoCloseable {
         readLoops,
         created::acceptClient);
     node = created;
-    LayoutSaver saver = new LayoutSaver(created::getImage, storage, failure::complete);
+    RegistryPosition savedPosition = storage.readRegistryPosition();
+    LayoutSaver saver =
+        new LayoutSaver(
+            created::getImage, created::getRegistryPosition, storage, failure::complete);
     layoutSaver = saver;
     loop.execute(
         () -> created.setLayoutSaver(onSaved -> saver.saveNow(() -> loop.execute(onSaved))));
+    loop.execute(() -> created.setImageListener(saver::savePositionSoon));
     CompletableFuture<Void> warmedUp =
         warmup == null
             ? CompletableFuture.completedFuture(null)
             : CompletableFuture.runAsync(
                 () -> runWarmup(settings, warmup, storage),
                 Thread.ofPlatform().name("genlock-warmup-start").daemon()::start);
-    loop.execute(() -> created.start(warmedUp::join));
+    loop.execute(() -> created.start(savedPosition, warmedUp::join));
     // After a restart of all nodes, this overlaps the registry's start.
     var _ = warmedUp.thenRun(workers::loadCompiler);
   }

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskStorageTest {
   @TempDir Path directory;
@@ -226,7 +225,6 @@ class DiskStorageTest {
   }
 
   @Test
-  @ExpectedToFail("deleted-spare-quarantines-data")
   void deletedSparesAreSkipped() throws IOException {
     try (DiskFixture fixture = new DiskFixture(directory)) {
       for (int index = 1; index <= 30; index++) {

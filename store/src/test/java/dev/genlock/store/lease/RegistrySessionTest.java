@@ -6,6 +6,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
@@ -37,7 +38,7 @@ class RegistrySessionTest {
                 LeaseTimes.RENEWAL_INTERVAL_NANOS,
                 () -> {
                   countBeforeStart.complete(connectionCount.get());
-                  session.start();
+                  session.start(RegistryPosition.NONE);
                   countAfterStart.complete(connectionCount.get());
                 });
           });

@@ -11,6 +11,7 @@ import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -85,7 +86,7 @@ final class ReplicaFixture implements AutoCloseable {
                         ? new NodeMessage.LeaseRequest(
                             (long) args[0], nodeId, INCARNATION, 0, 0, List.of(), List.of(), false)
                         : null));
-    session.start();
+    session.start(RegistryPosition.NONE);
     runTasks();
     runTimers();
     timers.clear();
@@ -258,7 +259,8 @@ final class ReplicaFixture implements AutoCloseable {
     }
     RegistryMessage reply =
         message instanceof NodeMessage.LeaseRequest request
-            ? new RegistryMessage.LeaseGrant(request.requestId(), 1, 0, List.of(createImage()))
+            ? new RegistryMessage.LeaseGrant(
+                request.requestId(), 1, 0, List.of(createImage()), null)
             : new RegistryMessage.Registered("cluster", INCARNATION);
     sendAsRegistry(reply, handler);
   }
