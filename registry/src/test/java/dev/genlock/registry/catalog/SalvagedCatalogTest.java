@@ -1,0 +1,94 @@
+package dev.genlock.registry.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.registry.catalog.machine.SalvagedCatalog;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Restores an old catalog with the newest layout, as a salvage does. */
+class SalvagedCatalogTest extends RestoreFixture {
+  @Test
+  @ExpectedToFail("salvage-keeps-removed-keyspace")
+  void removedKeyspaceStaysRemoved() {
+    byte[] catalog = exportCatalog(this);
+    retireViews();
+    call(new AdminRequest.RetireSource("stats", 1, true));
+    call(new AdminRequest.CollectGarbage());
+    apply(formatSource(SETTINGS));
+
+    restoreWithCurrentLayout(catalog);
+
+    assertThat(target.host.getImage().keyspaces().keySet()).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-puts-view-under-shorter-retention")
+  void viewsThatOutliveTheRetentionStayRetired() {
+    byte[] catalog = exportCatalog(this);
+    retireViews();
+    apply(formatSource(SETTINGS + ", retention: 1h"));
+
+    restoreWithCurrentLayout(catalog);
+
+    assertThat(target.getState("prep", 3)).isEqualTo(GenerationState.RETIRED);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-returned-gap")
+  void undoneLoadLeavesAGapThatNoWriterEnds() {
+    checkpointWriter(this, openWriter(this), "a", 1);
+    call(new AdminRequest.RecoverShard(1));
+    advanceTime(MINUTE);
+    replace(1, getNow());
+    byte[] catalog = exportCatalog(this);
+    rollBackSource(1, null);
+
+    restoreWithCurrentLayout(catalog);
+    checkpointWriter(target, openWriter(target), "a", 2);
+
+    assertThat(listGaps(target)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("salvage-opens-empty-generation-gate")
+  void emptyGenerationBesideASalvagedOneIsRefused() {
+    byte[] catalog = exportCatalog(createCluster());
+    restoreWithCurrentLayout(catalog);
+    target.saveRow(1, getNow());
+    target.advanceTime(MINUTE);
+    int number =
+        target
+            .applyAndBackfill(
+                formatSource(SETTINGS + ", revision: other") + formatView("prep", 1, "never"))
+            .views()
+            .getFirst()
+            .generation();
+
+    target
+        .assertRefused(
+            ErrorCode.GENERATION_NOT_READY,
+            createPromotion("new", target.createManifest("prep@" + number + ":*")))
+        .contains("is empty");
+  }
+
+  private void retireViews() {
+    for (int number = 1; number <= 3; number++) {
+      call(new AdminRequest.RetireView("prep", number, true));
+    }
+  }
+
+  private void restoreWithCurrentLayout(byte[] catalog) {
+    restoreCatalog(
+        target,
+        SalvagedCatalog.fromBackup("cluster", catalog)
+            .exportCatalog(ClusterLayout.fromImage(host.getImage()), Map.of())
+            .reply()
+            .catalog());
+  }
+}
