@@ -39,7 +39,7 @@ public final class WriterSession implements AutoCloseable {
 
   private CompletableFuture<?> earlierWrites = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> earlierCheckpoints = CompletableFuture.completedFuture(null);
-  private Map<String, Long> positions;
+  private @Nullable Map<String, Long> namedPositions;
   private @Nullable Instant watermark;
   private final List<AdminRequest.SkippedPositions> unreportedSkips = new ArrayList<>();
   private long rejectedRecordCount;
@@ -64,7 +64,6 @@ public final class WriterSession implements AutoCloseable {
     this.identity = new ClientRequest.Writer(name, opened.token());
     this.mode = new WriteMode(ClientRequest.WriteKind.SESSION, identity);
     this.opened = opened;
-    positions = new TreeMap<>(opened.positions());
     watermark = opened.watermark();
   }
 
@@ -159,14 +158,21 @@ public final class WriterSession implements AutoCloseable {
   /**
    * Records that everything before {@code nextPositions} is saved, once the earlier writes are.
    *
-   * @param nextPositions the next position to read in each partition that has advanced
+   * @param nextPositions the next position to read in each partition that has advanced. After a
+   *     lag, the source has a gap until the session names a partition of the previous one.
    * @param newWatermark the writer holds no unsaved record that is older; null if it has caught up
    */
   public synchronized CompletableFuture<Void> checkpointAsync(
       Map<String, Long> nextPositions, @Nullable Instant newWatermark) {
-    positions = new TreeMap<>(positions);
+    Map<String, Long> positions =
+        new TreeMap<>(Objects.requireNonNullElse(namedPositions, Map.of()));
     positions.putAll(nextPositions);
+    namedPositions = positions;
     watermark = newWatermark;
+    return sendCheckpoint(positions);
+  }
+
+  private synchronized CompletableFuture<Void> sendCheckpoint(Map<String, Long> positions) {
     List<AdminRequest.SkippedPositions> skips = List.copyOf(unreportedSkips);
     AdminRequest.CheckpointWriter request =
         new AdminRequest.CheckpointWriter(
@@ -205,7 +211,7 @@ public final class WriterSession implements AutoCloseable {
    * No timer does so, because it would also vouch for a writer that is stuck.
    */
   public synchronized CompletableFuture<Void> sendHeartbeatAsync() {
-    return checkpointAsync(positions, watermark);
+    return sendCheckpoint(Objects.requireNonNullElse(namedPositions, opened.positions()));
   }
 
   private <T> CompletableFuture<T> detectFencing(CompletableFuture<T> operation) {

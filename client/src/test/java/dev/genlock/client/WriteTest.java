@@ -342,9 +342,29 @@ class WriteTest extends ClientFixture {
     assertThat(write).isCompleted();
     assertThat(getNode("a").savedWrites.get(0).writer())
         .isEqualTo(new ClientRequest.Writer("flink", 4));
-    assertThat(checkpoints)
-        .hasSize(2)
-        .allMatch(sent -> sent.positions().equals(Map.of("p0", 10L, "p1", 5L)));
+    assertThat(checkpoints).hasSize(2).allMatch(sent -> sent.positions().equals(Map.of("p1", 5L)));
+  }
+
+  @Test
+  void checkpointOmitsThePartitionsThatOnlyThePreviousSessionNamed() {
+    WriterSession session = openSession(null);
+
+    awaitResult(session.checkpointAsync(Map.of(), null));
+    awaitResult(session.sendHeartbeatAsync());
+
+    assertThat(checkpoints).hasSize(2).allMatch(sent -> sent.positions().isEmpty());
+  }
+
+  @Test
+  void heartbeatBeforeTheFirstCheckpointRepeatsThePreviousSessionsPositions() {
+    WriterSession session = openSession(null);
+
+    awaitResult(session.sendHeartbeatAsync());
+    awaitResult(session.sendHeartbeatAsync());
+    awaitResult(session.checkpointAsync(Map.of("p1", 5L), null));
+
+    assertThat(checkpoints.stream().map(sent -> sent.positions()))
+        .containsExactly(Map.of("p0", 10L), Map.of("p0", 10L), Map.of("p1", 5L));
   }
 
   @Test

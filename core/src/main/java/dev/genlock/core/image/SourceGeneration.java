@@ -5,6 +5,7 @@ import dev.genlock.core.definition.SourceDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,15 @@ public record SourceGeneration(
   public long getMaxLagMicros() {
     Duration maxLag = definition.maxLag();
     return maxLag == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(maxLag);
+  }
+
+  /** Returns the least {@code max_lag} of the generations that a write to this one updates. */
+  public long computeFedMaxLagMicros(Map<Integer, SourceGeneration> sources) {
+    return projectionIds.stream()
+        .map(sources::get)
+        .filter(Objects::nonNull)
+        .mapToLong(SourceGeneration::getMaxLagMicros)
+        .reduce(getMaxLagMicros(), Math::min);
   }
 
   /** Returns the event time before which rows have expired, or {@code Long.MIN_VALUE}. */

@@ -17,6 +17,7 @@ import java.util.Map;
 /** {@code eta} serves prep@2, and its rollback target is prep@1 over the source stats@1. */
 abstract class ContinuityFixture extends CatalogFixture {
   static final Instant HISTORICAL = Instant.parse("2020-04-30T00:00:00Z");
+  static final String PARTITION = "topic/AAAAAAAAAAAAAAAAAAAAAA/0";
 
   String oldManifest;
 
@@ -55,7 +56,7 @@ abstract class ContinuityFixture extends CatalogFixture {
 
   static CheckpointWriter createCheckpoint(
       int generation, String writer, long token, Long position, Instant watermark) {
-    Map<String, Long> positions = position == null ? Map.of() : Map.of("topic-0", position);
+    Map<String, Long> positions = position == null ? Map.of() : Map.of(PARTITION, position);
     return new CheckpointWriter(
         "stats", generation, writer, token, positions, watermark, List.of(), 0, null);
   }
@@ -65,9 +66,37 @@ abstract class ContinuityFixture extends CatalogFixture {
   }
 
   static CheckpointWriter createSkip(int generation, long token) {
-    List<SkippedPositions> skipped = List.of(new SkippedPositions("topic-0", 10, 25));
+    List<SkippedPositions> skipped = List.of(new SkippedPositions(PARTITION, 10, 25));
     return new CheckpointWriter(
-        "stats", generation, "kafka", token, Map.of("topic-0", 30L), null, skipped, 0, null);
+        "stats", generation, "kafka", token, Map.of(PARTITION, 30L), null, skipped, 0, null);
+  }
+
+  /** Opens a session and checkpoints one partition with its start position. */
+  void checkpointRange(
+      int generation,
+      String writer,
+      String partition,
+      long start,
+      long position,
+      SkippedPositions... skipped) {
+    call(
+        new CheckpointWriter(
+            "stats",
+            generation,
+            writer,
+            openWriter(generation, writer),
+            Map.of(partition, position),
+            null,
+            List.of(skipped),
+            0,
+            null,
+            null,
+            null,
+            Map.of(partition, start)));
+  }
+
+  void addColumns(String... columns) {
+    apply(formatSource("initial_load: none, max_lag: 10m", columns));
   }
 
   void repeatEveryMinute(int count, Runnable action) {

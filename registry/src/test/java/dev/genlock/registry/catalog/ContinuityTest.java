@@ -4,6 +4,7 @@ import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.protocol.admin.AdminRequest.BeginLoad;
+import dev.genlock.protocol.admin.AdminRequest.CloseWriter;
 import dev.genlock.protocol.admin.AdminRequest.RecoverShard;
 import dev.genlock.protocol.admin.AdminRequest.SealLoad;
 import dev.genlock.protocol.admin.DefinitionsReply;
@@ -141,13 +142,50 @@ class ContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  void initialLoadOfHistoricalDataIsProgressAndEndsEarlierGaps() {
+  void initialLoadOfHistoricalDataIsProgress() {
     applyAndBackfill(formatSource("max_lag: 10m") + formatView("prep", 1, "never"));
-    push(1, HISTORICAL);
     advanceTime(DAY);
     assertThat(load(1, HISTORICAL, null, false).progress()).isTrue();
     repeatEveryMinute(15, () -> push(1));
     assertThat(getStatus().views().getFirst().refusals()).isEmpty();
+  }
+
+  @Test
+  void initialLoadEndsOnlyTheSilenceBeforeItsSnapshot() {
+    applyAndBackfill(formatSource("max_lag: 10m") + formatView("prep", 1, "never"));
+    push(1, HISTORICAL);
+    advanceTime(DAY);
+    assertThat(load(1, HISTORICAL, null, false).warnings())
+        .singleElement()
+        .asString()
+        .contains("lagging");
+
+    assertThat(load(1, HISTORICAL, getNow(), true).progress()).isTrue();
+    repeatEveryMinute(15, () -> push(1));
+    assertThat(getStatus().views().getFirst().refusals()).isEmpty();
+  }
+
+  @Test
+  void initialLoadKeepsAGapThatIsLaterThanItsRows() {
+    applyAndBackfill(formatSource("max_lag: 10m") + formatView("prep", 1, "never"));
+    Instant exportTime = getNow();
+    advanceTime(MINUTE);
+    call(createSkip(1, openWriter(1, "kafka")));
+    assertThat(load(1, exportTime, null, false).warnings())
+        .singleElement()
+        .asString()
+        .contains("positions 10 to 25");
+  }
+
+  @Test
+  void pushesToAFeederAreJudgedByTheMaxLagOfTheFedGeneration() {
+    deploy("10m", "never");
+    apply(formatSource("initial_load: none, max_lag: never", "added"));
+    push(2);
+    advanceTime(HOUR);
+    push(2);
+    assertNotMaintained("gap");
+    assertThat(getStatus().sources().getLast().gaps()).isEmpty();
   }
 
   @Test
@@ -231,9 +269,11 @@ class ContinuityTest extends ContinuityFixture {
     advanceTime(MINUTE);
     DefinitionsReply wider = apply(formatSource("initial_load: none, max_lag: 10m", "added"));
     assertThat(wider.sources().getFirst().affectedWriters()).containsExactly("old-job on stats@1");
+    call(new CloseWriter("stats", 1, "old-job", 0));
     repeatEveryMinute(15, () -> push(2));
     assertCanRollBack();
     long token = openWriter(2, "kafka");
+    call(createCheckpoint(2, "kafka", token, 5L, null));
     repeatEveryMinute(15, () -> call(createCheckpoint(2, "kafka", token, 10L, null)));
     assertCanRollBack();
 

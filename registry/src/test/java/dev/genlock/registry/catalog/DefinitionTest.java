@@ -349,6 +349,7 @@ class DefinitionTest extends CatalogFixture {
 
   @Test
   void thirdDialectNeedsTheClusterVersionOfItsRelease() {
+    host.resetImage(ClusterVersion.INITIAL);
     String text =
         formatPrep(1)
             .replace("seconds / 1.0", "math.sqrt(4.0)")

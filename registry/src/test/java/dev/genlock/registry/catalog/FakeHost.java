@@ -73,13 +73,19 @@ final class FakeHost implements CatalogHost {
   private ClusterImage image;
 
   FakeHost() {
-    ImageEditor editor = new ImageEditor(ClusterImage.EMPTY);
+    resetImage(ClusterVersion.RELEASE_0_3);
+    catalog.onLeadershipChanged(true);
+  }
+
+  /** Starts from an image without definitions. It must precede the first command. */
+  void resetImage(int clusterVersion) {
+    ClusterImage empty = ClusterImage.createEmpty(clusterVersion);
+    ImageEditor editor = new ImageEditor(empty);
     Address address = new Address("localhost", 1);
     for (String id : NODE_IDS) {
       editor.nodes.put(new NodeInfo(id, 1, "disk", "zone", address, address, 0, true, false));
     }
-    image = ClusterImage.EMPTY.apply(editor.toDelta());
-    catalog.onLeadershipChanged(true);
+    image = empty.apply(editor.toDelta());
   }
 
   /** Commits a change that the rest of the registry makes. */

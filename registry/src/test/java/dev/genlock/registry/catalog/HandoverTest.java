@@ -27,8 +27,9 @@ class HandoverTest extends ContinuityFixture {
     openWriter(2, "never_started");
     checkpointFrom("renamed", openWriter(2, "renamed"), 10);
     call(createSkip(2, openWriter(2, "kafka")));
+    assertNotMaintained("positions 10 to 25");
 
-    repeatEveryMinute(15, () -> checkpoint("kafka", oldToken, 10L));
+    repeatEveryMinute(15, () -> checkpoint("kafka", oldToken, 25L));
 
     assertCanRollBack();
   }
@@ -48,7 +49,7 @@ class HandoverTest extends ContinuityFixture {
   void newWriterVouchesForTheOldGenerationOnlyOnceTheOldWriterHasReachedItsStart() {
     long token = openWriter(2, "kafka");
     repeatEveryMinute(15, () -> checkpointFrom("kafka", token, 20));
-    assertNotMaintained("lagging");
+    assertNotMaintained("positions 10 to 20");
 
     checkpoint("kafka", oldToken, 20L);
     repeatEveryMinute(15, () -> checkpointFrom("kafka", token, 20));
@@ -61,7 +62,7 @@ class HandoverTest extends ContinuityFixture {
     long token = openWriter(2, "kafka");
     call(new CloseWriter("stats", 1, "kafka", oldToken));
     checkpointFrom("kafka", token, 20);
-    assertNotMaintained("gap", "closed before the start");
+    assertNotMaintained("gap", "positions 10 to 20");
 
     advanceTime(MINUTE);
     load(1, getNow(), getNow(), true);
@@ -86,7 +87,7 @@ class HandoverTest extends ContinuityFixture {
   }
 
   private void checkpointFrom(String writer, long token, long start) {
-    Map<String, Long> positions = Map.of("topic-0", start);
+    Map<String, Long> positions = Map.of(PARTITION, start);
     call(
         new CheckpointWriter(
             "stats", 2, writer, token, positions, null, List.of(), 0, null, null, null, positions));

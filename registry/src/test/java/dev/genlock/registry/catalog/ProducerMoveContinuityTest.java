@@ -157,6 +157,32 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
+  void unrelatedSessionWithPositionsDoesNotProveThatPushesWereReplayed() {
+    deploy("never", "never");
+    push(1);
+    long token = openWriter(1, "side");
+    checkpoint("side", token, 0L);
+    apply(formatSource("initial_load: none, max_lag: never").replace("int64", "string"));
+    repeatEveryMinute(3, () -> push(2));
+    push(1);
+    checkpoint("side", token, 1L);
+    assertNotMaintained("gap", "newer generation 2");
+  }
+
+  @Test
+  void partitionThatCatchesUpEndsTheLagBehindAGenerationWithOtherKeys() {
+    deploy("never", "never");
+    long token = openWriter(1, "kafka");
+    checkpoint("kafka", token, 0L);
+    apply(formatSource("initial_load: none, max_lag: never").replace("int64", "string"));
+    repeatEveryMinute(3, () -> push(2));
+    assertNotMaintained("lagging");
+    saveRow(1, getNow());
+    checkpoint("kafka", token, 3L);
+    assertCanRollBack();
+  }
+
+  @Test
   void newerGenerationWithOtherKeysAlsoMakesTheOldOneLag() {
     deploy("never", "never");
     apply(formatSource("initial_load: none, max_lag: never").replace("int64", "string"));

@@ -24,7 +24,7 @@ class WriterContinuityTest extends ContinuityFixture {
     assertNotMaintained("lagging");
 
     WriterReply session = call(new OpenWriter("stats", 1, "kafka"));
-    assertThat(session.positions()).isEqualTo(Map.of("topic-0", 10L));
+    assertThat(session.positions()).isEqualTo(Map.of(PARTITION, 10L));
     call(createCheckpoint(1, "kafka", session.token(), 500L, stopped.plus(HOUR)));
     assertNotMaintained("lagging");
     checkpoint("kafka", session.token(), 900L);
@@ -38,14 +38,14 @@ class WriterContinuityTest extends ContinuityFixture {
     for (long base : new long[] {10, 20}) {
       long token = openWriter(1, "kafka");
       for (long sequence : new long[] {1, 2, 1}) {
-        Map<String, Long> positions = Map.of("topic-0", base + sequence);
+        Map<String, Long> positions = Map.of(PARTITION, base + sequence);
         call(
             new CheckpointWriter(
                 "stats", 1, "kafka", token, positions, null, List.of(), 0, null, null, sequence,
                 null));
       }
       assertThat(call(new OpenWriter("stats", 1, "kafka")).positions())
-          .isEqualTo(Map.of("topic-0", base + 2));
+          .isEqualTo(Map.of(PARTITION, base + 2));
     }
   }
 
@@ -84,7 +84,7 @@ class WriterContinuityTest extends ContinuityFixture {
   void oneSilentWriterAmongSeveralMakesTheSourceLagUntilItIsClosed() {
     deploy("10m", "never");
     long token = openWriter(1, "east");
-    checkpoint("west", openWriter(1, "west"), 1L);
+    checkpointRange(1, "west", "0", 0, 1);
     repeatEveryMinute(11, () -> checkpoint("east", token, 1L));
     assertNotMaintained("writer session west");
     call(new CloseWriter("stats", 1, "west", 0));
@@ -120,7 +120,7 @@ class WriterContinuityTest extends ContinuityFixture {
     call(createSkip(1, token));
     assertThat(getStatus().sources().getFirst().gaps()).hasSize(1);
     load(1, beforeSkip, beforeSkip, true);
-    assertNotMaintained("skipped positions 10 to 25 of partition \"topic-0\"");
+    assertNotMaintained("skipped positions 10 to 25 of partition \"" + PARTITION);
 
     load(1, getNow(), getNow(), true);
     assertCanRollBack();

@@ -170,6 +170,12 @@ final class GenerationIndex {
       delta.sources().addKeysTo(sourceIds, SourceGeneration::id);
       delta.views().addKeysTo(viewIds, ViewEntry::id);
     }
+    if (!sourceIds.isEmpty()) {
+      // A feeder's entry depends on the max_lag of the generations that it feeds.
+      image.sources().values().stream()
+          .filter(feeder -> feeder.projectionIds().stream().anyMatch(sourceIds::contains))
+          .forEach(feeder -> updateSource(image, feeder.id()));
+    }
     sourceIds.forEach(sourceId -> updateSource(image, sourceId));
     viewIds.forEach(viewId -> updateView(viewId, image.views().get(viewId)));
     if (!sourceIds.isEmpty() || !viewIds.isEmpty()) {
@@ -245,7 +251,8 @@ final class GenerationIndex {
     }
     SourceGeneration generation = image.sources().get(sourceId);
     if (generation != null) {
-      IndexedSource source = IndexedSource.create(generation);
+      IndexedSource source =
+          IndexedSource.create(generation, generation.computeFedMaxLagMicros(image.sources()));
       sources.put(sourceId, source);
       generation
           .dataVersions()

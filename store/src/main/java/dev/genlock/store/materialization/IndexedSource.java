@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A source generation, with its data versions in the roles that a primary gives them.
  *
+ * @param maxLagMicros the least {@code max_lag} of the generations that its writes update
  * @param served the newest sealed version. A primary switches to it before it writes any row.
  * @param staged the version that is LOADING or MERGING
  * @param archived the others, the most recently replaced first
@@ -27,7 +28,7 @@ record IndexedSource(
     @Nullable DataVersion staged,
     List<DataVersion> archived) {
 
-  static IndexedSource create(SourceGeneration generation) {
+  static IndexedSource create(SourceGeneration generation, long maxLagMicros) {
     List<DataVersion> archived = new ArrayList<>(generation.dataVersions());
     archived.removeIf(version -> version.state() != DataVersion.State.ARCHIVED);
     archived.sort(Comparator.comparingLong(DataVersion::stateEpoch).reversed());
@@ -42,7 +43,7 @@ record IndexedSource(
         generation,
         KeyCodec.of(generation.definition().entities()),
         RowLayout.of(generation.definition()),
-        generation.getMaxLagMicros(),
+        maxLagMicros,
         served,
         staged,
         archived);

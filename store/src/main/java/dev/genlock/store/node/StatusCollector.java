@@ -111,7 +111,9 @@ final class StatusCollector {
     SourceGeneration source = image.sources().get(report.sourceId());
     if (source != null) {
       sources.merge(
-          source.id(), report, (first, second) -> first.merge(second, source.getMaxLagMicros()));
+          source.id(),
+          report,
+          (first, second) -> first.merge(second, source.computeFedMaxLagMicros(image.sources())));
     }
   }
 

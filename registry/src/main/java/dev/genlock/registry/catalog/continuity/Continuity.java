@@ -6,10 +6,14 @@ import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.registry.catalog.continuity.v2.LateWriters;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,7 @@ public record Continuity(
     List<SourceProgress> feeders,
     long nowMicros,
     boolean hasRelease1Rules) {
+  private static final int MAX_GAP_COUNT = 64;
 
   /** Returns each reason why the source is lagging. One that was never written is not. */
   public List<String> describeLags() {
@@ -33,8 +38,13 @@ public record Continuity(
       lags.add(
           "source %s is lagging: its last progress was at %s, more than max_lag %s ago"
               .formatted(getName(), Timestamps.format(lastProgressMicros), formatMaxLag()));
-    } else {
-      describeLateWriters(lags);
+    } else if (progress.deliveries() == null) {
+      LateWriters.describeLateWriters(this, lags);
+    }
+    if (progress.deliveries() != null) {
+      describeLateInputs(lags);
+      describeUnstartedWriters(lags, progress, false);
+      feeders.forEach(feeder -> describeUnstartedWriters(lags, feeder, true));
     }
     Successor successor = progress.successor();
     if (successor != null && !successor.resumed()) {
@@ -51,9 +61,15 @@ public record Continuity(
     return lags;
   }
 
+  /** Returns the newest gaps that no snapshot has ended, ordered by their ends. */
+  public List<Gap> getGaps() {
+    List<Gap> gaps = progress.getGaps(source.getMaxLagMicros());
+    return gaps.subList(Math.max(0, gaps.size() - MAX_GAP_COUNT), gaps.size());
+  }
+
   /** Describes the newest gap, or returns null if it is older than {@code maxStaleness}. */
   public @Nullable String describeGap(@Nullable Duration maxStaleness) {
-    List<Gap> gaps = progress.getGaps();
+    List<Gap> gaps = getGaps();
     if (gaps.isEmpty()) {
       return null;
     }
@@ -70,46 +86,72 @@ public record Continuity(
             gap.reason());
   }
 
-  /** Each open session must keep up, unless a wider generation has taken over since it stopped. */
-  private void describeLateWriters(List<String> lags) {
-    List<SourceProgress> newestFirst = new ArrayList<>(feeders.reversed());
-    newestFirst.add(progress);
-    long takenOverMicros = NONE;
-    for (int index = 0; index < newestFirst.size(); index++) {
-      SourceProgress generation = newestFirst.get(index);
-      for (WriterState writer : generation.writers().values()) {
-        long startMicros = writer.getLagStartMicros(progress.fullLoadMicros());
-        if (writer.open()
-            && isLate(startMicros)
-            && takenOverMicros <= startMicros
-            && !isRedundant(writer, newestFirst.subList(index + 1, newestFirst.size()))) {
-          lags.add(
-              ("source %s is lagging: its open writer session %s%s has proved no progress since %s,"
-                      + " more than max_lag %s ago")
-                  .formatted(
-                      getName(),
-                      writer.name(),
-                      index < feeders.size() ? " on a newer generation, which feeds it," : "",
-                      Timestamps.format(startMicros),
-                      formatMaxLag()));
-        }
+  /** Describes one late input of each set of writers. */
+  private void describeLateInputs(List<String> lags) {
+    Set<Set<WriterId>> describedWriters = new HashSet<>();
+    for (InputState input : progress.listInputs()) {
+      long startMicros = progress.getLagStartMicros(input);
+      if (!input.ended()
+          && isLate(startMicros)
+          && describedWriters.add(Set.copyOf(input.writers()))) {
+        lags.add(
+            ("source %s is lagging: %s has proved no progress since %s, more than max_lag %s ago;"
+                    + " let writer session %s catch up, or close %s with token 0 if the input has ended")
+                .formatted(
+                    getName(),
+                    input.id().formatName(),
+                    Timestamps.format(startMicros),
+                    formatMaxLag(),
+                    input.writers().stream()
+                        .map(this::formatWriter)
+                        .collect(Collectors.joining(" or ")),
+                    input.writers().size() == 1 ? "it" : "each"));
       }
-      takenOverMicros = Math.max(takenOverMicros, generation.streamMicros());
     }
   }
 
-  private boolean isRedundant(WriterState feeder, List<SourceProgress> olderGenerations) {
-    return !hasRelease1Rules
-        && olderGenerations.stream()
-            .anyMatch(
-                older ->
-                    new Handover(older.writers().values(), feeder)
-                        .isFeederRedundant(
-                            writer ->
-                                !isLate(writer.getLagStartMicros(progress.fullLoadMicros()))));
+  /**
+   * The inputs of a session are unknown until its first checkpoint. It is presumed to repeat those
+   * that are read under its name, or, on a newer generation, any inputs that are all still read.
+   */
+  private void describeUnstartedWriters(
+      List<String> lags, SourceProgress written, boolean isFeeder) {
+    List<InputState> inputs = progress.listInputs();
+    if (isFeeder && !inputs.isEmpty() && inputs.stream().noneMatch(InputState::ended)) {
+      return;
+    }
+    for (WriterState writer : written.writers().values()) {
+      long startMicros = Math.max(writer.openedMicros(), progress.snapshotMicros());
+      if (writer.open()
+          && writer.checkpoint() == null
+          && isLate(startMicros)
+          && inputs.stream()
+              .noneMatch(input -> !input.ended() && input.hasWriterNamed(writer.name()))) {
+        lags.add(
+            describeLateWriter(writer, isFeeder, startMicros)
+                + "; let it checkpoint, or close it with token 0");
+      }
+    }
   }
 
-  private boolean isLate(long progressMicros) {
+  public String describeLateWriter(WriterState writer, boolean isFeeder, long startMicros) {
+    return ("source %s is lagging: its open writer session %s%s has proved no progress since %s,"
+            + " more than max_lag %s ago")
+        .formatted(
+            getName(),
+            writer.name(),
+            isFeeder ? " on a newer generation, which feeds it," : "",
+            Timestamps.format(startMicros),
+            formatMaxLag());
+  }
+
+  private String formatWriter(WriterId writer) {
+    return writer.name()
+        + " on "
+        + new GenerationName(source.definition().name(), writer.generation());
+  }
+
+  public boolean isLate(long progressMicros) {
     return nowMicros - progressMicros > source.getMaxLagMicros();
   }
 

@@ -3,21 +3,19 @@ package dev.genlock.registry.catalog.continuity;
 import static dev.genlock.protocol.control.SourceComparison.isAhead;
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
-import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.Timestamps;
-import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.admin.AdminRequest.SealLoad;
-import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.registry.catalog.continuity.SourceProgress.Arrival;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the rules by which pushes, checkpoints and loads change a {@link SourceProgress}. */
@@ -27,9 +25,6 @@ public final class ProgressEditor {
 
   private static final int MAX_INTERVAL_COUNT = 32;
   private static final int MAX_REPORTED_GAP_COUNT = 16;
-
-  /** What a checkpoint proves. The projections of its source generation inherit it. */
-  public record Proof(Interval interval, List<Gap> gaps) {}
 
   private final long maxLagMicros;
   private final long nowMicros;
@@ -49,6 +44,7 @@ public final class ProgressEditor {
   private @Nullable Arrival provenEventTime;
   private @Nullable Arrival lastAsOf;
   private @Nullable Successor successor;
+  private @Nullable Deliveries deliveries;
 
   public ProgressEditor(
       SourceProgress progress, long maxLagMicros, long nowMicros, boolean hasRelease1Rules) {
@@ -70,6 +66,7 @@ public final class ProgressEditor {
     replacedMicros = progress.replacedMicros();
     historyMicros = progress.historyMicros();
     writers = new TreeMap<>(progress.writers());
+    deliveries = progress.deliveries();
   }
 
   /** Under the rules of release 0.1.0, newer fields are as in a snapshot of that release. */
@@ -89,7 +86,8 @@ public final class ProgressEditor {
         successor,
         hasRelease1Rules ? 0 : replacedMicros,
         hasRelease1Rules ? 0 : historyMicros,
-        writers);
+        writers,
+        deliveries);
   }
 
   public void markComplete() {
@@ -112,32 +110,29 @@ public final class ProgressEditor {
     }
   }
 
-  /** Records a checkpoint of a writer of a newer generation, whose rows also reach this one. */
-  public void inheritProof(WriterState feeder, Proof proof) {
-    if (hasRelease1Rules) {
-      addProof(proof);
-      return;
+  /** Records periods in which pushes advanced a key. */
+  public void addPushProgress(List<Interval> intervals) {
+    addStreamProgress(intervals);
+    for (Interval interval : intervals) {
+      deliveries = deliveries == null ? null : deliveries.withPush(interval.endMicros());
     }
-    Handover handover = new Handover(writers.values(), feeder);
-    WriterState behind = handover.findWriterBeforeStart();
-    if (behind != null && behind.open()) {
-      // That writer has yet to deliver the records that the feeder passed over.
-      return;
-    }
-    if (behind != null && feeder.openedMicros() > snapshotMicros) {
-      long startMicros = Math.min(behind.getLagStartMicros(NONE), feeder.openedMicros());
-      String reason = "writer " + behind.name() + " was closed before the start of its successor";
-      addGap(new Gap(startMicros, feeder.openedMicros(), reason));
-    }
-    boolean redundant =
-        handover.isFeederRedundant(
-            writer -> !isLate(writer.getLagStartMicros(fullLoadMicros), nowMicros));
-    addProof(redundant ? new Proof(proof.interval(), List.of()) : proof);
   }
 
-  private void addProof(Proof proof) {
-    addStreamProgress(List.of(proof.interval()));
-    proof.gaps().forEach(this::addGap);
+  /** Records a write of any kind that named this generation, and not one that feeds it. */
+  public void recordDirectWrite(long timeMicros) {
+    deliveries = deliveries == null ? null : deliveries.withDirectWrite(timeMicros);
+  }
+
+  /** Switches to the rules of cluster version 3. */
+  public void setDeliveries(Deliveries converted) {
+    deliveries = converted;
+  }
+
+  /** Changes the inputs of the generation with the number {@code generation}, from version 3 on. */
+  public void editInputs(int generation, Predicate<WriterId> isOpen, Consumer<InputEditor> edit) {
+    InputEditor editor = new InputEditor(this, generation, nowMicros, isOpen);
+    edit.accept(editor);
+    deliveries = Objects.requireNonNull(deliveries).withInputs(editor.toInputs());
   }
 
   /**
@@ -188,7 +183,8 @@ public final class ProgressEditor {
     boolean lacksRows =
         switch (relation) {
           case SAME_KEYS -> comparison.missedMicros() != NONE || comparison.undecided();
-          case OTHER_KEYS -> isAhead(streamMicros, successor.sinceMicros()) && !hasPositions();
+          case OTHER_KEYS ->
+              isAhead(streamMicros, successor.sinceMicros()) && !hasPositions(snapshotMicros);
           case RETIRED -> true;
         };
     if (lacksRows) {
@@ -209,7 +205,7 @@ public final class ProgressEditor {
     }
     long sinceMicros = successor.sinceMicros();
     boolean hidden = !covered.isEmpty() && covered.getLast().startMicros() <= sinceMicros;
-    if (hidden && !hasPositions() && isLate(sinceMicros, streamMicros)) {
+    if (hidden && !hasPositions(sinceMicros) && isLate(sinceMicros, streamMicros)) {
       addGap(
           new Gap(
               sinceMicros,
@@ -217,43 +213,6 @@ public final class ProgressEditor {
               "its producer wrote to generation " + successor.number() + " instead"));
     }
     successor = null;
-  }
-
-  /** Records a checkpoint of {@code writer}, whose token the caller has checked. */
-  public Proof addCheckpoint(WriterState writer, CheckpointWriter request) {
-    WriterState updated = writer.withCheckpoint(request, nowMicros);
-    WriterState.Checkpoint previous = writer.checkpoint();
-    long endMicros = Objects.requireNonNull(updated.checkpoint()).provenMicros();
-    long startMicros = endMicros;
-    List<Gap> gaps = new ArrayList<>();
-    if (previous == null) {
-      // The first stream after loads starts wherever its operator chose; nothing was resumed.
-      if (streamMicros == NONE && !covered.isEmpty() && !request.positions().isEmpty()) {
-        startMicros = Math.min(endMicros, getLastProgressMicros());
-      }
-    } else if (!Collections.disjoint(previous.positions().keySet(), request.positions().keySet())
-        || (previous.token() == writer.token() && !isLate(previous.timeMicros(), nowMicros))) {
-      startMicros = previous.provenMicros();
-    } else {
-      long silentMicros = writer.getLagStartMicros(fullLoadMicros);
-      if (isLate(silentMicros, endMicros) && !isLate(getLastProgressMicros(), endMicros)) {
-        String reason = "writer " + writer.name() + " stopped and resumed without positions";
-        gaps.add(new Gap(silentMicros, endMicros, reason));
-      }
-    }
-    if (!request.skipped().isEmpty()) {
-      gaps.add(new Gap(startMicros, nowMicros, describeSkip(writer, request.skipped())));
-    }
-    if (!covered.isEmpty()) {
-      // A replay of history from before the first proof opens no gap.
-      long firstMicros = covered.getFirst().startMicros();
-      startMicros = Math.max(startMicros, firstMicros);
-      endMicros = Math.max(endMicros, firstMicros);
-    }
-    Proof proof = new Proof(new Interval(startMicros, endMicros), gaps);
-    addProof(proof);
-    putWriter(updated);
-    return proof;
   }
 
   /**
@@ -267,7 +226,9 @@ public final class ProgressEditor {
     long asOfMicros = load.asOf() == null ? NONE : Timestamps.toMicros(load.asOf());
     long eventMicros =
         load.newestEventTime() == null ? NONE : Timestamps.toMicros(load.newestEventTime());
-    boolean first = !complete || covered.isEmpty();
+    // An initial load that follows a stream is judged like a later one, so that it hides no outage.
+    boolean first =
+        covered.isEmpty() || (!complete && (deliveries == null || streamMicros == NONE));
     if (load.full() && successor != null) {
       replacedMicros = Math.max(replacedMicros, asOfMicros != NONE ? asOfMicros : eventMicros);
     }
@@ -297,10 +258,11 @@ public final class ProgressEditor {
     long startMicros = progressMicros;
 
     if (load.full() || !complete) {
+      boolean isDatedBySeal = first && (deliveries == null || eventMicros == NONE);
       long takenMicros =
           asOfMicros != NONE
               ? Math.min(asOfMicros, nowMicros)
-              : first ? nowMicros : currentAtMicros;
+              : isDatedBySeal ? nowMicros : currentAtMicros;
       snapshotMicros = Math.max(snapshotMicros, takenMicros);
       if (current) {
         fullLoadMicros = nowMicros;
@@ -321,8 +283,9 @@ public final class ProgressEditor {
     if (hasRelease1Rules) {
       reportedGaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
     }
+    boolean completesStream = !complete && !isLate(getLastProgressMicros(), nowMicros);
     complete = true;
-    return current;
+    return current || completesStream;
   }
 
   /** Like {@link #addLoad}, for a load whose proofs {@link #restoreProofs} can take back. */
@@ -364,17 +327,26 @@ public final class ProgressEditor {
 
   /** Adds a gap. Whatever ends the newest also ends the older ones, so only a few are kept. */
   public void addGap(Gap gap) {
-    boolean repeated =
+    Gap known =
         reportedGaps.stream()
-            .anyMatch(
-                known ->
-                    known.reason().equals(gap.reason())
-                        && known.endMicros() >= gap.startMicros()
-                        && (hasRelease1Rules || known.endMicros() > snapshotMicros));
-    if (!repeated) {
+            .filter(
+                other ->
+                    other.reason().equals(gap.reason())
+                        && other.endMicros() >= gap.startMicros()
+                        && (hasRelease1Rules || other.endMicros() > snapshotMicros))
+            .findFirst()
+            .orElse(null);
+    if (known == null) {
       reportedGaps.add(gap);
-      reportedGaps.sort(Comparator.comparingLong(Gap::endMicros));
+    } else if (deliveries != null) {
+      reportedGaps.remove(known);
+      reportedGaps.add(
+          new Gap(
+              Math.min(known.startMicros(), gap.startMicros()),
+              Math.max(known.endMicros(), gap.endMicros()),
+              gap.reason()));
     }
+    reportedGaps.sort(Comparator.comparingLong(Gap::endMicros));
     if (reportedGaps.size() > MAX_REPORTED_GAP_COUNT) {
       reportedGaps.removeFirst();
     }
@@ -397,12 +369,16 @@ public final class ProgressEditor {
     }
   }
 
-  private boolean hasPositions() {
+  /** Positions vouch only for their own input, so no other may have written after the time. */
+  private boolean hasPositions(long afterMicros) {
+    if (deliveries != null) {
+      return deliveries.hasOnlyPartitionsAfter(afterMicros);
+    }
     return writers.values().stream()
         .anyMatch(writer -> writer.open() && !writer.getPositions().isEmpty());
   }
 
-  private boolean isLate(long fromMicros, long toMicros) {
+  public boolean isLate(long fromMicros, long toMicros) {
     return fromMicros != NONE && toMicros > fromMicros && toMicros - fromMicros > maxLagMicros;
   }
 
@@ -410,14 +386,7 @@ public final class ProgressEditor {
     return covered.isEmpty() ? NONE : covered.getLast().endMicros();
   }
 
-  private static String describeSkip(WriterState writer, List<SkippedPositions> skipped) {
-    SkippedPositions first = skipped.getFirst();
-    return "writer %s skipped positions %d to %d of partition %s%s"
-        .formatted(
-            writer.name(),
-            first.from(),
-            first.to(),
-            GenlockException.formatValue(first.partition()),
-            skipped.size() == 1 ? "" : " and " + (skipped.size() - 1) + " more ranges");
+  long getMaxLagMicros() {
+    return maxLagMicros;
   }
 }

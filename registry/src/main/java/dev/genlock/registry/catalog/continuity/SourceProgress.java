@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.continuity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Every proof adds an interval of cluster time to {@code covered}. Intervals at most {@code
  * max_lag} apart are joined, so the spaces that remain are gaps, and the time since the last
  * interval is the lag. A union does not depend on order, so pushes that the registry learns of late
- * give the same result as if it had known at once.
+ * give the same result as if it had known at once. Any writer extends that union, so each input of
+ * a writer session also has its own lag and gaps, in {@code deliveries}.
  *
  * @param complete whether the initial load is sealed or not required
  * @param writtenCovered {@code covered} without the proofs of replace loads, which a rollback
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacedMicros the event time up to which a replace load has decided the rows
  * @param historyMicros the event time up to which this generation's initial load may hold keys that
  *     the older generations never had
+ * @param deliveries null below cluster version 3, whose rules then apply
  */
 public record SourceProgress(
     boolean complete,
@@ -48,7 +51,8 @@ public record SourceProgress(
     @Nullable Successor successor,
     long replacedMicros,
     long historyMicros,
-    SortedMap<String, WriterState> writers) {
+    SortedMap<String, WriterState> writers,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deliveries deliveries) {
 
   /** The value of a time that does not exist yet. */
   public static final long NONE = Long.MIN_VALUE;
@@ -66,7 +70,7 @@ public record SourceProgress(
     }
   }
 
-  public static SourceProgress create(long historyMicros) {
+  public static SourceProgress create(long historyMicros, @Nullable Deliveries deliveries) {
     return new SourceProgress(
         false,
         List.of(),
@@ -82,7 +86,8 @@ public record SourceProgress(
         null,
         NONE,
         historyMicros,
-        new TreeMap<>());
+        new TreeMap<>(),
+        deliveries);
   }
 
   /** Returns the end of the last proof, or {@link #NONE} before the first write. */
@@ -91,7 +96,7 @@ public record SourceProgress(
   }
 
   /** Returns the gaps that no full snapshot has ended, ordered by their ends. */
-  public List<Gap> getGaps() {
+  public List<Gap> getGaps(long maxLagMicros) {
     List<Gap> gaps = new ArrayList<>(reportedGaps);
     for (int i = 1; i < covered.size(); i++) {
       gaps.add(
@@ -100,11 +105,27 @@ public record SourceProgress(
               /* endMicros= */ covered.get(i).startMicros(),
               "writes stopped for longer than max_lag and resumed without positions"));
     }
+    listInputs().forEach(input -> gaps.addAll(input.listGaps(this, maxLagMicros)));
     gaps.removeIf(gap -> gap.endMicros() <= snapshotMicros);
     if (successor != null && successor.resumed()) {
       gaps.add(successor.toGap());
     }
     gaps.sort(Comparator.comparingLong(Gap::endMicros));
     return gaps;
+  }
+
+  List<InputState> listInputs() {
+    return deliveries == null ? List.of() : deliveries.inputs();
+  }
+
+  /** Returns the time from which an input's lag is measured. A snapshot replaces older records. */
+  long getLagStartMicros(InputState input) {
+    return Math.max(input.provenMicros(), snapshotMicros);
+  }
+
+  /** Returns whether an input names a writer of this generation that has no session record. */
+  public boolean hasInputWithoutSession(WriterId writer) {
+    return !writers.containsKey(writer.name())
+        && listInputs().stream().anyMatch(input -> input.writers().contains(writer));
   }
 }

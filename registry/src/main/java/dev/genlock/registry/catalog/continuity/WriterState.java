@@ -52,13 +52,6 @@ public record WriterState(
         : checkpoint.startPositions();
   }
 
-  /** Only a writer with start positions is known to give its partitions unique names. */
-  boolean hasSameInput(WriterState older) {
-    return name.equals(older.name())
-        || (!getStartPositions().isEmpty()
-            && older.getPositions().keySet().containsAll(getPositions().keySet()));
-  }
-
   public List<CreatedTimeBase> getCreatedTimeBases() {
     return checkpoint == null || checkpoint.createdTimeBases() == null
         ? List.of()
@@ -85,7 +78,7 @@ public record WriterState(
   }
 
   /** Returns the time from which this writer's lag is measured. */
-  long getLagStartMicros(long fullLoadMicros) {
+  public long getLagStartMicros(long fullLoadMicros) {
     long start = Math.max(openedMicros, fullLoadMicros);
     return checkpoint == null ? start : Math.max(start, checkpoint.provenMicros());
   }
@@ -95,9 +88,23 @@ public record WriterState(
         name, newToken, newOpen, open ? openedMicros : nowMicros, checkpoint, earlierRejectedCount);
   }
 
-  WriterState withCheckpoint(CheckpointWriter request, long nowMicros) {
+  /**
+   * A checkpoint without a sequence may be delayed, so it moves no position of its session back.
+   */
+  public Map<String, Long> orderPositions(CheckpointWriter request) {
+    Map<String, Long> positions = new TreeMap<>(request.positions());
+    if (request.sequence() == null && checkpoint != null && checkpoint.token() == token) {
+      positions.replaceAll(
+          (partition, position) ->
+              Math.max(position, getPositions().getOrDefault(partition, position)));
+    }
+    return positions;
+  }
+
+  public WriterState withCheckpoint(
+      CheckpointWriter request, Map<String, Long> newPositions, long nowMicros) {
     SortedMap<String, Long> positions = new TreeMap<>(getPositions());
-    positions.putAll(request.positions());
+    positions.putAll(newPositions);
     Instant watermark = request.watermark();
     long provenMicros =
         watermark == null ? nowMicros : Math.min(nowMicros, Timestamps.toMicros(watermark));

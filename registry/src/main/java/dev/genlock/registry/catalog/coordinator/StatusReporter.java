@@ -205,7 +205,7 @@ final class StatusReporter {
         getSourceReport(sourceId).byteCount(),
         continuity.source().getServedVersion().number(),
         staged == null ? null : new StatusReply.StagedDataVersion(staged.number(), staged.state()),
-        progress.getGaps().stream()
+        continuity.getGaps().stream()
             .map(
                 gap ->
                     new StatusReply.Gap(

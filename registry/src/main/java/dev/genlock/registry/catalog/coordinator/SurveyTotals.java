@@ -23,7 +23,9 @@ final class SurveyTotals {
     for (NodeStatus.Source part : status.sources()) {
       SourceGeneration source = generations.get(part.sourceId());
       if (source != null) {
-        sources.put(source.id(), getSource(source.id()).merge(part, source.getMaxLagMicros()));
+        sources.put(
+            source.id(),
+            getSource(source.id()).merge(part, source.computeFedMaxLagMicros(generations)));
       }
     }
     status.views().forEach(part -> views.merge(part.viewId(), part, SurveyTotals::sumViews));

@@ -10,6 +10,7 @@ import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Keyspace;
@@ -17,6 +18,7 @@ import dev.genlock.core.image.Route;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -170,7 +172,11 @@ public final class DefinitionManager {
     editor.progress =
         editor.progress.plus(
             source.id(),
-            SourceProgress.create(SuccessorMonitor.findHistoryMicros(editor, source.definition())));
+            SourceProgress.create(
+                SuccessorMonitor.findHistoryMicros(editor, source.definition()),
+                editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                    ? Deliveries.EMPTY
+                    : null));
   }
 
   /** Adds or replaces a source generation that has its progress. */

@@ -165,6 +165,8 @@ public final class GenerationManager {
 
   static void removeSource(CatalogEditor editor, int sourceId) {
     DataChangeManager.removeGeneration(editor, editor.getSource(sourceId));
+    SourceGeneration retired = editor.getSource(sourceId);
+    InputManager.editFedInputs(editor, retired, inputs -> inputs.retireFeeder(retired.number()));
     for (SourceGeneration successor : editor.getSuccessors(editor.getSource(sourceId))) {
       editor.image.sources.put(
           successor.withProjectionIds(

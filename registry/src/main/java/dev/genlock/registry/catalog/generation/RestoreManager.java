@@ -144,6 +144,7 @@ public final class RestoreManager {
       DataVersionManager.restoreVersion(
           editor, source.id(), request.copiedVersions().get(editor.getSourceName(source.id())));
     }
+    InputManager.convertProgress(editor);
     for (ViewGeneration view : backup.image().views().values()) {
       editor.image.views.put(
           view.state().isMaintained()

@@ -33,7 +33,7 @@ public final class SourceManager {
     for (NodeStatus.Source report : known) {
       if (!report.activity().isEmpty()) {
         for (int fedId : getFedIds(editor.getSource(report.sourceId()))) {
-          editor.editProgress(fedId, progress -> progress.addStreamProgress(report.activity()));
+          editor.editProgress(fedId, progress -> progress.addPushProgress(report.activity()));
         }
       }
     }

@@ -12,8 +12,10 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.registry.catalog.continuity.Gap;
-import dev.genlock.registry.catalog.continuity.ProgressEditor;
+import dev.genlock.registry.catalog.continuity.WriterCheckpoint;
+import dev.genlock.registry.catalog.continuity.WriterId;
 import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.continuity.v2.CheckpointProof;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Owns writer sessions. A token is the epoch that issued it, and the image carries the newest one
@@ -47,6 +50,9 @@ public final class WriterManager {
       writer = new WriterState(request.writer(), 0, false, 0, null, 0);
     }
     long token = issueToken(editor, sourceId, writer, true);
+    WriterId writerId = new WriterId(request.generation(), writer.name());
+    InputManager.editFedInputs(
+        editor, editor.getSource(sourceId), inputs -> inputs.openWriter(writerId));
     WriterState.Checkpoint checkpoint = writer.checkpoint();
     List<CreatedTimeBase> bases = listCreatedTimeBases(editor, request.source());
     return new WriterReply(
@@ -81,30 +87,86 @@ public final class WriterManager {
     if (writer.hasPassed(request)) {
       return;
     }
-    List<ProgressEditor.Proof> proofs = new ArrayList<>();
-    editor.editProgress(
-        source.id(), progress -> proofs.add(progress.addCheckpoint(writer, request)));
-    WriterState updated = getWriter(editor, source.id(), writer.name());
-    for (int projectionId : source.projectionIds()) {
-      editor.editProgress(
-          projectionId, progress -> progress.inheritProof(updated, proofs.getFirst()));
-    }
+    List<Gap> gaps =
+        editor.getProgress(source.id()).deliveries() == null
+            ? addVersion2Checkpoint(editor, source, writer, request)
+            : addCheckpoint(editor, source, writer, request);
     if (!Collections.disjoint(writer.getPositions().keySet(), request.positions().keySet())) {
       RestoreManager.recordResumedWriter(editor, source.id(), writer.name());
     }
-    for (Gap gap : proofs.getFirst().gaps()) {
+    for (Gap gap : gaps) {
       String name = editor.getSourceName(source.id());
       editor.recordChange("gap", name + ": " + gap.reason(), List.of(name));
     }
   }
 
-  public static void closeWriter(CatalogEditor editor, AdminRequest.CloseWriter request) {
-    int sourceId = editor.getSource(request.source(), request.generation()).id();
-    WriterState writer = getWriter(editor, sourceId, request.writer());
-    if (writer.open()) {
-      checkToken(editor, sourceId, writer, request.token() == 0 ? writer.token() : request.token());
-      issueToken(editor, sourceId, writer, false);
+  /** Returns the gaps that the checkpoint adds to the written generation, for the history. */
+  private static List<Gap> addCheckpoint(
+      CatalogEditor editor,
+      SourceGeneration source,
+      WriterState writer,
+      AdminRequest.CheckpointWriter request) {
+    WriterState updated =
+        writer.withCheckpoint(request, writer.orderPositions(request), editor.nowMicros);
+    WriterCheckpoint checkpoint =
+        new WriterCheckpoint(
+            new WriterId(source.number(), writer.name()),
+            writer,
+            Objects.requireNonNull(updated.checkpoint()),
+            new TreeSet<>(request.positions().keySet()),
+            request.skipped());
+    List<Gap> knownGaps = editor.getContinuity(source.id(), editor.nowMicros).getGaps();
+    editor.editProgress(
+        source.id(),
+        progress -> {
+          progress.putWriter(updated);
+          progress.recordDirectWrite(editor.nowMicros);
+        });
+    InputManager.editFedInputs(editor, source, inputs -> inputs.addCheckpoint(checkpoint));
+    return editor.getContinuity(source.id(), editor.nowMicros).getGaps().reversed().stream()
+        .filter(gap -> gap.endMicros() == editor.nowMicros && !knownGaps.contains(gap))
+        .limit(1)
+        .toList();
+  }
+
+  private static List<Gap> addVersion2Checkpoint(
+      CatalogEditor editor,
+      SourceGeneration source,
+      WriterState writer,
+      AdminRequest.CheckpointWriter request) {
+    List<CheckpointProof> proofs = new ArrayList<>();
+    editor.editProgress(
+        source.id(),
+        progress ->
+            proofs.add(CheckpointProof.addCheckpoint(progress, writer, request, editor.nowMicros)));
+    WriterState updated = getWriter(editor, source.id(), writer.name());
+    for (int projectionId : source.projectionIds()) {
+      editor.editProgress(
+          projectionId,
+          progress ->
+              proofs
+                  .getFirst()
+                  .inheritProof(progress, updated, editor.nowMicros, editor.hasRelease1Rules));
     }
+    return proofs.getFirst().gaps();
+  }
+
+  /** Token 0 also ends the lag of the inputs that a closed or retired session has left. */
+  public static void closeWriter(CatalogEditor editor, AdminRequest.CloseWriter request) {
+    SourceGeneration source = editor.getSource(request.source(), request.generation());
+    String name = request.writer();
+    boolean forced = request.token() == 0;
+    if (!forced
+        || !editor
+            .getProgress(source.id())
+            .hasInputWithoutSession(new WriterId(source.number(), name))) {
+      WriterState writer = getWriter(editor, source.id(), name);
+      if (writer.open()) {
+        checkToken(editor, source.id(), writer, forced ? writer.token() : request.token());
+        issueToken(editor, source.id(), writer, false);
+      }
+    }
+    InputManager.editFedInputs(editor, source, inputs -> inputs.closeWriter(name, forced));
   }
 
   private static long issueToken(
@@ -141,6 +203,9 @@ public final class WriterManager {
                         "source %s has %d open writer sessions, which is the limit"
                             .formatted(editor.getSourceName(sourceId), MAX_WRITER_COUNT)));
     editor.editProgress(sourceId, progress -> progress.removeWriter(oldest.name()));
+    SourceGeneration source = editor.getSource(sourceId);
+    WriterId writerId = new WriterId(source.number(), oldest.name());
+    InputManager.editFedInputs(editor, source, inputs -> inputs.evictWriter(writerId));
   }
 
   private static WriterState getWriter(CatalogEditor editor, int sourceId, String name) {

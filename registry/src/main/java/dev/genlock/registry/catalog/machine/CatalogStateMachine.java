@@ -20,6 +20,7 @@ import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
+import dev.genlock.registry.catalog.generation.InputManager;
 import dev.genlock.registry.catalog.generation.LayoutPins;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.Ownership;
@@ -183,6 +184,8 @@ public final class CatalogStateMachine {
     if (!isAllowedDuringRestore(command.operation())) {
       RestoreManager.checkNotRestoring(editor);
     }
+    // The upgrade from release 0.1.0 raises the cluster version without a catalog command.
+    InputManager.convertProgress(editor);
     SourceManager.recordObservations(editor, command.evidence().sources());
     String caller = command.options().caller();
     switch (command.operation()) {
@@ -229,6 +232,7 @@ public final class CatalogStateMachine {
   private UpgradeReply raiseClusterVersion(CatalogEditor editor, int version) {
     int previousVersion = editor.image.getClusterVersion();
     host.raiseClusterVersion(editor.image, version);
+    InputManager.convertProgress(editor);
     if (version > previousVersion) {
       editor.recordChange("upgrade cluster", "version " + version, List.of());
     }

@@ -1,5 +1,6 @@
-package dev.genlock.registry.catalog.continuity;
+package dev.genlock.registry.catalog.continuity.v2;
 
+import dev.genlock.registry.catalog.continuity.WriterState;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
@@ -15,7 +16,7 @@ record Handover(Collection<WriterState> writers, WriterState feeder) {
   /** Returns whether the generation's own writers still deliver all that the feeder should. */
   boolean isFeederRedundant(Predicate<WriterState> isCurrent) {
     Predicate<WriterState> isRunning = isCurrent.and(WriterState::open);
-    return writers.stream().filter(isRunning).anyMatch(feeder::hasSameInput)
+    return writers.stream().filter(isRunning).anyMatch(this::hasSameInput)
         || (feeder.checkpoint() == null
             && !writers.isEmpty()
             && writers.stream().allMatch(isRunning));
@@ -38,5 +39,12 @@ record Handover(Collection<WriterState> writers, WriterState feeder) {
 
   private static long getPosition(WriterState writer, String partition) {
     return writer.getPositions().getOrDefault(partition, 0L);
+  }
+
+  /** Only a writer with start positions is known to give its partitions unique names. */
+  private boolean hasSameInput(WriterState older) {
+    return feeder.name().equals(older.name())
+        || (!feeder.getStartPositions().isEmpty()
+            && older.getPositions().keySet().containsAll(feeder.getPositions().keySet()));
   }
 }

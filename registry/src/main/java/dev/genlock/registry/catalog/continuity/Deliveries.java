@@ -1,0 +1,36 @@
+package dev.genlock.registry.catalog.continuity;
+
+import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
+
+import java.util.List;
+
+/**
+ * The part of a {@link SourceProgress} that distinguishes the origins of its rows.
+ *
+ * @param pushMicros the last progress by a push, to this generation or one that feeds it
+ * @param directWriteMicros the last write of any kind that named this generation
+ */
+public record Deliveries(List<InputState> inputs, long pushMicros, long directWriteMicros) {
+  public static final Deliveries EMPTY = new Deliveries(List.of(), NONE, NONE);
+
+  Deliveries withInputs(List<InputState> newInputs) {
+    return new Deliveries(newInputs, pushMicros, directWriteMicros);
+  }
+
+  Deliveries withPush(long timeMicros) {
+    return new Deliveries(inputs, Math.max(pushMicros, timeMicros), directWriteMicros);
+  }
+
+  Deliveries withDirectWrite(long timeMicros) {
+    return new Deliveries(inputs, pushMicros, Math.max(directWriteMicros, timeMicros));
+  }
+
+  /** Returns whether all streamed rows after a time came from partitions that are still read. */
+  boolean hasOnlyPartitionsAfter(long timeMicros) {
+    return pushMicros <= timeMicros
+        && inputs.stream().anyMatch(input -> input.positions() != null && !input.ended())
+        && inputs.stream()
+            .filter(input -> input.checkpointMicros() > timeMicros)
+            .allMatch(input -> input.positions() != null && !input.ended());
+  }
+}

@@ -1,0 +1,239 @@
+package dev.genlock.registry.catalog.continuity;
+
+import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
+
+import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.protocol.control.NodeStatus.Interval;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Owns the rules by which writer sessions change the inputs of one source generation. */
+public final class InputEditor {
+  private final ProgressEditor progress;
+  private final SourceProgress before;
+  private final int generation;
+  private final long nowMicros;
+  private final Predicate<WriterId> isOpen;
+  private final Map<InputId, InputState> inputs = new LinkedHashMap<>();
+
+  InputEditor(ProgressEditor progress, int generation, long nowMicros, Predicate<WriterId> isOpen) {
+    this.progress = progress;
+    this.generation = generation;
+    this.nowMicros = nowMicros;
+    this.isOpen = isOpen;
+    before = progress.toProgress();
+    before.listInputs().forEach(this::putInput);
+  }
+
+  List<InputState> toInputs() {
+    return List.copyOf(inputs.values());
+  }
+
+  /** The inputs of a writer that opens again lag from their last proof on. */
+  public void openWriter(WriterId writer) {
+    listInputs(writer).forEach(input -> putInput(input.withWriters(input.writers(), false)));
+  }
+
+  /** Ends the inputs that no open session reads any more; a lagging one only if {@code forced}. */
+  public void closeWriter(String name, boolean forced) {
+    for (InputState input : toInputs()) {
+      if (input.hasWriterNamed(name)
+          && input.writers().stream().noneMatch(isOpen)
+          && (forced || !progress.isLate(before.getLagStartMicros(input), nowMicros))) {
+        putInput(input.withWriters(input.writers(), true));
+      }
+    }
+  }
+
+  /** Assigns the inputs of a retired feeder to the same writer names on this generation. */
+  public void retireFeeder(int feederGeneration) {
+    for (InputState input : toInputs()) {
+      List<WriterId> others =
+          input.writers().stream()
+              .filter(writer -> writer.generation() != feederGeneration)
+              .toList();
+      List<WriterId> renumbered =
+          input.writers().stream().map(writer -> new WriterId(generation, writer.name())).toList();
+      putInput(input.withWriters(others.isEmpty() ? renumbered : others, input.ended()));
+    }
+  }
+
+  /** Forgets the ended inputs that no writer but {@code evicted} reads, and keeps their gaps. */
+  public void evictWriter(WriterId evicted) {
+    for (InputState input : toInputs()) {
+      List<WriterId> others = listOtherWriters(input, evicted);
+      if (!others.isEmpty()) {
+        putInput(input.withWriters(others, input.ended()));
+      } else if (input.ended()) {
+        removeInput(input);
+      }
+    }
+  }
+
+  /** Records a checkpoint of a writer of this generation, or of one that feeds it. */
+  public void addCheckpoint(WriterCheckpoint checkpoint) {
+    Set<InputId> provenIds = findProvenInputs(checkpoint);
+    for (InputState input : listInputs(checkpoint.writerId())) {
+      if (!provenIds.contains(input.id())) {
+        releaseInput(input, checkpoint);
+      }
+    }
+    Set<String> knownTopics = new HashSet<>();
+    inputs.keySet().stream()
+        .map(InputId::findTopic)
+        .filter(Objects::nonNull)
+        .forEach(knownTopics::add);
+    long sinceMicros = computeSinceMicros(checkpoint);
+    List<Interval> intervals = new ArrayList<>();
+    for (InputId id : provenIds) {
+      InputState known = inputs.get(id);
+      InputState input =
+          known == null
+              ? createInput(id, checkpoint, sinceMicros, knownTopics.contains(id.findTopic()))
+              : recordSilence(known, checkpoint);
+      input = advanceInput(input, checkpoint);
+      putInput(input);
+      if (input.sinceMicros() <= input.provenMicros()) {
+        intervals.add(new Interval(input.sinceMicros(), input.provenMicros()));
+      }
+    }
+    progress.addStreamProgress(intervals);
+    List<SkippedPositions> losses = checkpoint.listUnknownLosses();
+    if (!losses.isEmpty()) {
+      WriterState.Checkpoint last =
+          Objects.requireNonNullElse(checkpoint.previous().checkpoint(), checkpoint.saved());
+      String reason = WriterCheckpoint.describeSkip(checkpoint.writerId().name(), losses);
+      progress.addGap(new Gap(last.provenMicros(), nowMicros, reason));
+    }
+  }
+
+  /**
+   * Returns the inputs for which the checkpoint's watermark holds. A writer may omit a partition of
+   * its own that has not advanced, unless it returns from a lag with none of its partitions.
+   */
+  private Set<InputId> findProvenInputs(WriterCheckpoint checkpoint) {
+    String name = checkpoint.writerId().name();
+    Set<InputId> ids = new LinkedHashSet<>();
+    checkpoint.partitions().forEach(partition -> ids.add(InputId.ofPartition(name, partition)));
+    List<InputState> previousInputs = listInputs(checkpoint.writerId());
+    boolean isResumed = previousInputs.stream().anyMatch(input -> ids.contains(input.id()));
+    for (InputState input : previousInputs) {
+      boolean isHeartbeat =
+          checkpoint.partitions().isEmpty()
+              && !checkpoint.isFirstOfSession()
+              && !progress.isLate(input.checkpointMicros(), nowMicros);
+      if (input.positions() != null
+          && input.id().writer() != null
+          && (isResumed || isHeartbeat || !isLate(input))) {
+        ids.add(input.id());
+      }
+    }
+    if (ids.isEmpty()) {
+      ids.add(InputId.ofWriter(name));
+    }
+    return ids;
+  }
+
+  /** Removes the checkpoint's writer from an input that it no longer reads. */
+  private void releaseInput(InputState input, WriterCheckpoint checkpoint) {
+    List<WriterId> others = listOtherWriters(input, checkpoint.writerId());
+    if (others.stream().anyMatch(isOpen)) {
+      putInput(input.withWriters(others, false));
+    } else if (input.positions() == null) {
+      removeInput(recordSilence(input, checkpoint));
+    } else {
+      putInput(
+          (isLate(input) ? input.withSilenceUntil(nowMicros) : input).withWriters(others, true));
+    }
+  }
+
+  /** Without positions, nothing proves that a writer has replayed an outage or a lost backlog. */
+  private InputState recordSilence(InputState input, WriterCheckpoint checkpoint) {
+    long lastMicros =
+        checkpoint.isFirstOfSession() ? input.provenMicros() : input.checkpointMicros();
+    return input.positions() == null && progress.isLate(lastMicros, nowMicros)
+        ? input.withSilenceUntil(nowMicros)
+        : input;
+  }
+
+  private InputState advanceInput(InputState input, WriterCheckpoint checkpoint) {
+    String partition = input.id().partition();
+    InputState advanced =
+        partition != null && checkpoint.partitions().contains(partition)
+            ? input.withPositions(checkpoint.deliverPositions(input, isLate(input)))
+            : input;
+    List<WriterId> writers = listOtherWriters(input, checkpoint.writerId());
+    writers.add(checkpoint.writerId());
+    return advanced.withCheckpoint(checkpoint.saved()).withWriters(writers, false);
+  }
+
+  /** A partition that was added to a topic which the generation reads starts at position 0. */
+  private InputState createInput(
+      InputId id, WriterCheckpoint checkpoint, long sinceMicros, boolean isTopicKnown) {
+    String partition = id.partition();
+    return new InputState(
+        id,
+        List.of(),
+        false,
+        isTopicKnown ? null : checkpoint.writerId(),
+        sinceMicros,
+        checkpoint.saved().provenMicros(),
+        nowMicros,
+        partition == null
+            ? null
+            : new DeliveredPositions(
+                isTopicKnown ? 0 : checkpoint.getFirstPosition(partition), List.of()),
+        List.of());
+  }
+
+  /**
+   * Returns the time from which a new input counts as progress. Its backlog does not replace the
+   * records of another stream, so only the first stream continues the loads before it.
+   */
+  private long computeSinceMicros(WriterCheckpoint checkpoint) {
+    long provenMicros = checkpoint.saved().provenMicros();
+    if (before.covered().isEmpty()) {
+      return provenMicros;
+    }
+    boolean isFeeder = checkpoint.writerId().generation() != generation;
+    long sinceMicros;
+    if (before.streamMicros() != NONE || (isFeeder && checkpoint.hasLateStart())) {
+      sinceMicros = progress.isLate(provenMicros, nowMicros) ? nowMicros : provenMicros;
+    } else if (checkpoint.partitions().isEmpty() || checkpoint.hasLateStart()) {
+      sinceMicros = provenMicros;
+    } else {
+      sinceMicros = NONE;
+    }
+    return Math.max(sinceMicros, before.covered().getLast().startMicros());
+  }
+
+  private List<InputState> listInputs(WriterId writer) {
+    return inputs.values().stream().filter(input -> input.writers().contains(writer)).toList();
+  }
+
+  private static List<WriterId> listOtherWriters(InputState input, WriterId writer) {
+    List<WriterId> others = new ArrayList<>(input.writers());
+    others.remove(writer);
+    return others;
+  }
+
+  private boolean isLate(InputState input) {
+    return progress.isLate(input.provenMicros(), nowMicros);
+  }
+
+  private void putInput(InputState input) {
+    inputs.put(input.id(), input);
+  }
+
+  private void removeInput(InputState input) {
+    input.listGaps(before, progress.getMaxLagMicros()).forEach(progress::addGap);
+    inputs.remove(input.id());
+  }
+}

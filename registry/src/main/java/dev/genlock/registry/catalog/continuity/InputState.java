@@ -1,0 +1,125 @@
+package dev.genlock.registry.catalog.continuity;
+
+import dev.genlock.protocol.control.NodeStatus.Interval;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one source generation has received of one input, from any writer.
+ *
+ * @param writers the open and closed writers whose last checkpoint covered the input
+ * @param ended whether its last writer has left it, so that it does not lag
+ * @param firstWriter the writer whose start position is the start of the input, if any
+ * @param sinceMicros the time from which the input counts as progress of the generation
+ * @param provenMicros every older record is delivered or recorded as missing
+ * @param checkpointMicros the time of the last checkpoint
+ * @param positions null for an input without positions
+ * @param silences the lags that ended without positions
+ */
+public record InputState(
+    InputId id,
+    List<WriterId> writers,
+    boolean ended,
+    @Nullable WriterId firstWriter,
+    long sinceMicros,
+    long provenMicros,
+    long checkpointMicros,
+    @Nullable DeliveredPositions positions,
+    List<Interval> silences) {
+  private static final int MAX_SILENCE_COUNT = 8;
+
+  InputState withWriters(List<WriterId> newWriters, boolean newEnded) {
+    return new InputState(
+        id,
+        List.copyOf(newWriters),
+        newEnded,
+        firstWriter,
+        sinceMicros,
+        provenMicros,
+        checkpointMicros,
+        positions,
+        silences);
+  }
+
+  InputState withCheckpoint(WriterState.Checkpoint checkpoint) {
+    return new InputState(
+        id,
+        writers,
+        ended,
+        firstWriter,
+        sinceMicros,
+        Math.max(provenMicros, checkpoint.provenMicros()),
+        Math.max(checkpointMicros, checkpoint.timeMicros()),
+        positions,
+        silences);
+  }
+
+  /** Positions show exactly which records are missing, so they replace the silences. */
+  InputState withPositions(DeliveredPositions newPositions) {
+    return new InputState(
+        id,
+        writers,
+        ended,
+        firstWriter,
+        sinceMicros,
+        provenMicros,
+        checkpointMicros,
+        newPositions,
+        List.of());
+  }
+
+  InputState withSilenceUntil(long endMicros) {
+    List<Interval> all = new ArrayList<>(silences);
+    all.add(new Interval(provenMicros, endMicros));
+    if (all.size() > MAX_SILENCE_COUNT) {
+      Interval first = all.removeFirst();
+      all.set(0, new Interval(first.startMicros(), all.getFirst().endMicros()));
+    }
+    return new InputState(
+        id,
+        writers,
+        ended,
+        firstWriter,
+        sinceMicros,
+        provenMicros,
+        checkpointMicros,
+        positions,
+        List.copyOf(all));
+  }
+
+  boolean hasWriterNamed(String name) {
+    return writers.stream().anyMatch(writer -> writer.name().equals(name));
+  }
+
+  /** Returns the missing ranges, and the silences that exceed {@code maxLagMicros}. */
+  List<Gap> listGaps(SourceProgress progress, long maxLagMicros) {
+    List<Gap> gaps = new ArrayList<>();
+    for (Interval silence : silences) {
+      // A snapshot that was loaded during the silence had ended the lag.
+      long startMicros =
+          progress.fullLoadMicros() != SourceProgress.NONE
+                  && progress.fullLoadMicros() <= silence.endMicros()
+              ? Math.max(
+                  silence.startMicros(),
+                  Math.min(progress.snapshotMicros(), progress.fullLoadMicros()))
+              : silence.startMicros();
+      if (silence.endMicros() - startMicros > maxLagMicros) {
+        String reason =
+            positions == null
+                ? "writer " + id.writer() + " stopped and resumed without positions"
+                : id.formatName() + " was not resumed; a checkpoint of its position ends the gap";
+        gaps.add(new Gap(startMicros, silence.endMicros(), reason));
+      }
+    }
+    if (positions != null) {
+      for (DeliveredPositions.MissingRange range : positions.missingRanges()) {
+        String reason =
+            "writer %s skipped positions %d to %d of %s; a writer that delivers them ends the gap"
+                .formatted(range.writer(), range.from(), range.to(), id.formatName());
+        gaps.add(new Gap(range.startMicros(), range.endMicros(), reason));
+      }
+    }
+    return gaps;
+  }
+}

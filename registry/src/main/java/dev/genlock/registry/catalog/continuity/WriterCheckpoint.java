@@ -1,0 +1,136 @@
+package dev.genlock.registry.catalog.continuity;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.registry.catalog.continuity.DeliveredPositions.MissingRange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One checkpoint, as it applies to the written generation and to each generation that it feeds.
+ *
+ * @param previous the writer before the checkpoint
+ * @param partitions the partitions that the request named
+ */
+public record WriterCheckpoint(
+    WriterId writerId,
+    WriterState previous,
+    WriterState.Checkpoint saved,
+    SortedSet<String> partitions,
+    List<SkippedPositions> skipped) {
+
+  boolean isFirstOfSession() {
+    return previous.checkpoint() == null || previous.checkpoint().token() != saved.token();
+  }
+
+  long getPosition(String partition) {
+    return Objects.requireNonNull(saved.positions().get(partition));
+  }
+
+  @Nullable Long findStartPosition(String partition) {
+    return saved.startPositions() == null ? null : saved.startPositions().get(partition);
+  }
+
+  /** Returns whether the writer states that it did not read some partition from position 0. */
+  boolean hasLateStart() {
+    return saved.startPositions() != null
+        && saved.startPositions().values().stream().anyMatch(start -> start > 0);
+  }
+
+  /** Returns the lowest position of {@code partition} that the checkpoint accounts for. */
+  long getFirstPosition(String partition) {
+    long position = getPosition(partition);
+    long start = Objects.requireNonNullElse(findStartPosition(partition), position);
+    return listSkippedRanges(partition).stream()
+        .mapToLong(SkippedPositions::from)
+        .reduce(Math.min(start, position), Math::min);
+  }
+
+  /** Returns the losses that are no range below a position, so that no delivery can end them. */
+  List<SkippedPositions> listUnknownLosses() {
+    return skipped.stream().filter(skip -> !isKnownRange(skip)).toList();
+  }
+
+  /**
+   * Returns the positions of {@code input} after this checkpoint, which delivers those from the
+   * writer's previous or start position, whichever is greater, except for the skipped ranges.
+   *
+   * @param isInputLate whether a new writer that states no start may have missed records
+   */
+  DeliveredPositions deliverPositions(InputState input, boolean isInputLate) {
+    String partition = Objects.requireNonNull(input.id().partition());
+    DeliveredPositions positions = Objects.requireNonNull(input.positions());
+    long position = getPosition(partition);
+    Long previousPosition = previous.getPositions().get(partition);
+    Long start = findStartPosition(partition);
+    long from;
+    if (previousPosition == null) {
+      from = getFirstPosition(partition);
+      if (start == null && !isInputLate) {
+        from = Math.min(from, positions.nextPosition());
+      }
+    } else if (start == null || isMovingInputStart(input, partition, previousPosition)) {
+      from = previousPosition;
+    } else {
+      from = Math.max(previousPosition, start);
+    }
+    from = Math.min(from, position);
+    if (previousPosition != null
+        && position < previousPosition
+        && listUnknownLosses().stream().anyMatch(loss -> loss.partition().equals(partition))) {
+      positions = positions.truncateAt(position);
+    }
+    positions = positions.addMissing(createRange(input, positions.nextPosition(), from));
+    for (SkippedPositions skip : listSkippedRanges(partition)) {
+      positions = positions.addDelivered(from, skip.from());
+      positions = positions.addMissing(createRange(input, positions.nextPosition(), skip.to()));
+      if (previousPosition != null) {
+        // The writer retracts what its earlier checkpoints have delivered.
+        long retractedTo = Math.min(skip.to(), previousPosition);
+        positions = positions.addMissing(createRange(input, skip.from(), retractedTo));
+      }
+      from = Math.max(from, skip.to());
+    }
+    return positions.addDelivered(from, position);
+  }
+
+  /** Describes {@code skipped}, which must not be empty. */
+  public static String describeSkip(String writerName, List<SkippedPositions> skipped) {
+    SkippedPositions first = skipped.getFirst();
+    return "writer %s skipped positions %d to %d of partition %s%s"
+        .formatted(
+            writerName,
+            first.from(),
+            first.to(),
+            GenlockException.formatValue(first.partition()),
+            skipped.size() == 1 ? "" : " and " + (skipped.size() - 1) + " more ranges");
+  }
+
+  /** The records that the input's first writer passes over before its first row are not missing. */
+  private boolean isMovingInputStart(InputState input, String partition, long previousPosition) {
+    return writerId.equals(input.firstWriter())
+        && previous.getStartPositions().getOrDefault(partition, Long.MIN_VALUE) >= previousPosition;
+  }
+
+  private List<SkippedPositions> listSkippedRanges(String partition) {
+    return skipped.stream()
+        .filter(skip -> skip.partition().equals(partition) && isKnownRange(skip))
+        .sorted(Comparator.comparingLong(SkippedPositions::from))
+        .toList();
+  }
+
+  private boolean isKnownRange(SkippedPositions skip) {
+    return partitions.contains(skip.partition())
+        && skip.from() < skip.to()
+        && skip.to() <= getPosition(skip.partition());
+  }
+
+  private MissingRange createRange(InputState input, long from, long to) {
+    long endMicros = saved.timeMicros();
+    return new MissingRange(
+        from, to, Math.min(input.provenMicros(), endMicros), endMicros, writerId.name());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.genlock.registry.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.ClusterVersion;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Compares the gate with an oracle. {@code -Dgenlock.continuity.seeds=N} runs more histories. */
+class ContinuityOracleTest {
+  private static final int SEED_COUNT = Integer.getInteger("genlock.continuity.seeds", 150);
+
+  @Test
+  void openGateImpliesThatNoRecordIsMissing() {
+    assertThat(findWronglyOpenGates(ClusterVersion.RELEASE_0_3).findFirst()).isEmpty();
+  }
+
+  @Test
+  void gateStaysOpenWithoutFaults() {
+    assertThat(findWronglyClosedGates(ClusterVersion.RELEASE_0_3).findFirst()).isEmpty();
+  }
+
+  @Test
+  void oracleRejectsTheRulesOfClusterVersion2() {
+    assertThat(findWronglyOpenGates(ClusterVersion.INITIAL).findFirst()).isPresent();
+    assertThat(findWronglyClosedGates(ClusterVersion.INITIAL).findFirst()).isPresent();
+  }
+
+  private static Stream<String> findWronglyOpenGates(int clusterVersion) {
+    return runHistories(true, clusterVersion).flatMap(history -> history.wronglyOpenGates.stream());
+  }
+
+  private static Stream<String> findWronglyClosedGates(int clusterVersion) {
+    return runHistories(false, clusterVersion)
+        .flatMap(history -> history.wronglyClosedGates.stream());
+  }
+
+  private static Stream<ContinuityHistory> runHistories(boolean hasFaults, int clusterVersion) {
+    return LongStream.range(0, SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> new ContinuityHistory(seed, hasFaults, clusterVersion).runSteps());
+  }
+}
