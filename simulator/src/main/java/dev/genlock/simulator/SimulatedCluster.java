@@ -65,7 +65,12 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   void addStoreServer() {
-    SimulatedStoreServer server = new SimulatedStoreServer(this, storeServers.size() + 1);
+    addStoreServer(registryAddresses);
+  }
+
+  void addStoreServer(List<Address> knownAddresses) {
+    SimulatedStoreServer server =
+        new SimulatedStoreServer(this, storeServers.size() + 1, knownAddresses);
     storeServers.add(server);
     server.start();
   }

@@ -69,11 +69,12 @@ final class SimulatedStoreServer implements Server {
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
   private int diskCount;
+  private ClusterImage savedImage = ClusterImage.EMPTY;
   private Supplier<ClusterImage> newestImage = () -> ClusterImage.EMPTY;
   private Consumer<Runnable> announceStop = Runnable::run;
   private Collection<byte[]> archivedBlocks = List.of();
 
-  SimulatedStoreServer(SimulatedCluster cluster, int number) {
+  SimulatedStoreServer(SimulatedCluster cluster, int number, List<Address> registryAddresses) {
     this.cluster = cluster;
     String name = "store-" + number;
     host = cluster.network.createHost(name);
@@ -84,7 +85,7 @@ final class SimulatedStoreServer implements Server {
             "zone-" + number % ZONE_COUNT,
             new Address(name, CLIENT_PORT),
             new Address(name, PEER_PORT),
-            cluster.registryAddresses,
+            registryAddresses,
             cluster.memoryLimitBytes,
             new BatchLimits(4 * batchBytes, batchBytes, 4 * batchBytes, 8 * batchBytes),
             cluster.shape.frameBudget(),
@@ -158,6 +159,11 @@ final class SimulatedStoreServer implements Server {
     loop.execute(
         () -> {
           StoreNode node = new StoreNode(settings, environment);
+          node.setLayoutSaver(
+              onSaved -> {
+                savedImage = node.getImage();
+                onSaved.run();
+              });
           node.start();
           if (process.isRunning()) {
             newestImage = node::getImage;
@@ -203,6 +209,11 @@ final class SimulatedStoreServer implements Server {
   /** Returns the sum of a counter over all of the node's processes. */
   double getCount(String counterName) {
     return meters.counter(counterName).count();
+  }
+
+  /** Returns the newest image whose layout the node has waited to be saved. */
+  ClusterImage getSavedImage() {
+    return savedImage;
   }
 
   SimulatedDisk getDisk() {

@@ -6,6 +6,7 @@ import static dev.genlock.store.disk.DiskFixture.recoverState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,10 +14,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskDamageTest {
   @TempDir Path directory;
@@ -166,5 +169,22 @@ class DiskDamageTest {
     assertThatThrownBy(() -> recoverState(directory))
         .isInstanceOfSatisfying(DiskException.class, e -> assertThat(e.isCorruption()).isTrue())
         .hasMessageContaining(file.toString());
+  }
+
+  /** Reading the unmapped first page of this process's memory gives EIO. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @ExpectedToFail("unreadable-sector")
+  void lastingReadErrorIsCorruption(@TempDir Path disk) throws IOException {
+    DiskFixture.recoverState(disk);
+    Path identity = disk.resolve("data/identity");
+    Files.delete(identity);
+    Files.createSymbolicLink(identity, Path.of("/proc/self/mem"));
+
+    assertThat(
+            Stream.generate(
+                    () -> assertThrows(DiskException.class, () -> DiskFixture.recoverState(disk)))
+                .limit(5))
+        .anyMatch(DiskException::isCorruption);
   }
 }

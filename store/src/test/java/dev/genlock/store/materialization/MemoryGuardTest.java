@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.KeyCodec;
+import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.ClientRequest.WriteKind;
+import dev.genlock.store.table.RowTable;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
   private static final long STORED_KEY = 1;
@@ -62,5 +66,46 @@ class MemoryGuardTest {
       assertThat(e.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);
       return false;
     }
+  }
+
+  @Test
+  @ExpectedToFail("restore-exceeds-table-memory")
+  void queuedRowsOfARestoreStopAtTheLimit() {
+    ShardFixture.Result result =
+        shard.submit(Write.Kind.RESTORE, 0, SOURCE_ID, new ShardFixture.Row(NEW_KEY, 1, 1.0));
+    shard.isMemoryFull = true;
+    shard.runUntilIdle();
+
+    assertThat(shard.read(NEW_KEY)).isNull();
+    assertThat(result.failure.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_MEMORY);
+  }
+
+  /** The guard admits them on a full node. */
+  @Test
+  @ExpectedToFail("known-table-memory-exceeded")
+  void shorterOverwritesTakeNoMemory() {
+    RowTable table = shard.memory.createTable(1);
+    long fullBytes = writeRowsAndMeasurePeak(table, 900);
+
+    assertThat(writeRowsAndMeasurePeak(table, 700)).isLessThan(fullBytes * 11 / 10);
+  }
+
+  private long writeRowsAndMeasurePeak(RowTable table, int rowLength) {
+    long peakBytes = 0;
+    for (long key = 0; key < 20_000; key++) {
+      table.put(
+          KeyHash.computeInt64(key),
+          KeyCodec.encodeInt64(key),
+          0,
+          Long.BYTES,
+          new byte[rowLength],
+          0,
+          rowLength);
+      if (key % 100 == 0) {
+        shard.memory.reclaim();
+      }
+      peakBytes = Math.max(peakBytes, shard.memory.getUsedBytes());
+    }
+    return peakBytes;
   }
 }

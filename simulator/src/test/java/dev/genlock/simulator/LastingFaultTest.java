@@ -1,0 +1,164 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.Roster;
+import dev.genlock.simulator.machine.SimulatedHost;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The healthy majority must serve, and repair itself, while one fault lasts. */
+class LastingFaultTest extends SourceClusterFixture {
+  @Test
+  @ExpectedToFail("cold-recovery-unreachable-member")
+  void coldRecoveryExcludesAnUnreachableMember() {
+    startCluster(3);
+    cluster.storeServers.forEach(store -> store.crash(false, 1_000_000_000));
+    cutFromPeers(getStore(3));
+    runForMillis(20_000);
+
+    assertWritesSucceedWithin(20_000);
+  }
+
+  @Test
+  @ExpectedToFail("leader-cut-from-stores")
+  void registryLeaderThatNoStoreReachesIsReplaced() {
+    startCluster(3);
+    SimulatedHost leader = cluster.consensus.findLeaderHost();
+    cluster.storeServers.forEach(store -> cutLink(store.getHost(), leader));
+    runForMillis(10_000);
+
+    assertWritesSucceedWithin(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("grown-registry-depends-on-first-voter")
+  void storesFindVotersThatWereAddedAfterTheirStart() {
+    startCluster(3, 1L << 32, 1);
+    SimulatedHost first = cluster.registryServers.getFirst().getHost();
+    while (!first.equals(cluster.consensus.findLeaderHost())) {
+      cluster.consensus.forceElection();
+      runForMillis(5000);
+    }
+    awaitResult(writeAllKeys());
+    first.stopProcess(false);
+    runForMillis(10_000);
+
+    assertWritesSucceedWithin(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("unreachable-node-never-replaced")
+  void nodeThatNoPeerReachesLosesItsReplicas() {
+    startCluster(5);
+    cutFromPeers(getStore(1));
+    for (int second = 0; second < 75; second++) {
+      var _ = writeAllKeys();
+      runForMillis(1000);
+    }
+
+    assertFullyReplicatedWithout("store-1");
+  }
+
+  /** A node with a full disk and an archive restarts in the same way. */
+  @Test
+  @ExpectedToFail("crash-looping-store-is-never-replaced, full-disk-with-archive-loops")
+  void nodeThatStopsAfterEachRegistrationLosesItsReplicas() {
+    startCluster(4);
+    for (int start = 0; start < 20; start++) {
+      getStore(1).getHost().stopProcess(false);
+      runForMillis(4000);
+      getStore(1).start();
+      runUntil(() -> cluster.getImage().isLive("store-1"));
+    }
+
+    assertFullyReplicatedWithout("store-1");
+  }
+
+  @Test
+  @ExpectedToFail("staggered-power-loss")
+  void majorityServesAfterAStaggeredPowerLoss() {
+    startCluster(3);
+    getStore(1).getHost().stopProcess(true);
+    runForMillis(3000);
+    getStore(2).getHost().stopProcess(true);
+    getStore(3).getHost().stopProcess(true);
+    runForMillis(5000);
+    getStore(1).start();
+    getStore(2).start();
+
+    assertWritesSucceedWithin(20_000);
+  }
+
+  @Test
+  @ExpectedToFail("reshard-seal-loop")
+  void reshardOverACutLinkDoesNotSealRepeatedly() {
+    startCluster(6);
+    List<String> peerIds =
+        cluster.getImage().rosters().values().stream()
+            .map(Roster::durable)
+            .filter(ids -> ids.contains("store-1"))
+            .flatMap(List::stream)
+            .toList();
+    cutLink(
+        getStore(1).getHost(),
+        cluster.storeServers.stream()
+            .map(SimulatedStoreServer::getHost)
+            .filter(host -> !peerIds.contains(host.getName()))
+            .findFirst()
+            .orElseThrow());
+    new RandomPlacement(cluster).startReshard(1, 12);
+
+    int sealedMillis = 0;
+    for (int millis = 0; millis < 40_000; millis += 100) {
+      runForMillis(100);
+      Reshard reshard = cluster.getImage().keyspaces().get(1).reshard();
+      sealedMillis += reshard != null && reshard.phase() == Reshard.Phase.SEALED ? 100 : 0;
+    }
+
+    assertThat(sealedMillis).isLessThan(15_000);
+  }
+
+  /** A gateway opens a writer for each request. */
+  @Test
+  @ExpectedToFail("gateway-writes-wait-for-lease")
+  void lookupLeavesANodeThatIsCutFromTheRegistry() {
+    startCluster(3);
+    for (SimulatedStoreServer store : cluster.storeServers) {
+      cluster.registryServers.forEach(
+          registry ->
+              cluster.network.cut(store.getHost(), registry.getHost(), 5_000_000_000L, true));
+      CompletableFuture<?> lookup = client.openWriterAsync("orders", 1, null);
+      runForMillis(1500);
+      assertThat(lookup).isCompleted();
+      runForMillis(15_000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("joiner-pins-log")
+  void slowJoinerDoesNotPinThePrimarysLog() {
+    startCluster(3);
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    getStore(3).getDisk().slowDown(30_000_000);
+    for (int count = 0; count < 1000; count++) {
+      if (count == 20) {
+        getStore(3).start();
+      }
+      awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "x".repeat(100))));
+    }
+
+    // Each of the 6 shards is due for a checkpoint after 32 entries.
+    assertThat(getStore(1).getDisk().listContents().size()).isLessThan(6 * 32 * 3);
+  }
+
+  private void assertFullyReplicatedWithout(String nodeId) {
+    assertThat(cluster.getImage().rosters().values())
+        .map(Roster::durable)
+        .allMatch(ids -> ids.size() == 3 && !ids.contains(nodeId));
+  }
+}

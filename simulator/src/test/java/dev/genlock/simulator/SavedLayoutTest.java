@@ -1,0 +1,57 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.ErasureReply;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A salvage reads the saved layout, so a change must not take effect before a node has saved it.
+ */
+class SavedLayoutTest extends SourceClusterFixture {
+  @Test
+  @ExpectedToFail("salvage-impossible-after-recent-replace")
+  void servedDataVersionIsSaved() {
+    startCluster(3);
+    replaceRows();
+
+    int tableId = cluster.getImage().sources().get(1).getServedVersion().tableId();
+    assertThat(findNewestSavedImage().sources().values())
+        .anyMatch(source -> source.findVersion(tableId) != null);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-last-erasure")
+  void executedErasureIsSaved() {
+    startCluster(3);
+    ErasureReply erasure = callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("1"))));
+    awaitResult(client.getErasureClient().whenReached(erasure, ErasureReply.State.EXECUTED));
+
+    assertThat(findNewestSavedImage().erasures()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("salvage-misses-moved-replica")
+  void votersOfAMovedShardAreSaved() {
+    startCluster(4);
+    callAdmin(new AdminRequest.DrainNode("store-1", false));
+    runUntil(() -> getStore(1).getDisk().listContents().isEmpty());
+
+    assertThat(findNewestSavedImage().rosters().values())
+        .isNotEmpty()
+        .allMatch(roster -> roster.findVoter("store-1") == null);
+  }
+
+  private ClusterImage findNewestSavedImage() {
+    return cluster.storeServers.stream()
+        .map(SimulatedStoreServer::getSavedImage)
+        .max(Comparator.comparingLong(ClusterImage::epoch))
+        .orElseThrow();
+  }
+}

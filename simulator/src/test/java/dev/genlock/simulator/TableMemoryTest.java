@@ -1,0 +1,48 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.genlock.client.SourceWriter;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class TableMemoryTest extends SourceClusterFixture {
+  private static final long LIMIT_BYTES = 24 << 20;
+
+  @Test
+  @ExpectedToFail("known-stream-fills-all-memory")
+  void oneStreamLeavesMemoryForASmallSource() {
+    startCluster(3, LIMIT_BYTES, 3);
+    SourceWriter smallSource = createSource("small");
+    for (int key = 0; ; key += 50) {
+      CompletableFuture<?> write = writer.writeAsync(createRows(key, 50, "x".repeat(3000)));
+      runUntil(write::isDone);
+      if (write.isCompletedExceptionally()) {
+        break;
+      }
+    }
+
+    assertThatCode(() -> awaitResult(smallSource.writeAsync(createRows(0, 50, "x"))))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail("restarted-node-keeps-memory-report")
+  void restartedNodeIsNotJudgedByTheMemoryOfItsPreviousProcess() {
+    startCluster(3, LIMIT_BYTES, 3);
+    getStore(1).fillMemory(1, TimeUnit.SECONDS.toNanos(3));
+    runForMillis(1000);
+    getStore(1).getHost().stopProcess(false);
+    runForMillis(5000);
+    getStore(1).start();
+    runUntil(() -> cluster.getImage().isLive("store-1"));
+    getStore(1).getHost().findProcess().pause(500_000_000);
+
+    assertThat(callAdmin(new AdminRequest.GetNodes()).storeNodes().getFirst().memoryUsedBytes())
+        .isLessThan(LIMIT_BYTES / 2);
+  }
+}
