@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.image.DataVersion;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,5 +161,21 @@ class CorrectionTest {
     shard.push(new Row(1, 300, 3.0));
     shard.rollBack(0);
     assertThat(shard.read(1)).isEqualTo(3.0);
+  }
+
+  @Test
+  void futureRowThatLosesBetweenAMergesReadAndCopyIsRememberedAfterTheSwitch() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.beginLoad(900);
+    shard.setStagedState(DataVersion.State.MERGING);
+    // The merge reads its page, and waits for memory.
+    shard.isMemoryFull = true;
+    shard.runUntilIdle();
+    shard.push(new Row(1, 1100, -2.0));
+    shard.isMemoryFull = false;
+    shard.seal();
+    shard.overwrite(new Row(1, 990, 1.0));
+    shard.push(new Row(1, 1100, -2.0));
+    assertThat(shard.read(1)).isEqualTo(1.0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,6 +141,63 @@ class DataVersionTest {
     shard.changeVersions(version -> version.state() == State.ARCHIVED ? null : version);
     shard.runUntilIdle();
     assertThat(ShardFixture.listRows(shard.state)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("costly-feature-skips-acknowledged-write")
+  void rollbackRestoresCostlyWritesThatEqualLoadedRows() {
+    shard.addStoredView();
+    loadAndPush(new Row(1, 50, 1.0), new Row(2, 50, 2.0));
+
+    shard.rollBack(0);
+
+    assertValues(1.0, 2.0);
+  }
+
+  @Test
+  @ExpectedToFail("exact-repeat-counted-superseded")
+  void exactRepeatOfALoadedRowIsNotCountedAsSuperseded() {
+    assertThat(loadAndPush(new Row(1, 50, 1.0)).supersededRows.cardinality()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("replaced-snapshot-row-survives")
+  void futureRowOfAReplacedLoadIsNotCopiedByAWriteThatLosesToIt() {
+    shard.replace(1240, new Row(1, 1240, -1.0));
+    shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(900), new Row(1, 900, 1.0));
+    shard.push(new Row(1, 1020, 2.0));
+    shard.seal();
+
+    assertValues(2.0);
+  }
+
+  @Test
+  @ExpectedToFail("switch-serves-record-without-column")
+  void futureRowThatLosesDuringABackfillLeavesNoStagedRecordWithoutTheColumn() {
+    shard.push(new Row(1, 1240, 1.0));
+    shard.addView(ShardFixture.STORED_VIEW_ID, SOURCE_ID, ShardFixture.createStoredFeatures(2));
+    // The backfill begins, and waits for memory.
+    shard.isMemoryFull = true;
+    shard.runUntilIdle();
+    shard.beginLoad(900);
+    shard.push(new Row(1, 1100, -1.0));
+    shard.isMemoryFull = false;
+    shard.runUntilIdle();
+    shard.seal();
+
+    assertThat(shard.readFeature(shard.state, ShardFixture.STORED_VIEW_ID, 1)).isEqualTo(2.0);
+  }
+
+  /** Loads {@code rows} as of second 100, and then pushes them with the same created times. */
+  private Result loadAndPush(Row... rows) {
+    byte[] block = shard.encodeRows(SOURCE_ID, rows);
+    shard.submit(Write.Kind.SNAPSHOT, shard.beginLoad(100), block);
+    shard.runUntilIdle();
+    shard.seal();
+    Result push = shard.submit(Write.Kind.PUSH, 0, block);
+    shard.runUntilIdle();
+    assertThat(push.isDone).isTrue();
+    return push;
   }
 
   private void assertValues(Double... expected) {

@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -314,6 +315,57 @@ class EntryProducerTest {
       assertThat(ShardFixture.listRows(copies.get(i)))
           .isEqualTo(ShardFixture.listRows(shard.state));
     }
+  }
+
+  @Test
+  @ExpectedToFail("retire-drops-acknowledged-fed-writes")
+  void queuedWriteFailsIfItsGenerationIsRetired() {
+    shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
+    Result write = shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(7, 1, 9.0));
+    shard.changeImage(editor -> editor.sources.remove(OTHER_SOURCE_ID));
+    shard.runUntilIdle();
+
+    assertThat(shard.read(7)).isNull();
+    assertThat(write.failure).isNotNull();
+    assertThat(write.failure.getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail("replay-after-restore-skips-fed-generation")
+  void costlyReplayReachesAFedGenerationThatLacksItsRows() {
+    SourceDefinition wider = ShardFixture.createSource(null, "x", "added");
+    shard.addSource(OTHER_SOURCE_ID, wider);
+    shard.addStoredView();
+    byte[] rows = shard.encodeRows(OTHER_SOURCE_ID, createRows(3, 1));
+    shard.submit(Write.Kind.RESTORE, 0, rows);
+    shard.runUntilIdle();
+
+    shard.addSource(OTHER_SOURCE_ID, wider, SOURCE_ID);
+    shard.submit(Write.Kind.MERGE, 0, rows);
+    shard.runUntilIdle();
+
+    assertThat(IntStream.range(0, 3).mapToObj(shard::read)).containsExactly(0.0, 1.0, 2.0);
+  }
+
+  @Test
+  @ExpectedToFail("costly-feature-skips-acknowledged-write")
+  void repeatedCostlyWriteIsMergedWithoutAWorker() {
+    shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
+    shard.addStoredView();
+    byte[] rows = shard.encodeRows(OTHER_SOURCE_ID, createRows(3, 20));
+    shard.submit(Write.Kind.PUSH, 0, rows);
+    shard.runUntilIdle();
+    shard.beginLoad(10);
+    shard.runUntilIdle();
+
+    Result repetition = shard.submit(Write.Kind.PUSH, 0, rows);
+    shard.runStep();
+
+    assertThat(shard.state.findTable(SOURCE_ID).getStagedRowCount()).isEqualTo(3);
+    assertThat(repetition.isDone).isTrue();
+    assertThat(repetition.supersededRows.isEmpty()).isTrue();
+    shard.seal();
+    assertThat(IntStream.range(0, 3).mapToObj(shard::read)).containsExactly(0.0, 1.0, 2.0);
   }
 
   private Result submitText(int length) {
