@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IsolatedPrimaryTest {
   private static final String DEFINITIONS =
@@ -23,7 +22,6 @@ class IsolatedPrimaryTest {
 
   /** Its tables may be outdated: a newer primary may have corrected the superseding row. */
   @Test
-  @ExpectedToFail("deposed-primary-acknowledges")
   void primaryWithoutPeersDoesNotAcknowledgeASupersededWrite() {
     ClusterFixture fixture = new ClusterFixture();
     try (SimulatedCluster cluster = fixture.cluster) {
@@ -34,7 +32,8 @@ class IsolatedPrimaryTest {
       fixture.awaitResult(writeRow(writer, 2));
       for (SimulatedStoreServer from : cluster.storeServers) {
         for (SimulatedStoreServer to : cluster.storeServers) {
-          cluster.network.cut(from.getHost(), to.getHost(), TimeUnit.MILLISECONDS.toNanos(1100), true);
+          cluster.network.cut(
+              from.getHost(), to.getHost(), TimeUnit.MILLISECONDS.toNanos(1100), true);
         }
       }
 

@@ -3,25 +3,34 @@ package dev.genlock.store.archive;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.ArchiveFiles.Block;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blocks that a node's scans are about to read. Read-ahead shares one limit, and beyond it each
- * scan holds only its current block, so scans never evict each other's blocks. A block leaves when
- * a scan has passed it, or when no scan has asked for it for a while.
+ * The blocks that a node's scans are about to read. Scans never evict each other's blocks: once the
+ * cache is full, reads wait in the order of their requests. Read-ahead leaves part of the cache to
+ * the blocks that scans need now. A block leaves when a scan has passed it, or when no scan has
+ * asked for it for a while.
  */
 final class BlockCache {
   private static final int READ_AHEAD_BLOCK_COUNT = 16;
   private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
+  private static final long MAX_BYTES = 24 << 20;
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final EventLoop loop;
   private final ArchiveFiles files;
   private final Map<Block, Entry> entries = new HashMap<>();
+
+  /** The entries whose reads have not started. */
+  private final LinkedHashMap<Block, Entry> waitingEntries = new LinkedHashMap<>();
+
+  /** The size of the other entries. */
   private long byteCount;
+
   private boolean isExpiryScheduled;
 
   private static final class Entry {
@@ -45,23 +54,31 @@ final class BlockCache {
   }
 
   void removeBlock(Block block) {
-    if (entries.remove(block) != null) {
+    if (entries.remove(block) != null && waitingEntries.remove(block) == null) {
       byteCount -= block.length();
+      startReads();
     }
   }
 
   private Entry loadBlock(Block block) {
-    Entry entry = entries.computeIfAbsent(block, this::startRead);
+    Entry entry = entries.get(block);
+    if (entry == null) {
+      entry = new Entry();
+      entries.put(block, entry);
+      waitingEntries.put(block, entry);
+      startReads();
+    }
     entry.isRecentlyUsed = true;
     scheduleExpiry();
     return entry;
   }
 
-  private Entry startRead(Block block) {
-    Entry entry = new Entry();
-    byteCount += block.length();
-    files.readBlock(block, rows -> entry.rows = rows);
-    return entry;
+  private void startReads() {
+    while (!waitingEntries.isEmpty() && byteCount < MAX_BYTES) {
+      Map.Entry<Block, Entry> first = waitingEntries.pollFirstEntry();
+      byteCount += first.getKey().length();
+      files.readBlock(first.getKey(), rows -> first.getValue().rows = rows);
+    }
   }
 
   private void scheduleExpiry() {

@@ -2,6 +2,7 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.store.state.BatchLimits;
+import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
@@ -84,8 +85,15 @@ final class EntryProducer {
   }
 
   /**
-   * Follows the commit of the last entry. An empty one counts as committed at once, because
-   * committed rows supersede its writes.
+   * Returns whether the produced entry must be replicated. An empty one must if it acknowledges a
+   * write: only its commit proves that no newer primary has changed the rows that supersede it.
+   */
+  boolean needsCommit(LogEntry.Content content) {
+    return !content.isEmpty() || !appended.isEmpty();
+  }
+
+  /**
+   * Follows the commit of the last entry, or its production if it needs no commit.
    *
    * @return whether the entry completed a backfill
    */

@@ -23,6 +23,7 @@ final class NodeContext {
   final EntryBuilder entry = new EntryBuilder();
   final RowExpander expander;
   final RowMerger merger;
+  final SavedRowExpander savedRowExpander;
   final BackfillPacer backfillPacer;
   final BackfillPacer sweepPacer;
 
@@ -56,6 +57,7 @@ final class NodeContext {
     workers = new TransformWorkers(workerPool);
     expander = new RowExpander(loop::getNanoTime, ROWS_PER_CLOCK_READ);
     merger = new RowMerger(generations, erasures, entry);
+    savedRowExpander = new SavedRowExpander(expander, merger, entry);
     long nowNanos = loop.getNanoTime();
     backfillPacer = new BackfillPacer(nowNanos);
     sweepPacer = new BackfillPacer(nowNanos);

@@ -95,6 +95,18 @@ final class RowExpander {
     return rows.getEndOffset();
   }
 
+  /** Appends the row and its projections as {@link #expandRows} does, but computes no column. */
+  void projectRow(RowBlockReader row, TransformPlan plan, RowBlockWriter output) {
+    output.append(row.getTableId(), row);
+    byte[] block = row.getBuffer();
+    int valueLength = RowTrailer.getValueLength(block, row.getRowOffset(), row.getRowLength());
+    for (TransformPlan.Target older : plan.targets().subList(1, plan.targets().size())) {
+      RowProjector projector = getProjector(plan.targets().getFirst(), older);
+      int length = projector.apply(block, row.getRowOffset(), valueLength);
+      output.append(older.sourceId() | PROJECTION_BIT, row, projector.getOutput(), 0, length);
+    }
+  }
+
   private void expandRow(RowBlockReader row, TransformPlan plan, RowBlockWriter output) {
     int maxSize = output.size() + MAX_EXPANDED_ROW_BYTES;
     byte[] block = row.getBuffer();
@@ -128,7 +140,7 @@ final class RowExpander {
   }
 
   /** Appends the row with exactly the target's columns. Those that it has are not recomputed. */
-  private void appendRecord(
+  void appendRecord(
       int recordId,
       TransformPlan.Target target,
       RowBlockReader key,

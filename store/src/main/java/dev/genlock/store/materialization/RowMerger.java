@@ -49,11 +49,14 @@ final class RowMerger {
     } else if (write.kind == Write.Kind.RESTORE) {
       WriteValidator.checkRestore(generations, write.readRemainingRows());
     }
+    if (!write.isCopy()) {
+      checkSources(expandedRows);
+    }
     prefetchRows(state, write, expandedRows);
     for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
       int id = RowExpander.getTableId(next.getTableId());
       isInServedTable = false;
-      // A source without an entry was retired after the write arrived.
+      // A copied or fed generation may have been retired since the row was expanded.
       IndexedSource source = findSource(write, id);
       boolean isSuperseded =
           source != null
@@ -66,26 +69,21 @@ final class RowMerger {
   }
 
   /**
-   * Skips the leading rows that are stored already, so that the repetition of a write which timed
-   * out does not evaluate its costly expressions again.
+   * Returns whether the table that an expanded row of {@code write} is meant for holds that row.
+   * The stored record is then the entry's current row.
    */
-  void skipSavedRows(ShardState state, Write write) {
-    if (write.kind == Write.Kind.BACKFILL || write.kind == Write.Kind.CORRECTION) {
-      return;
+  boolean findEqualRow(ShardState state, Write write, RowBlockReader expandedRow) {
+    int id = RowExpander.getTableId(expandedRow.getTableId());
+    IndexedSource source = findSource(write, id);
+    if (source == null) {
+      return false;
     }
-    for (RowBlockReader next = write.readRemainingRows(); next.next(); write.rowIndex++) {
-      IndexedSource source = findSource(write, next.getTableId());
-      int tableId = source == null ? 0 : getOwnTableId(write, source, next.getTableId());
-      // The last row is always merged, which checks the write's fence.
-      if (source == null
-          || next.getEndOffset() == write.rows.length
-          || TableIds.isArchive(tableId)
-          || !entry.findCurrentRow(state, tableId, next.computeKeyHash(), next)
-          || compareToCurrentRow(write.rows, next.getRowOffset(), next.getRowLength()) != 0) {
-        return;
-      }
-      write.offset = next.getEndOffset();
-    }
+    int tableId = getOwnTableId(write, source, id);
+    return !TableIds.isArchive(tableId)
+        && entry.findCurrentRow(state, tableId, expandedRow.computeKeyHash(), expandedRow)
+        && compareToCurrentRow(
+                expandedRow.getBuffer(), expandedRow.getRowOffset(), expandedRow.getRowLength())
+            == 0;
   }
 
   /**
@@ -107,10 +105,17 @@ final class RowMerger {
     }
   }
 
+  /** Throws if a written generation was retired after the write arrived. */
+  private void checkSources(RowBlockWriter expandedRows) {
+    for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
+      if (!RowExpander.isProjection(next.getTableId())) {
+        WriteValidator.getSource(generations, next.getTableId());
+      }
+    }
+  }
+
   private @Nullable IndexedSource findSource(Write write, int id) {
-    return write.kind == Write.Kind.COPY || write.kind == Write.Kind.IMPORT
-        ? generations.findSourceOfVersion(id)
-        : generations.findSource(id);
+    return write.isCopy() ? generations.findSourceOfVersion(id) : generations.findSource(id);
   }
 
   /** Returns the table that a row of {@code write} with this id is meant for. */
@@ -150,6 +155,8 @@ final class RowMerger {
       case COPY -> {
         if (RowTrailer.getOrderMicros(row, offset, length) < floorMicros) {
           removeSupersededStagedRow(state, source, key);
+        } else if (RowHeader.getEventTimeMicros(row, offset) > nowMicros) {
+          refreshReplayTime(state, source, key);
         }
         yield isRetained(floorMicros) && addToTable(state, tableId, key);
       }
@@ -189,7 +196,7 @@ final class RowMerger {
     }
     long orderMicros = RowTrailer.getOrderMicros(row, offset, length);
     boolean isLate = orderMicros <= source.served().asOfMicros();
-    boolean isSaved = false;
+    boolean isSaved;
     if (!isLate || isCorrection) {
       boolean advancesKey =
           !hasCurrentRow
@@ -202,6 +209,8 @@ final class RowMerger {
           && !RowHeader.isTombstone(row, offset)) {
         entry.addProgress(source);
       }
+    } else {
+      isSaved = hasCurrentRow && compareToCurrentRow(row, offset, length) == 0;
     }
     DataVersion archive = isLate ? source.findArchiveFor(orderMicros) : null;
     if (archive != null) {
@@ -213,17 +222,8 @@ final class RowMerger {
       addToTable(state, TableIds.toStaged(source.getId()), key);
     }
     if (!isSaved && RowHeader.getEventTimeMicros(row, offset) > nowMicros) {
-      byte[] servedRow = recordSupersededFutureRow(state, source.getId(), key);
+      recordSupersededFutureRow(state, source.getId(), key);
       recordSupersededFutureRow(state, TableIds.toStaged(source.getId()), key);
-      // A merge may have read the served row already, and not have copied it yet.
-      if (servedRow != null
-          && staged != null
-          && RowTrailer.getOrderMicros(servedRow, 0, servedRow.length) > staged.asOfMicros()) {
-        row = servedRow;
-        offset = 0;
-        length = servedRow.length;
-        addToTable(state, TableIds.toStaged(source.getId()), key);
-      }
     }
     return isSaved;
   }
@@ -354,14 +354,20 @@ final class RowMerger {
     return Math.min(firstMicros, getCurrentReplayMicros());
   }
 
-  /**
-   * Lowers the replay time of the table's row to the event time of the row that has lost to it.
-   * Returns the table's new row, or null if it is unchanged.
-   */
-  private byte @Nullable [] recordSupersededFutureRow(
-      ShardState state, int tableId, RowBlockReader key) {
+  /** A write may have lowered the served row's replay time since a merge read that row. */
+  private void refreshReplayTime(ShardState state, IndexedSource source, RowBlockReader key) {
+    if (findCurrentRow(state, source.getId(), key)
+        && RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset)
+            == RowHeader.getEventTimeMicros(row, offset)) {
+      setReplayTime(
+          Math.min(getCurrentReplayMicros(), RowTrailer.getReplayMicros(row, offset, length)));
+    }
+  }
+
+  /** Lowers the replay time of the table's row to the event time of the row that has lost to it. */
+  private void recordSupersededFutureRow(ShardState state, int tableId, RowBlockReader key) {
     if (!findCurrentRow(state, tableId, key)) {
-      return null;
+      return;
     }
     long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
     long currentMicros = RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
@@ -371,9 +377,7 @@ final class RowMerger {
           RowTrailer.setReplayMicros(
               entry.currentRow, entry.currentOffset, entry.currentLength, eventTimeMicros);
       entry.addSourceRow(tableId, keyHash, key, current, 0, current.length);
-      return current;
     }
-    return null;
   }
 
   private long getCurrentBarrierMicros() {

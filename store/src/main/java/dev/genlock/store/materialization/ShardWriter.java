@@ -116,7 +116,7 @@ final class ShardWriter implements Primary.Listener {
     int inputBytes = producer.produceEntry(limits, materializer.getRole(this), clusterTimeMicros);
     LogEntry.Content content = entry.finish(clusterTimeMicros);
     hasDeferredWrites = producer.waiting.isReady();
-    if (content.isEmpty()) {
+    if (!producer.needsCommit(content)) {
       producer.handleCommit();
     } else {
       isCommitNotificationPending = false;

@@ -1,6 +1,7 @@
 package dev.genlock.store.materialization;
 
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.transform.StoredColumn;
 import java.util.List;
@@ -20,6 +21,12 @@ record TransformPlan(List<Target> targets, int maxInlineRowLength) {
   record Target(int sourceId, SourceDefinition definition, List<StoredColumn> columns) {
     Target withColumns(List<StoredColumn> newColumns) {
       return new Target(sourceId, definition, newColumns);
+    }
+
+    /** Returns whether a stored record has all its derived columns. A tombstone needs none. */
+    boolean isComputedIn(byte[] row, int offset, int length) {
+      long[] columnIds = columns.stream().mapToLong(StoredColumn::getId).toArray();
+      return DerivedColumns.hasColumns(row, offset, length, columnIds);
     }
   }
 

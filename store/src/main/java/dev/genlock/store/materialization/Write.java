@@ -100,6 +100,11 @@ final class Write {
     return new Write(rows, kind, 0, generations::findCopyPlan, nowNanos, callback);
   }
 
+  /** Returns whether the table ids of its rows are those of data versions. */
+  boolean isCopy() {
+    return kind == Kind.COPY || kind == Kind.IMPORT;
+  }
+
   RowBlockReader readRemainingRows() {
     return new RowBlockReader(rows, offset, rows.length - offset);
   }

@@ -101,12 +101,8 @@ final class WriteQueue {
     try {
       if (isExpanded) {
         addExpandedSlice(expandedSlices.removeFirst(), budget, sink);
-      } else if (!tryStartJob(write, budget)) {
-        RowBlockWriter rows = shard.node().clearExpandedRows();
-        int endOffset =
-            shard.node().expander.expandRows(write.rows, write.offset, write.plans, budget, rows);
-        sink.addRows(write, rows);
-        write.offset = endOffset;
+      } else {
+        expandSlice(write, budget, sink);
       }
     } catch (GenlockException failure) {
       expandedSlices.clear();
@@ -115,7 +111,7 @@ final class WriteQueue {
     }
     Write ended = write.offset == write.rows.length && !isExpanding ? removeFirst() : null;
     if (isExpanded && expandedSlices.isEmpty() && !writes.isEmpty()) {
-      tryStartJob(writes.getFirst(), budget);
+      tryStartJob(writes.getFirst(), writes.getFirst().findCostlySourceId(), budget);
     }
     return ended;
   }
@@ -160,13 +156,30 @@ final class WriteQueue {
     slice.write.offset = slice.endOffset;
   }
 
-  /** Returns false if the first write is cheap enough for the protocol loop. */
-  private boolean tryStartJob(Write first, WorkBudget budget) {
-    int sourceId = first.findCostlySourceId();
-    if (sourceId == 0) {
+  private void expandSlice(Write write, WorkBudget budget, Sink sink) {
+    int costlySourceId = write.findCostlySourceId();
+    if (tryStartJob(write, costlySourceId, budget)) {
+      return;
+    }
+    NodeContext node = shard.node();
+    RowBlockWriter rows = node.clearExpandedRows();
+    int endOffset =
+        costlySourceId == 0
+            ? node.expander.expandRows(write.rows, write.offset, write.plans, budget, rows)
+            : node.savedRowExpander.expandRows(shard.state(), write, budget, rows);
+    sink.addRows(write, rows);
+    write.offset = endOffset;
+  }
+
+  /**
+   * Returns false if the next row of the first write is cheap enough for the protocol loop.
+   *
+   * @param sourceId the result of {@link Write#findCostlySourceId}
+   */
+  private boolean tryStartJob(Write first, int sourceId, WorkBudget budget) {
+    if (sourceId == 0 || shard.node().savedRowExpander.canExpand(shard.state(), first)) {
       return false;
     }
-    shard.node().merger.skipSavedRows(shard.state(), first);
     // A job's rows enter one entry, so it follows the size that congestion and long rounds give
     // that.
     int scale = pacer == null ? shard.node().entryScale : 1;

@@ -32,14 +32,7 @@ final class WriteValidator {
             ? checkLoad(generations, writer == null ? 0 : writer.token())
             : null;
     for (RowBlockReader rows = new RowBlockReader(block); rows.next(); ) {
-      IndexedSource source = generations.findSource(rows.getTableId());
-      if (source == null) {
-        throw new GenlockException(
-            ErrorCode.NOT_FOUND,
-            "the source generation with table id "
-                + rows.getTableId()
-                + " is retired or does not exist");
-      }
+      IndexedSource source = getSource(generations, rows.getTableId());
       SourceGeneration generation = source.generation();
       if (generation.keyspaceId() != keyspace.id() || rows.getKeyLength() > Table.MAX_KEY_LENGTH) {
         throw GenlockException.invalidArgument(
@@ -77,6 +70,17 @@ final class WriteValidator {
           "correctionEpoch must be from 1 to the write's epoch %d, but is %d"
               .formatted(write.epoch(), write.correctionEpoch()));
     }
+  }
+
+  /** Returns the unretired source generation with the id {@code sourceId}, or throws. */
+  static IndexedSource getSource(GenerationIndex generations, int sourceId) {
+    IndexedSource source = generations.findSource(sourceId);
+    if (source == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "the source generation with table id " + sourceId + " is retired or does not exist");
+    }
+    return source;
   }
 
   /** Returns the source whose LOADING version has the table id {@code token}, or throws. */

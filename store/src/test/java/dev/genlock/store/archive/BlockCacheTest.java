@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockCacheTest {
   private static final int BLOCK_BYTES = 1 << 20;
@@ -36,7 +35,6 @@ class BlockCacheTest {
   }
 
   @Test
-  @ExpectedToFail("erasure-exhausts-heap-of-all-stores")
   void concurrentScansOfManyArchivesFinishWithin24Mebibytes() {
     while (!blocks.isEmpty()) {
       List<Block> loadedBlocks = blocks.stream().filter(this::isLoaded).toList();
@@ -47,7 +45,6 @@ class BlockCacheTest {
   }
 
   @Test
-  @ExpectedToFail("erasure-exhausts-heap-of-all-stores")
   void freedSpaceGoesToTheScanThatHasWaitedLongest() {
     blocks.subList(0, 30).forEach(this::isLoaded);
 

@@ -1,10 +1,10 @@
 package dev.genlock.store.materialization;
 
-import dev.genlock.core.image.DataVersion;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.DataVersion;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;

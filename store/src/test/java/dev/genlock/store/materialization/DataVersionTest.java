@@ -1,6 +1,5 @@
 package dev.genlock.store.materialization;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -144,7 +143,6 @@ class DataVersionTest {
   }
 
   @Test
-  @ExpectedToFail("costly-feature-skips-acknowledged-write")
   void rollbackRestoresCostlyWritesThatEqualLoadedRows() {
     shard.addStoredView();
     loadAndPush(new Row(1, 50, 1.0), new Row(2, 50, 2.0));
@@ -155,13 +153,11 @@ class DataVersionTest {
   }
 
   @Test
-  @ExpectedToFail("exact-repeat-counted-superseded")
   void exactRepeatOfALoadedRowIsNotCountedAsSuperseded() {
     assertThat(loadAndPush(new Row(1, 50, 1.0)).supersededRows.cardinality()).isZero();
   }
 
   @Test
-  @ExpectedToFail("replaced-snapshot-row-survives")
   void futureRowOfAReplacedLoadIsNotCopiedByAWriteThatLosesToIt() {
     shard.replace(1240, new Row(1, 1240, -1.0));
     shard.write(Write.Kind.SNAPSHOT, shard.beginLoad(900), new Row(1, 900, 1.0));
@@ -172,7 +168,6 @@ class DataVersionTest {
   }
 
   @Test
-  @ExpectedToFail("switch-serves-record-without-column")
   void futureRowThatLosesDuringABackfillLeavesNoStagedRecordWithoutTheColumn() {
     shard.push(new Row(1, 1240, 1.0));
     shard.addView(ShardFixture.STORED_VIEW_ID, SOURCE_ID, ShardFixture.createStoredFeatures(2));

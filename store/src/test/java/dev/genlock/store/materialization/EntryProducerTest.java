@@ -1,6 +1,5 @@
 package dev.genlock.store.materialization;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,7 +102,9 @@ class EntryProducerTest {
     shard.push(new Row(7, 5, 5.0));
     int entryCount = shard.log.size();
     assertThat(shard.push(new Row(7, 4, 4.0)).cardinality()).isOne();
-    assertThat(shard.log).hasSize(entryCount);
+    assertThat(shard.log).hasSize(entryCount + 1);
+    assertThat(shard.log.getLast().getBytes())
+        .hasSameSizeAs(LogEntry.create(1, 1, 1, 0, LogEntry.Content.createEmpty()).getBytes());
   }
 
   @Test
@@ -318,7 +319,6 @@ class EntryProducerTest {
   }
 
   @Test
-  @ExpectedToFail("retire-drops-acknowledged-fed-writes")
   void queuedWriteFailsIfItsGenerationIsRetired() {
     shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
     Result write = shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(7, 1, 9.0));
@@ -331,7 +331,6 @@ class EntryProducerTest {
   }
 
   @Test
-  @ExpectedToFail("replay-after-restore-skips-fed-generation")
   void costlyReplayReachesAFedGenerationThatLacksItsRows() {
     SourceDefinition wider = ShardFixture.createSource(null, "x", "added");
     shard.addSource(OTHER_SOURCE_ID, wider);
@@ -348,7 +347,6 @@ class EntryProducerTest {
   }
 
   @Test
-  @ExpectedToFail("costly-feature-skips-acknowledged-write")
   void repeatedCostlyWriteIsMergedWithoutAWorker() {
     shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
     shard.addStoredView();

@@ -336,7 +336,7 @@ final class ShardFixture implements AutoCloseable {
     loop.advanceTime(Duration.ofMillis(1));
     producer.produceEntry(limits, role, nowSeconds * 1_000_000);
     LogEntry.Content content = node.entry.finish(nowSeconds * 1_000_000);
-    if (!content.isEmpty()) {
+    if (producer.needsCommit(content)) {
       log.add(LogEntry.create(1, log.size() + 1L, 1, log.size(), content));
       state.apply(log.getLast());
       cache.apply(log.getLast());
