@@ -1,5 +1,6 @@
 package dev.genlock.cli.security;
 
+import dev.genlock.core.manifest.ManifestFeature;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -608,6 +609,27 @@ class SecureClusterTest {
           .doesNotContain("OutOfMemoryError");
     } finally {
       connections.forEach(RawConnection::close);
+    }
+  }
+
+  @Test
+  void readerCannotReadAFeatureOutsideItsManifest() {
+    String text = "views: [{name: profile, source: own, max_staleness: never, features: [{name: text, type: string},"
+        + " {name: secret, type: string, expression: text}]}]";
+    admin.callAdmin(new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("test", text))));
+    await().atMost(TIMEOUT).until(() -> admin.getAdminClient().getView("profile", 1).state() == GenerationState.READY);
+    Manifest narrow = admin.callAdmin(new AdminRequest.CreateManifest(List.of("profile@1:text"), false));
+    admin.callAdmin(new AdminRequest.PromoteDeployments(Map.of("narrow", narrow.id()), null));
+    ManifestFeature secret = new ManifestFeature(null, "profile", "secret");
+
+    try (GenlockClient client = connectClient(issueCredentials("reader:narrow"))) {
+      assertThat(client.openReader("narrow", narrow).getVector(KEY).getString(0)).isEqualTo("seven");
+    }
+    for (List<ManifestFeature> features : List.of(List.of(secret), List.of(narrow.features().getFirst(), secret))) {
+      try (GenlockClient client = connectClient(issueCredentials("reader:narrow"))) {
+        FeatureReader reader = client.openReader("narrow", new Manifest(narrow.id(), features, narrow.views()));
+        assertFails(ErrorCode.PERMISSION_DENIED, () -> reader.getVector(KEY));
+      }
     }
   }
 }

@@ -208,7 +208,7 @@ final class ReadExecutor {
       // Short, because it is sent over a saturated link.
       case OVERLOADED -> "link or read memory full";
       case PERMISSION_DENIED ->
-          "a read needs the reader role of its deployment, or without a manifest the admin role";
+          "a read needs the reader role of its deployment, or outside a manifest's features the admin role";
       case INVALID_ARGUMENT -> "the read request is malformed";
       case LIMIT_EXCEEDED ->
           "a read may return at most %d rows and %d bytes from one node"

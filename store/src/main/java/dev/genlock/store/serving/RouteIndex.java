@@ -1,5 +1,6 @@
 package dev.genlock.store.serving;
 
+import java.util.BitSet;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
@@ -138,10 +139,10 @@ final class RouteIndex {
       getView(viewId).readable =
           view != null && view.state() == GenerationState.READY ? view : null;
       addRouteCount(viewId, 0);
-      refreshRoute(viewId, List.of(viewId), null);
+      refreshRoute(viewId, List.of(viewId), null, null);
     }
 
-    /** A route's id determines its views and roles, so one that stays admitted is unchanged. */
+    /** A route's id determines its views and roles, but an upgrade adds its feature masks. */
     void updateDeployment(String name, List<Route> before, List<Route> after) {
       for (Route route : before) {
         if (!containsRoute(after, route.id())) {
@@ -156,6 +157,8 @@ final class RouteIndex {
           for (int viewId : route.viewIds()) {
             addRouteCount(viewId, 1);
           }
+        }
+        if (!before.contains(route)) {
           refreshRoute(name, route);
         }
       }
@@ -163,11 +166,11 @@ final class RouteIndex {
 
     void refreshRoute(String deploymentName, Route route) {
       refreshRoute(
-          route.id(), route.viewIds(), Principal.RouteRoles.of(deploymentName, route.manifestId()));
+          route.id(), route.viewIds(), Principal.RouteRoles.of(deploymentName, route.manifestId()), route.decodeFeatures());
     }
 
     private void refreshRoute(
-        long routeId, List<Integer> routeViewIds, Principal.@Nullable RouteRoles roles) {
+        long routeId, List<Integer> routeViewIds, Principal.@Nullable RouteRoles roles, @Nullable List<BitSet> features) {
       List<ServingRoute.View> routeViews = new ArrayList<>(routeViewIds.size());
       for (int viewId : routeViewIds) {
         View view = views.get(viewId);
@@ -176,9 +179,14 @@ final class RouteIndex {
           withdrawRoute(routeId);
           return;
         }
+        BitSet withheld = new BitSet();
+        if (features != null) {
+          withheld.set(0, readable.definition().features().size());
+          withheld.andNot(features.get(routeViews.size()));
+        }
         routeViews.add(
             new ServingRoute.View(
-                viewId, readable.sourceId(), readable.keyspaceId(), readable.backfillEpoch()));
+                viewId, readable.sourceId(), readable.keyspaceId(), readable.backfillEpoch(), withheld));
       }
       ServingRoute existing = routes.findRoute(routeId);
       AtomicLong lastReadMicros = existing == null ? new AtomicLong() : existing.lastReadMicros;

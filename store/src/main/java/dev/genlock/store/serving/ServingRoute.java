@@ -1,5 +1,7 @@
 package dev.genlock.store.serving;
 
+import dev.genlock.core.row.LittleEndian;
+import java.util.BitSet;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.transform.ViewTransform;
@@ -21,13 +23,20 @@ final class ServingRoute {
   /** Null for a view generation that is read without a manifest, which only an admin may do. */
   private final Principal.@Nullable RouteRoles roles;
 
+  /** For each view, a mask of the features outside the manifest. Empty if nothing is withheld. */
+  private final List<long[]> withheldFeatures;
+
   /** The last lease that admits the route, or null if the newest image admits it. */
   final @Nullable Lease lastLease;
 
   /** The cluster time of a recent read, shared by all versions of the route. */
   final AtomicLong lastReadMicros;
 
-  record View(int viewId, int sourceId, int keyspaceId, long backfillEpoch) {}
+  record View(int viewId, int sourceId, int keyspaceId, long backfillEpoch, BitSet withheldFeatures) {
+    View(int viewId, int sourceId, int keyspaceId, long backfillEpoch) {
+      this(viewId, sourceId, keyspaceId, backfillEpoch, new BitSet());
+    }
+  }
 
   ServingRoute(
       List<View> routeViews,
@@ -42,6 +51,7 @@ final class ServingRoute {
       views[index++] = view.keyspaceId;
       views[index++] = view.backfillEpoch;
     }
+    withheldFeatures = routeViews.stream().allMatch(view -> view.withheldFeatures.isEmpty()) ? List.of() : routeViews.stream().map(view -> view.withheldFeatures.toLongArray()).toList();
     this.transforms = transforms;
     this.roles = roles;
     lastLease = null;
@@ -52,6 +62,7 @@ final class ServingRoute {
   ServingRoute(ServingRoute route, Lease lastLease) {
     roles = route.roles;
     views = route.views;
+    withheldFeatures = route.withheldFeatures;
     transforms = route.transforms;
     lastReadMicros = route.lastReadMicros;
     this.lastLease = lastLease;
@@ -79,5 +90,19 @@ final class ServingRoute {
 
   boolean isReadableBy(Principal principal) {
     return roles == null ? principal.isAdmin() : principal.mayRead(roles);
+  }
+
+  /** Returns whether the manifest has all features of a {@linkplain ProjectorCache mask}. */
+  boolean hasFeatures(int viewIndex, byte[] request, int maskOffset, int wordCount) {
+    if (withheldFeatures.isEmpty()) {
+      return true;
+    }
+    long[] withheld = withheldFeatures.get(viewIndex);
+    for (int word = 0; word < Math.min(wordCount, withheld.length); word++) {
+      if ((LittleEndian.getLong(request, maskOffset + word * Long.BYTES) & withheld[word]) != 0) {
+        return false;
+      }
+    }
+    return wordCount > 0 || withheld.length == 0;
   }
 }

@@ -110,7 +110,7 @@ class RouteIndexTest {
 
   private void addAdmissions(Map<Long, Admission> admissions, ClusterImage image, Lease lease) {
     List<Route> routes = new ArrayList<>();
-    image.views().keySet().forEach(id -> routes.add(new Route(id, "", List.of(id))));
+    image.views().keySet().forEach(id -> routes.add(new Route(id, "", List.of(id), null)));
     image.deployments().values().forEach(deployment -> routes.addAll(deployment.routes()));
     for (Route route : routes) {
       knownRouteIds.add(route.id());

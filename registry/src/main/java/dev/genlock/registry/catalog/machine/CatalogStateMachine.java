@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.machine;
 
+import dev.genlock.registry.catalog.rollout.RouteFeatures;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
@@ -187,6 +188,7 @@ public final class CatalogStateMachine {
     // The upgrade from release 0.1.0 raises the cluster version without a catalog command.
     InputManager.convertProgress(editor);
     SourceManager.recordObservations(editor, command.evidence().sources());
+    RouteFeatures.convertRoutes(editor);
     String caller = command.options().caller();
     switch (command.operation()) {
       case Command.Execute execute -> {
@@ -234,6 +236,7 @@ public final class CatalogStateMachine {
     host.raiseClusterVersion(editor.image, version);
     InputManager.convertProgress(editor);
     if (version > previousVersion) {
+      RouteFeatures.convertRoutes(editor);
       editor.recordChange("upgrade cluster", "version " + version, List.of());
     }
     return new UpgradeReply(editor.getEpoch(), previousVersion, editor.image.getClusterVersion());
