@@ -6,7 +6,7 @@
 
 **Cause.** A fault of snakeyaml-engine 3.0.1.
 
-**Fix.** The library is now at 3.2.
+**Fix.** The library is now at 3.2, for all modules. Raising it in `core` alone passed the test but not the real system, whose distribution took the older version from Jackson.
 
 **Test.** `DefinitionParserTest.supplementaryCharactersAreAcceptedAtAnyOffset`.
 

@@ -1,14 +1,14 @@
 package dev.genlock.core.image;
 
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An admitted manifest and the generation served for each of its views.
@@ -19,15 +19,29 @@ import java.util.UUID;
  * @param featureMasks for each view, a hexadecimal bit set of the manifest's features, separated by
  *     commas; null below {@link ClusterVersion#RELEASE_0_3}
  */
-public record Route(long id, String manifestId, List<Integer> viewIds, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String featureMasks) {
+public record Route(
+    long id,
+    String manifestId,
+    List<Integer> viewIds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String featureMasks) {
   /** Returns this route, limited to the features with these indexes in each view. */
   public Route withFeatures(List<BitSet> features) {
-    return new Route(id, manifestId, viewIds, features.stream().map(mask -> HexFormat.of().formatHex(mask.toByteArray())).collect(Collectors.joining(",")));
+    return new Route(
+        id,
+        manifestId,
+        viewIds,
+        features.stream()
+            .map(mask -> HexFormat.of().formatHex(mask.toByteArray()))
+            .collect(Collectors.joining(",")));
   }
 
   /** Returns the argument of {@link #withFeatures}, or null if the route has no limit. */
   public @Nullable List<BitSet> decodeFeatures() {
-    return featureMasks == null ? null : Arrays.stream(featureMasks.split(",", -1)).map(mask -> BitSet.valueOf(HexFormat.of().parseHex(mask))).toList();
+    return featureMasks == null
+        ? null
+        : Arrays.stream(featureMasks.split(",", -1))
+            .map(mask -> BitSet.valueOf(HexFormat.of().parseHex(mask)))
+            .toList();
   }
 
   public boolean usesAnyView(BitSet selectedViewIds) {

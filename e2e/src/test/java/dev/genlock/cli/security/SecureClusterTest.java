@@ -1,6 +1,5 @@
 package dev.genlock.cli.security;
 
-import dev.genlock.core.manifest.ManifestFeature;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -19,6 +18,7 @@ import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.gateway.v1.DescribeReaderRequest;
 import dev.genlock.gateway.v1.FeatureServiceGrpc;
@@ -614,20 +614,27 @@ class SecureClusterTest {
 
   @Test
   void readerCannotReadAFeatureOutsideItsManifest() {
-    String text = "views: [{name: profile, source: own, max_staleness: never, features: [{name: text, type: string},"
-        + " {name: secret, type: string, expression: text}]}]";
+    String text =
+        "views: [{name: profile, source: own, max_staleness: never, features: [{name: text, type: string},"
+            + " {name: secret, type: string, expression: text}]}]";
     admin.callAdmin(new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("test", text))));
-    await().atMost(TIMEOUT).until(() -> admin.getAdminClient().getView("profile", 1).state() == GenerationState.READY);
-    Manifest narrow = admin.callAdmin(new AdminRequest.CreateManifest(List.of("profile@1:text"), false));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> admin.getAdminClient().getView("profile", 1).state() == GenerationState.READY);
+    Manifest narrow =
+        admin.callAdmin(new AdminRequest.CreateManifest(List.of("profile@1:text"), false));
     admin.callAdmin(new AdminRequest.PromoteDeployments(Map.of("narrow", narrow.id()), null));
     ManifestFeature secret = new ManifestFeature(null, "profile", "secret");
 
     try (GenlockClient client = connectClient(issueCredentials("reader:narrow"))) {
-      assertThat(client.openReader("narrow", narrow).getVector(KEY).getString(0)).isEqualTo("seven");
+      assertThat(client.openReader("narrow", narrow).getVector(KEY).getString(0))
+          .isEqualTo("seven");
     }
-    for (List<ManifestFeature> features : List.of(List.of(secret), List.of(narrow.features().getFirst(), secret))) {
+    for (List<ManifestFeature> features :
+        List.of(List.of(secret), List.of(narrow.features().getFirst(), secret))) {
       try (GenlockClient client = connectClient(issueCredentials("reader:narrow"))) {
-        FeatureReader reader = client.openReader("narrow", new Manifest(narrow.id(), features, narrow.views()));
+        FeatureReader reader =
+            client.openReader("narrow", new Manifest(narrow.id(), features, narrow.views()));
         assertFails(ErrorCode.PERMISSION_DENIED, () -> reader.getVector(KEY));
       }
     }

@@ -130,7 +130,13 @@ final class ReadPlanner {
     }
     int firstLookup = lookupCount;
     Plan plan =
-        planGroups(view, route, principal, buffer, offset + ReadFrames.REQUEST_HEADER_BYTES, offset + length);
+        planGroups(
+            view,
+            route,
+            principal,
+            buffer,
+            offset + ReadFrames.REQUEST_HEADER_BYTES,
+            offset + length);
     if (plan != Plan.PLANNED) {
       lookupCount = firstLookup;
       return plan;
@@ -190,7 +196,13 @@ final class ReadPlanner {
     return Plan.BLOCKED;
   }
 
-  private Plan planGroups(ServingView view, ServingRoute route, Principal principal, byte[] buffer, int start, int end) {
+  private Plan planGroups(
+      ServingView view,
+      ServingRoute route,
+      Principal principal,
+      byte[] buffer,
+      int start,
+      int end) {
     int lookupLimit = lookupCount + ReadFrames.MAX_ROWS_PER_REQUEST;
     remainingProjectorCount = MAX_NEW_PROJECTOR_COUNT;
     int position = start;

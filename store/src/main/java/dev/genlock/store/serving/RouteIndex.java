@@ -1,6 +1,5 @@
 package dev.genlock.store.serving;
 
-import java.util.BitSet;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.GenerationState;
@@ -15,6 +14,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -166,11 +166,17 @@ final class RouteIndex {
 
     void refreshRoute(String deploymentName, Route route) {
       refreshRoute(
-          route.id(), route.viewIds(), Principal.RouteRoles.of(deploymentName, route.manifestId()), route.decodeFeatures());
+          route.id(),
+          route.viewIds(),
+          Principal.RouteRoles.of(deploymentName, route.manifestId()),
+          route.decodeFeatures());
     }
 
     private void refreshRoute(
-        long routeId, List<Integer> routeViewIds, Principal.@Nullable RouteRoles roles, @Nullable List<BitSet> features) {
+        long routeId,
+        List<Integer> routeViewIds,
+        Principal.@Nullable RouteRoles roles,
+        @Nullable List<BitSet> features) {
       List<ServingRoute.View> routeViews = new ArrayList<>(routeViewIds.size());
       for (int viewId : routeViewIds) {
         View view = views.get(viewId);
@@ -186,7 +192,11 @@ final class RouteIndex {
         }
         routeViews.add(
             new ServingRoute.View(
-                viewId, readable.sourceId(), readable.keyspaceId(), readable.backfillEpoch(), withheld));
+                viewId,
+                readable.sourceId(),
+                readable.keyspaceId(),
+                readable.backfillEpoch(),
+                withheld));
       }
       ServingRoute existing = routes.findRoute(routeId);
       AtomicLong lastReadMicros = existing == null ? new AtomicLong() : existing.lastReadMicros;

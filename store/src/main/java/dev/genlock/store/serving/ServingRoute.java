@@ -1,10 +1,10 @@
 package dev.genlock.store.serving;
 
 import dev.genlock.core.row.LittleEndian;
-import java.util.BitSet;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.transform.ViewTransform;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -32,7 +32,8 @@ final class ServingRoute {
   /** The cluster time of a recent read, shared by all versions of the route. */
   final AtomicLong lastReadMicros;
 
-  record View(int viewId, int sourceId, int keyspaceId, long backfillEpoch, BitSet withheldFeatures) {
+  record View(
+      int viewId, int sourceId, int keyspaceId, long backfillEpoch, BitSet withheldFeatures) {
     View(int viewId, int sourceId, int keyspaceId, long backfillEpoch) {
       this(viewId, sourceId, keyspaceId, backfillEpoch, new BitSet());
     }
@@ -51,7 +52,10 @@ final class ServingRoute {
       views[index++] = view.keyspaceId;
       views[index++] = view.backfillEpoch;
     }
-    withheldFeatures = routeViews.stream().allMatch(view -> view.withheldFeatures.isEmpty()) ? List.of() : routeViews.stream().map(view -> view.withheldFeatures.toLongArray()).toList();
+    withheldFeatures =
+        routeViews.stream().allMatch(view -> view.withheldFeatures.isEmpty())
+            ? List.of()
+            : routeViews.stream().map(view -> view.withheldFeatures.toLongArray()).toList();
     this.transforms = transforms;
     this.roles = roles;
     lastLease = null;

@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog.machine;
 
-import dev.genlock.registry.catalog.rollout.RouteFeatures;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
@@ -31,6 +30,7 @@ import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.WriterManager;
 import dev.genlock.registry.catalog.machine.CatalogSnapshot.RecentCommand;
 import dev.genlock.registry.catalog.rollout.RolloutManager;
+import dev.genlock.registry.catalog.rollout.RouteFeatures;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.Evidence;

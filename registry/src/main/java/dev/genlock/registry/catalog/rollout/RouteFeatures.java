@@ -1,12 +1,12 @@
 package dev.genlock.registry.catalog.rollout;
 
-import dev.genlock.core.image.Route;
-import dev.genlock.core.image.Deployment;
+import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.Route;
+import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.StoredManifest;
-import dev.genlock.core.manifest.ManifestFeature;
-import dev.genlock.core.definition.FeatureDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,11 +21,19 @@ public final class RouteFeatures {
     if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       return;
     }
-    List<Deployment> deployments = editor.image.deployments.getAll().values().stream()
-        .takeWhile(deployment -> deployment.routes().stream().allMatch(route -> route.featureMasks() == null)).toList();
+    List<Deployment> deployments =
+        editor.image.deployments.getAll().values().stream()
+            .takeWhile(
+                deployment ->
+                    deployment.routes().stream().allMatch(route -> route.featureMasks() == null))
+            .toList();
     for (Deployment deployment : deployments) {
       if (!deployment.routes().isEmpty()) {
-        editor.image.deployments.put(new Deployment(deployment.name(), deployment.activeManifestId(), deployment.routes().stream().map(route -> limitRoute(editor, route)).toList()));
+        editor.image.deployments.put(
+            new Deployment(
+                deployment.name(),
+                deployment.activeManifestId(),
+                deployment.routes().stream().map(route -> limitRoute(editor, route)).toList()));
       }
     }
   }
@@ -35,13 +43,18 @@ public final class RouteFeatures {
       return route;
     }
     StoredManifest manifest = editor.getManifest(route.manifestId());
-    Set<ManifestFeature> selected = Set.copyOf(List.of(manifest.features().unpack(ManifestFeature[].class)));
+    Set<ManifestFeature> selected =
+        Set.copyOf(List.of(manifest.features().unpack(ManifestFeature[].class)));
     List<BitSet> masks = new ArrayList<>();
     for (StoredManifest.Binding binding : manifest.views()) {
-      List<FeatureDefinition> features = editor.getViewDefinition(route.viewIds().get(masks.size())).features();
+      List<FeatureDefinition> features =
+          editor.getViewDefinition(route.viewIds().get(masks.size())).features();
       BitSet mask = new BitSet();
       for (int index = 0; index < features.size(); index++) {
-        mask.set(index, selected.contains(new ManifestFeature(binding.alias(), binding.view(), features.get(index).name())));
+        mask.set(
+            index,
+            selected.contains(
+                new ManifestFeature(binding.alias(), binding.view(), features.get(index).name())));
       }
       masks.add(mask);
     }

@@ -24,7 +24,8 @@ final class Routes {
     if (existing != null && existing.viewIds().equals(resolvedIds)) {
       return deployment;
     }
-    Route route = RouteFeatures.limitRoute(editor, Route.create(deployment.name(), manifestId, resolvedIds));
+    Route route =
+        RouteFeatures.limitRoute(editor, Route.create(deployment.name(), manifestId, resolvedIds));
     List<Route> routes = new ArrayList<>(deployment.routes());
     int index = routes.indexOf(existing);
     if (index < 0) {
