@@ -25,4 +25,9 @@ public interface ConsensusLog {
   default @Nullable List<Address> getVoterAddresses() {
     return null;
   }
+
+  /** Returns the voters that stay behind the leader. A follower knows this only of itself. */
+  default List<Address> listLaggingVoters() {
+    return List.of();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.registry.host;
 
+import dev.genlock.core.image.Address;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
@@ -35,6 +36,11 @@ public interface CatalogHost {
 
   /** Describes the nodes and shards. Valid on the leader, outside apply. */
   NodesReply describeNodes();
+
+  /** Returns the registry voters that run but stay behind the leader. */
+  default List<Address> listLaggingVoters() {
+    return List.of();
+  }
 
   /** Returns those of each registry node by a name for messages; null if it does not answer. */
   Map<String, @Nullable NodeCapabilities> listRegistryCapabilities();

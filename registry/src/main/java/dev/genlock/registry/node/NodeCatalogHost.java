@@ -106,6 +106,11 @@ record NodeCatalogHost(
   }
 
   @Override
+  public List<Address> listLaggingVoters() {
+    return voters.listLaggingVoters();
+  }
+
+  @Override
   public void raiseClusterVersion(ImageEditor editor, int version) {
     state.getNodeDirectory().raiseClusterVersion(editor, version);
   }

@@ -38,6 +38,13 @@ final class VoterDirectory {
     return Objects.requireNonNullElse(log.getVoterAddresses(), settings.registryAddresses());
   }
 
+  /** Returns the voters that stay behind the leader, except those known to be unreachable. */
+  List<Address> listLaggingVoters() {
+    return log.listLaggingVoters().stream()
+        .filter(address -> !Boolean.FALSE.equals(findReachability(address)))
+        .toList();
+  }
+
   /** Polls the other voters now, and then periodically. */
   void pollVoters() {
     loop.schedule(POLL_INTERVAL_NANOS, this::pollVoters);

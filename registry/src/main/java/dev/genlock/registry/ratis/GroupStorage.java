@@ -155,19 +155,18 @@ final class GroupStorage implements AutoCloseable {
         });
   }
 
-  /** Records, before a follower's reply, that it holds {@code entry}, unless that was replaced. */
-  void recordAppended(RaftLog log, TermIndex entry) {
+  /** Records, before a follower's reply, that it has flushed {@code entry}, or returns false. */
+  boolean recordAppended(RaftLog log, TermIndex entry) {
     while (true) {
       // Ratis holds the lock of its log during a truncation, so the log is read outside ours.
       long countBefore = truncationCount;
-      if (!log.contains(entry)) {
-        return;
+      if (!log.contains(entry) || log.getFlushIndex() < entry.getIndex()) {
+        return false;
       }
-      long index = Math.min(entry.getIndex(), log.getFlushIndex());
       synchronized (this) {
         if (truncationCount == countBefore) {
-          recordAcknowledged(index);
-          return;
+          recordAcknowledged(entry.getIndex());
+          return true;
         }
       }
     }

@@ -1,5 +1,8 @@
 package dev.genlock.registry.ratis;
 
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import java.util.HashMap;
+import java.util.Map;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.security.NodeCredentials;
 import java.io.IOException;
@@ -31,10 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class RatisGroup implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final RpcGuard guard;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
 
-  private RatisGroup(RaftServer server, RaftServer.Division division) {
+  private RatisGroup(RaftServer server, RaftServer.Division division, RpcGuard guard) {
+    this.guard = guard;
     this.server = server;
     this.division = division;
   }
@@ -77,7 +82,7 @@ final class RatisGroup implements AutoCloseable {
       server.start();
       RaftServer.Division division = server.getDivision(directory.getGroupId());
       guard.storage().monitorTerm(division);
-      return new RatisGroup(server, division);
+      return new RatisGroup(server, division, guard);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -110,6 +115,21 @@ final class RatisGroup implements AutoCloseable {
 
   long getAppliedIndex() {
     return division.getInfo().getLastAppliedIndex();
+  }
+
+  /** Records the commit index of every voter if this member leads, and otherwise its own. */
+  void recordCommitIndexes(LagMonitor monitor, long nowNanos) {
+    boolean leading = isLeading();
+    long leaderIndex =
+        leading ? division.getRaftLog().getLastCommittedIndex() : guard.leaderCommitIndex().get();
+    Map<Address, Long> indexes = new HashMap<>();
+    for (CommitInfoProto commit : division.getCommitInfos()) {
+      RaftPeerId id = RaftPeerId.valueOf(commit.getServer().getId());
+      if (leading || id.equals(server.getId())) {
+        indexes.merge(Member.fromPeerId(id).address(), commit.getCommitIndex(), Math::max);
+      }
+    }
+    monitor.recordCommitIndexes(leaderIndex, indexes, nowNanos);
   }
 
   LogPosition getPosition() {

@@ -62,6 +62,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   private final MemberProbe probe;
   private final Consumer<Throwable> onFatalError;
   private final RestartGate gate = new RestartGate();
+  private final LagMonitor lagMonitor = new LagMonitor();
   private final long startNanos;
   private volatile @Nullable RatisGroup group;
   private volatile @Nullable GroupStorage storage;
@@ -107,11 +108,16 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   }
 
   /**
-   * Returns true once a leader has listed this process as a voter, and it has caught up. Call it on
+   * Returns true once a leader has listed this process as a voter, while it keeps up. Call it on
    * the loop.
    */
   public boolean isVoter() {
-    return confirmedAsVoter;
+    return confirmedAsVoter && !listLaggingVoters().contains(settings.address());
+  }
+
+  @Override
+  public List<Address> listLaggingVoters() {
+    return lagMonitor.listLaggingVoters(loop.getNanoTime());
   }
 
   @Override
@@ -153,6 +159,9 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   private void answerProbe(Connection connection, byte[] buffer, int offset, int length) {
     MemberReport request = MemberReport.decodeFrame(buffer, offset, length);
     MemberReport report = createReport();
+    if (stopIfOldCopy(List.of(request)) || isUnconfirmedSoleVoter()) {
+      report = null;
+    }
     connection.send(report == null ? new byte[] {FrameType.REGISTRY_MEMBER} : report.encodeFrame());
     Member member = request.member();
     if (report != null
@@ -234,8 +243,39 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
       advanceMembership(listener);
     }
     if (running != null) {
-      listener.onLeaderChanged(running.findLeader());
+      running.recordCommitIndexes(lagMonitor, loop.getNanoTime());
+      listener.onLeaderChanged(isUnconfirmedSoleVoter() ? null : running.findLeader());
     }
+  }
+
+  /**
+   * A sole voter elects itself and commits without any message that the gate could refuse. So while
+   * the gate is closed, neither the listener nor another node learns of its leadership or its log.
+   */
+  private boolean isUnconfirmedSoleVoter() {
+    return !gate.isOpen() && isSoleVoter();
+  }
+
+  private boolean isSoleVoter() {
+    RatisGroup running = group;
+    return running != null && running.getVoters().equals(List.of(directory.getMember()));
+  }
+
+  /**
+   * Stops a sole voter whose group has grown. Voters are added one at a time, so this node had saved
+   * the second before any log listed a third.
+   */
+  private boolean stopIfOldCopy(List<MemberReport> reports) {
+    for (MemberReport report : reports) {
+      if (report.voters().size() > 2 && report.founders().equals(directory.getFounders()) && isSoleVoter()) {
+        onFatalError.accept(
+            new DamagedDataException(
+                "%s is an old copy: it lists one voter, but the registry node at %s lists %d"
+                    .formatted(settings.dataDirectory(), report.member().address(), report.voters().size())));
+        return true;
+      }
+    }
+    return false;
   }
 
   private void advanceMembership(LogListener listener) {
@@ -258,7 +298,11 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     ownReport.voters().forEach(voter -> others.add(voter.address()));
     related.forEach(report -> report.voters().forEach(voter -> others.add(voter.address())));
     others.remove(settings.address());
-    if (group != null && !gate.isOpen()) {
+    if (stopIfOldCopy(related)) {
+      return;
+    }
+    boolean lacksVoters = isSoleVoter() && related.stream().anyMatch(r -> r.voters().size() > 1);
+    if (group != null && !gate.isOpen() && !lacksVoters) {
       gate.tryOpen(others, related, loop.getNanoTime() - startNanos);
     }
     boolean listed =

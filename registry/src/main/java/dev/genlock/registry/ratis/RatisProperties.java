@@ -38,6 +38,8 @@ final class RatisProperties {
     // By default a new voter has about 2 s to start its log and install a snapshot.
     RaftServerConfigKeys.setStagingTimeout(properties, toMillis(30_000));
 
+    // By default a queued entry counts as present, whatever its term. AppendQueue keeps the order.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     // A metadata entry after each commit would double the disk flushes.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_RECORD_SIZE);

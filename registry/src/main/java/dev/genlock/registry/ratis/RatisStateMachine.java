@@ -143,6 +143,15 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Ratis calls this before it removes the entries from {@code index} on from the files. */
   @Override
   public CompletableFuture<Void> truncate(long index) {
+    TermIndex applied = getLastAppliedTermIndex();
+    if (applied != null && index <= applied.getIndex()) {
+      DamagedDataException failure =
+          new DamagedDataException(
+              "%s has diverged: the leader replaces entry %d, which this node has applied"
+                  .formatted(groupStorage.getFiles().directory(), index));
+      onFatalError.accept(failure);
+      return CompletableFuture.failedFuture(failure);
+    }
     groupStorage.recordTruncation(index);
     return CompletableFuture.completedFuture(null);
   }

@@ -1,5 +1,8 @@
 package dev.genlock.registry.ratis;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,8 +29,14 @@ import org.apache.ratis.util.ProtoUtils;
  * The checks around each vote and append that this node takes part in: the request must name this
  * node's disk, the {@link RestartGate} must permit it, and the Raft metadata and the log's bounds
  * must be written before any message reveals them.
+ *
+ * @param leaderCommitIndex from the last append or heartbeat, even one that Ratis refused
  */
-record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
+record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage, AppendQueue appends, AtomicLong leaderCommitIndex) {
+  RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
+    this(ownId, gate, storage, new AppendQueue(), new AtomicLong());
+  }
+
   RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
       throws IOException {
     checkRecipient(request.getServerRequest());
@@ -72,28 +81,43 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
               .setIsHearbeat(request.getEntriesCount() == 0)
               .build());
     }
-    CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
-    // The reply to a heartbeat acknowledges no entry.
-    return request.getEntriesCount() == 0
-        ? reply
-        : reply.thenApply(result -> recordAppend(server, request, result));
+    leaderCommitIndex.set(request.getLeaderCommit());
+    if (request.getEntriesCount() > 0) {
+      return appends.submitRequest(
+          () -> server.appendEntriesAsync(request).thenApply(reply -> recordAppend(server, request, reply)));
+    }
+    // The reply to a heartbeat acknowledges no entry. It must not wait for a slow disk, so one that
+    // overtakes an append states nothing about the log.
+    return appends.isEmpty()
+        ? appends.submitRequest(() -> server.appendEntriesAsync(request))
+        : server.appendEntriesAsync(
+            request.toBuilder().clearPreviousLog().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
   }
 
+  /** Passes a success on only if the entries are flushed and the leader's term still lasts. */
   private AppendEntriesReplyProto recordAppend(
       RaftServer server, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
     storage.syncLogDirectory();
-    if (reply.getServerReply().getSuccess()) {
-      try {
-        storage.recordAppended(
-            server
-                .getDivision(ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
-                .getRaftLog(),
-            TermIndex.valueOf(request.getEntriesList().getLast()));
-      } catch (IOException e) {
-        throw new CompletionException(e);
-      }
+    if (!reply.getServerReply().getSuccess()) {
+      return reply;
     }
-    return reply;
+    try {
+      RaftServer.Division division =
+          server.getDivision(ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+      TermIndex lastEntry = TermIndex.valueOf(request.getEntriesList().getLast());
+      if (!storage.recordAppended(division.getRaftLog(), lastEntry)) {
+        throw new IOException(ownId + " has not flushed entry " + lastEntry);
+      }
+      // Ratis votes under this monitor. A vote before the write did not consider these entries.
+      synchronized (division) {
+        if (division.getInfo().getCurrentTerm() != request.getLeaderTerm()) {
+          throw new IOException("term " + request.getLeaderTerm() + " ended during the append");
+        }
+      }
+      return reply;
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
   }
 
   InstallSnapshotReplyProto receiveSnapshot(RaftServer server, InstallSnapshotRequestProto request)
@@ -102,10 +126,12 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
     if (request.getLeaderTerm() < gate.getFloor().currentTerm()) {
       throw new IOException("snapshot from term " + request.getLeaderTerm() + ", which has ended");
     }
-    InstallSnapshotReplyProto reply =
+    // An installation discards the log's pending writes, whose appends would never complete.
+    CompletableFuture<InstallSnapshotReplyProto> installation = appends.submitRequest(() -> CompletableFuture.completedFuture(
         request.getSnapshotChunk().getDone()
             ? installLastChunk(server, request)
-            : server.installSnapshot(request);
+            : server.installSnapshot(request)));
+    InstallSnapshotReplyProto reply = IOUtils.getFromFuture(installation, () -> "installSnapshot");
     storage.syncLogDirectory();
     return reply;
   }

@@ -322,6 +322,57 @@ class RatisLogTest {
   }
 
   @Test
+  void copyOfTheFounderFromBeforeTheGrowthNeverLeads() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
+      group.commit("first");
+      Path copy = root.resolve("copy");
+      copyDirectory(group.getDirectory(0), copy);
+      int second = group.addAddress();
+      int third = group.addAddress();
+      group.start(second, false);
+      group.start(third, false);
+      group.waitUntilAllVote();
+      group.commit("second");
+      for (int index = 0; index < 3; index++) {
+        group.stop(index);
+      }
+      Files.move(group.getDirectory(0), root.resolve("lost"));
+      Files.move(copy, group.getDirectory(0));
+
+      TestGroup.Node restored = group.start(0, false);
+      TestGroup.waitUntil(() -> restored.values.contains("first"));
+      group.start(second, false);
+      group.start(third, false);
+      TestGroup.waitUntil(() -> restored.isLeading() || restored.fatalError.isDone());
+
+      assertThat(restored.isLeading()).isFalse();
+      assertThat(restored.fatalError.join()).hasMessageContaining("is an old copy");
+      group.stop(0);
+      MemberDirectory.quarantine(group.getDirectory(0));
+      group.start(0, false);
+      group.waitUntilAllApplied("second");
+    }
+  }
+
+  @Test
+  void growsIfTheFounderIsRestartedWithTheLongerListFirst() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
+      group.commit("first");
+      group.stop(0);
+      group.addAddress();
+      group.addAddress();
+
+      for (int index = 0; index < 3; index++) {
+        group.start(index, false);
+      }
+
+      group.waitUntilAllVote();
+      group.waitUntilAllApplied("first");
+      assertThat(group.getNode(0).log.getVoterAddresses()).hasSize(3);
+    }
+  }
+
+  @Test
   void stopsOnACorruptSnapshot() throws IOException {
     try (TestGroup group = new TestGroup(root, 1, 16)) {
       IntStream.range(0, 20).forEach(number -> group.commit("entry " + number));

@@ -28,6 +28,11 @@ class RatisPropertiesTest {
   }
 
   @Test
+  void queuedEntriesDoNotCountAsPresent() {
+    assertThat(RaftServerConfigKeys.Log.appendEntriesComposeEnabled(properties)).isFalse();
+  }
+
+  @Test
   void noRealisticPauseClosesTheServer() {
     assertThat(RaftServerConfigKeys.closeThreshold(properties).toLong(TimeUnit.DAYS))
         .isGreaterThan(365);

@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.image.Address;
+import java.util.ArrayList;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ErasureHasher;
@@ -478,7 +480,10 @@ public final class Coordinator {
             evidence -> {
               CatalogEditor editor = leader.createEditor();
               NodesReply nodes = leader.host.describeNodes();
-              List<String> warnings = erasures.listWarnings();
+              List<String> warnings = new ArrayList<>(erasures.listWarnings());
+for (Address voter : leader.host.listLaggingVoters()) {
+ warnings.add("registry node %s stays behind the leader; check its disk and network".formatted(voter));
+}
               return leader.runInBackground(
                   () ->
                       AdminCodec.encodeReply(
