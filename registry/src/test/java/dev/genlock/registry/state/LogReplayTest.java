@@ -45,6 +45,19 @@ class LogReplayTest {
     }
   }
 
+  /** Release 0.2.0 gave some entries other outcomes, and its own entries depend on those. */
+  @Test
+  void logsOfRelease1ThatRelease2HasContinuedHaveTheStateOfRelease2() throws IOException {
+    for (RecordedLog log : RecordedLog.readLogs("0.1.0-continued-by-0.2.0")) {
+      ReplayingNode node = new ReplayingNode();
+      log.steps().forEach(step -> node.applyEntry(LogEntry.decode(step.entry())));
+
+      assertThat(formatSnapshot(node.takeSnapshot()))
+          .as(log.name())
+          .isEqualTo(formatSnapshot(log.lastSnapshot()));
+    }
+  }
+
   /** Voters of both releases apply one log and exchange snapshots until the version is raised. */
   @ParameterizedTest
   @MethodSource("readLogsOfRelease2")
