@@ -1,7 +1,7 @@
 package dev.genlock.registry.host;
 
-import dev.genlock.core.image.Address;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.protocol.admin.NodesReply;

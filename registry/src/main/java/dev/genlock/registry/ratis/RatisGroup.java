@@ -1,19 +1,19 @@
 package dev.genlock.registry.ratis;
 
-import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
-import java.util.HashMap;
-import java.util.Map;
 import dev.genlock.core.image.Address;
 import dev.genlock.protocol.security.NodeCredentials;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;

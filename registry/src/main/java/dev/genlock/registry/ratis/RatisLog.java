@@ -262,16 +262,21 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   }
 
   /**
-   * Stops a sole voter whose group has grown. Voters are added one at a time, so this node had saved
-   * the second before any log listed a third.
+   * Stops a sole voter whose group has grown. Voters are added one at a time, so this node had
+   * saved the second before any log listed a third.
    */
   private boolean stopIfOldCopy(List<MemberReport> reports) {
     for (MemberReport report : reports) {
-      if (report.voters().size() > 2 && report.founders().equals(directory.getFounders()) && isSoleVoter()) {
+      if (report.voters().size() > 2
+          && report.founders().equals(directory.getFounders())
+          && isSoleVoter()) {
         onFatalError.accept(
             new DamagedDataException(
                 "%s is an old copy: it lists one voter, but the registry node at %s lists %d"
-                    .formatted(settings.dataDirectory(), report.member().address(), report.voters().size())));
+                    .formatted(
+                        settings.dataDirectory(),
+                        report.member().address(),
+                        report.voters().size())));
         return true;
       }
     }

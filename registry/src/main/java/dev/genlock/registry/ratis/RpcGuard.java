@@ -1,11 +1,9 @@
 package dev.genlock.registry.ratis;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.util.IOUtils;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -21,8 +19,10 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
@@ -32,7 +32,12 @@ import org.apache.ratis.util.ProtoUtils;
  *
  * @param leaderCommitIndex from the last append or heartbeat, even one that Ratis refused
  */
-record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage, AppendQueue appends, AtomicLong leaderCommitIndex) {
+record RpcGuard(
+    RaftPeerId ownId,
+    RestartGate gate,
+    GroupStorage storage,
+    AppendQueue appends,
+    AtomicLong leaderCommitIndex) {
   RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
     this(ownId, gate, storage, new AppendQueue(), new AtomicLong());
   }
@@ -84,14 +89,20 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage, Append
     leaderCommitIndex.set(request.getLeaderCommit());
     if (request.getEntriesCount() > 0) {
       return appends.submitRequest(
-          () -> server.appendEntriesAsync(request).thenApply(reply -> recordAppend(server, request, reply)));
+          () ->
+              server
+                  .appendEntriesAsync(request)
+                  .thenApply(reply -> recordAppend(server, request, reply)));
     }
     // The reply to a heartbeat acknowledges no entry. It must not wait for a slow disk, so one that
     // overtakes an append states nothing about the log.
     return appends.isEmpty()
         ? appends.submitRequest(() -> server.appendEntriesAsync(request))
         : server.appendEntriesAsync(
-            request.toBuilder().clearPreviousLog().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
+            request.toBuilder()
+                .clearPreviousLog()
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build());
   }
 
   /** Passes a success on only if the entries are flushed and the leader's term still lasts. */
@@ -127,10 +138,13 @@ record RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage, Append
       throw new IOException("snapshot from term " + request.getLeaderTerm() + ", which has ended");
     }
     // An installation discards the log's pending writes, whose appends would never complete.
-    CompletableFuture<InstallSnapshotReplyProto> installation = appends.submitRequest(() -> CompletableFuture.completedFuture(
-        request.getSnapshotChunk().getDone()
-            ? installLastChunk(server, request)
-            : server.installSnapshot(request)));
+    CompletableFuture<InstallSnapshotReplyProto> installation =
+        appends.submitRequest(
+            () ->
+                CompletableFuture.completedFuture(
+                    request.getSnapshotChunk().getDone()
+                        ? installLastChunk(server, request)
+                        : server.installSnapshot(request)));
     InstallSnapshotReplyProto reply = IOUtils.getFromFuture(installation, () -> "installSnapshot");
     storage.syncLogDirectory();
     return reply;

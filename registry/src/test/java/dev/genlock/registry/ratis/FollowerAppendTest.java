@@ -1,6 +1,5 @@
 package dev.genlock.registry.ratis;
 
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,8 +17,9 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -112,9 +112,11 @@ class FollowerAppendTest {
   @Test
   void truncationOfAnAppliedEntryStopsTheNode() {
     List<Throwable> failures = new ArrayList<>();
-    RatisStateMachine machine = new RatisStateMachine(new ManualLoop(), null, storage, failures::add);
+    RatisStateMachine machine =
+        new RatisStateMachine(new ManualLoop(), null, storage, failures::add);
     machine
-        .applyTransaction(machine.startTransaction(createAppend().getEntries(0), RaftPeerRole.FOLLOWER))
+        .applyTransaction(
+            machine.startTransaction(createAppend().getEntries(0), RaftPeerRole.FOLLOWER))
         .join();
 
     assertThat(machine.truncate(8)).isCompleted();
@@ -137,7 +139,11 @@ class FollowerAppendTest {
         .setLeaderTerm(2)
         .setLeaderCommit(6)
         .setPreviousLog(TermIndex.valueOf(2, 6).toProto())
-        .addEntries(LogEntryProto.newBuilder().setTerm(2).setIndex(7).setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()));
+        .addEntries(
+            LogEntryProto.newBuilder()
+                .setTerm(2)
+                .setIndex(7)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()));
   }
 
   private <T> T createFake(Class<T> type) {

@@ -1,9 +1,8 @@
 package dev.genlock.registry.catalog.coordinator;
 
-import dev.genlock.core.image.Address;
-import java.util.ArrayList;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminCodec;
@@ -35,6 +34,7 @@ import dev.genlock.registry.host.CatalogHost;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -481,9 +481,11 @@ public final class Coordinator {
               CatalogEditor editor = leader.createEditor();
               NodesReply nodes = leader.host.describeNodes();
               List<String> warnings = new ArrayList<>(erasures.listWarnings());
-for (Address voter : leader.host.listLaggingVoters()) {
- warnings.add("registry node %s stays behind the leader; check its disk and network".formatted(voter));
-}
+              for (Address voter : leader.host.listLaggingVoters()) {
+                warnings.add(
+                    "registry node %s stays behind the leader; check its disk and network"
+                        .formatted(voter));
+              }
               return leader.runInBackground(
                   () ->
                       AdminCodec.encodeReply(
