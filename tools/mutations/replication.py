@@ -89,7 +89,7 @@ MUTATIONS = [
     ),
     Mutation(
         "follower-bounds",
-        [("RpcGuard", "if (reply.getServerReply().getSuccess()) {", "if (false) {")],
+        [("RpcGuard", "if (!reply.getServerReply().getSuccess()) {", "if (true) {")],
         "registry",
         "TornWriteTest",
     ),
