@@ -1,5 +1,8 @@
 package dev.genlock.protocol.control;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.protocol.transport.Batches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -106,6 +109,7 @@ public record NodeStatus(
    * @param activity the most recent periods of cluster time in which pushes advanced a key with no
    *     silence longer than {@code max_lag}, in ascending order. Each shard keeps its last 16.
    * @param comparison with the newer generations, or null if none was made
+   * @param directWriteMicros the last write of any kind that named this generation; null if there was none since cluster version 3
    */
   public record Source(
       int sourceId,
@@ -113,13 +117,14 @@ public record NodeStatus(
       long byteCount,
       long newestEventTimeMicros,
       List<Interval> activity,
-      SourceComparison.@Nullable Result comparison) {
+      SourceComparison.@Nullable Result comparison,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
     public static Source createEmpty(int sourceId) {
       return createEmpty(sourceId, null);
     }
 
     public static Source createEmpty(int sourceId, SourceComparison.@Nullable Result comparison) {
-      return new Source(sourceId, 0, 0, Long.MIN_VALUE, List.of(), comparison);
+      return new Source(sourceId, 0, 0, Long.MIN_VALUE, List.of(), comparison, null);
     }
 
     /** Adds the report of other shards. */
@@ -132,7 +137,8 @@ public record NodeStatus(
           byteCount + other.byteCount,
           Math.max(newestEventTimeMicros, other.newestEventTimeMicros),
           Interval.merge(intervals, maxLagMicros),
-          other.comparison == null ? comparison : other.comparison.merge(getComparison()));
+          other.comparison == null ? comparison : other.comparison.merge(getComparison()),
+ Stream.of(directWriteMicros, other.directWriteMicros).filter(Objects::nonNull).max(Long::compare).orElse(null));
     }
 
     public SourceComparison.Result getComparison() {

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.core.image.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -209,6 +210,9 @@ abstract class CatalogFixture {
       rows.rowCount++;
       rows.newestEventMicros = Math.max(rows.newestEventMicros, Timestamps.toMicros(eventTime));
       tables.add(rows);
+    }
+    if (host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      tables.getLast().directWriteMicros = host.getClusterTimeMicros();
     }
     return tables;
   }

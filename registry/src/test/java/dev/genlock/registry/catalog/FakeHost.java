@@ -40,6 +40,7 @@ final class FakeHost implements CatalogHost {
 
   /** The rows of one source generation, which all lie on the first node's shard. */
   static final class SourceRows {
+    Long directWriteMicros;
     final List<NodeStatus.Interval> activity = new ArrayList<>();
     long rowCount;
     long newestEventMicros = Long.MIN_VALUE;
@@ -291,7 +292,7 @@ final class FakeHost implements CatalogHost {
               rows.rowCount * 100,
               rows.newestEventMicros,
               lastIntervals,
-              compareSources(id, request)));
+              compareSources(id, request), rows.directWriteMicros));
     }
     for (int id : Objects.requireNonNullElse(request.viewIds(), image.views().keySet())) {
       long rowCount =

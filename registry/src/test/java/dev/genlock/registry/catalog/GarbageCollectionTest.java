@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.core.image.SourceGeneration;
 import static dev.genlock.core.error.ErrorCode.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +45,35 @@ class GarbageCollectionTest extends CatalogFixture {
         .forEach(
             index ->
                 assertRefused(NOT_FOUND, new AdminRequest.GetManifest(manifestIds.get(index))));
+  }
+
+  @Test
+  void laterWriteToAFeederDoesNotHideADirectWrite() {
+    String settings = "initial_load: none, max_lag: never";
+    apply(formatSource(settings));
+    apply(formatSource(settings, "second"));
+    apply(formatSource(settings, "second", "third"));
+    push(2);
+    advanceTime(SECOND);
+    push(3);
+
+    collectGarbage();
+
+    assertThat(host.getImage().sources().values()).extracting(SourceGeneration::number).containsExactly(2, 3);
+  }
+
+  @Test
+  void writeWithoutProgressKeepsASourceForTheRollbackWindow() {
+    apply(formatSource("initial_load: none, max_lag: never"));
+    apply(formatSource("initial_load: none, max_lag: never, revision: second"));
+    saveRow(1, getNow().minus(DAY));
+
+    collectGarbage();
+    assertThat(host.getImage().sources()).hasSize(2);
+
+    advanceTime(DAY.multipliedBy(8));
+    collectGarbage();
+    assertThat(host.getImage().sources()).hasSize(1);
   }
 
   @Test

@@ -26,6 +26,7 @@ final class EntryBuilder {
 
   private final List<TableCommand> commands = new ArrayList<>();
   private final BitSet advancedSourceIds = new BitSet();
+  private final BitSet writtenSourceIds = new BitSet();
   private final WrittenRows writtenRows = new WrittenRows();
   private final WrittenRows backfilledRows = new WrittenRows();
   private RowBlockWriter backfillRows = new RowBlockWriter();
@@ -49,6 +50,7 @@ final class EntryBuilder {
     sourceRows = clearBlock(sourceRows);
     commands.clear();
     advancedSourceIds.clear();
+    writtenSourceIds.clear();
     writtenRows.clear();
     backfilledRows.clear();
   }
@@ -64,6 +66,13 @@ final class EntryBuilder {
 
   void addCommand(TableCommand command) {
     commands.add(command);
+  }
+
+  void addDirectWrite(int sourceId) {
+    if (!writtenSourceIds.get(sourceId)) {
+      writtenSourceIds.set(sourceId);
+      commands.add(new TableCommand(TableCommand.Kind.DIRECT_WRITE, sourceId, 0));
+    }
   }
 
   void addProgress(IndexedSource source) {

@@ -52,7 +52,7 @@ final class GenerationIndex {
 
   private List<View> uncompilableViews = List.of();
   private boolean unknownViewsAreFenced;
-  private boolean imageMarksRestores;
+  private boolean hasClusterVersion3;
   private long wholeImageCount;
   private int compilingCount;
 
@@ -90,8 +90,13 @@ final class GenerationIndex {
     return sourcesByVersionId.get(versionId);
   }
 
+  /** Returns whether every replica understands the DIRECT_WRITE command. */
+  boolean recordsDirectWrites() {
+    return hasClusterVersion3;
+  }
+
   boolean acceptsRestoredRows(IndexedSource source) {
-    return source.generation().restoring() || !imageMarksRestores;
+    return source.generation().restoring() || !hasClusterVersion3;
   }
 
   Collection<IndexedSource> getSources() {
@@ -158,7 +163,7 @@ final class GenerationIndex {
   }
 
   void update(ClusterImage image, List<ImageDelta> deltas) {
-    imageMarksRestores = image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
+    hasClusterVersion3 = image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
     Set<Integer> sourceIds = new TreeSet<>();
     Set<Integer> viewIds = new TreeSet<>();
     for (ImageDelta delta : deltas) {

@@ -52,6 +52,11 @@ final class RowMerger {
     if (!write.isCopy()) {
       checkSources(expandedRows);
     }
+    boolean isDirectWrite =
+        switch (write.kind) {
+          case PUSH, MERGE, CORRECTION, SNAPSHOT -> generations.recordsDirectWrites();
+          case RESTORE, COPY, IMPORT, BACKFILL -> false;
+        };
     prefetchRows(state, write, expandedRows);
     for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
       int id = RowExpander.getTableId(next.getTableId());
@@ -64,6 +69,9 @@ final class RowMerger {
               && !addSourceRow(state, write, source, next, nowMicros);
       if (!RowExpander.isProjection(next.getTableId())) {
         write.supersededRows.set(write.rowIndex++, isSuperseded);
+        if (source != null && isDirectWrite) {
+          entry.addDirectWrite(id);
+        }
       }
     }
   }

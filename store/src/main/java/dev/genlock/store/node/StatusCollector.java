@@ -104,7 +104,7 @@ final class StatusCollector {
             inUse ? table.getRows().getByteCount() : 0,
             table.getNewestEventTimeMicros(),
             List.copyOf(table.getActivity()),
-            null));
+            null, table.getDirectWriteMicros()));
   }
 
   private void addSource(NodeStatus.Source report) {

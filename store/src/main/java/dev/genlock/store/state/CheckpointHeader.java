@@ -1,5 +1,7 @@
 package dev.genlock.store.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.List;
@@ -28,7 +30,8 @@ public record CheckpointHeader(
       List<Interval> activity,
       int versionId,
       int stagedVersionId,
-      List<Column> columns) {
+      List<Column> columns,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
     public Source {
       columns = columns == null ? List.of() : columns;
     }

@@ -187,6 +187,7 @@ public final class ShardState {
         case PROGRESS ->
             getOrCreateSource(command.tableId())
                 .recordProgress(entry.getTimeMicros(), command.value());
+        case DIRECT_WRITE -> getOrCreateSource(command.tableId()).directWriteMicros = timeMicros;
         case STAGE_VERSION -> stageVersion(command.tableId(), (int) command.value());
         case SWITCH_VERSION -> switchVersion(command.tableId());
         case DROP_ARCHIVE -> dropArchive(command.tableId());

@@ -19,6 +19,7 @@ public final class ShardTable {
   final List<ShardView> views = new ArrayList<>();
   final TreeMap<Long, ColumnState> columns = new TreeMap<>();
   final List<Interval> activity = new ArrayList<>();
+  @Nullable Long directWriteMicros;
   SourceTable rows;
   @Nullable SourceTable stagedRows;
   NewestRow newestRow = new NewestRow();
@@ -73,6 +74,11 @@ public final class ShardTable {
     return activity;
   }
 
+  /** Returns the time of the last write that named this source, or null if none is recorded. */
+  public @Nullable Long getDirectWriteMicros() {
+    return directWriteMicros;
+  }
+
   /** Returns the newest event time of a served row that was no delete or correction. */
   public long getNewestEventTimeMicros() {
     return newestRow.eventTimeMicros;
@@ -93,12 +99,14 @@ public final class ShardTable {
         List.copyOf(activity),
         versionId,
         stagedVersionId,
-        savedColumns);
+        savedColumns,
+        directWriteMicros);
   }
 
   void restore(CheckpointHeader.Source saved) {
     newestRow.eventTimeMicros = saved.newestEventTimeMicros();
     activity.addAll(saved.activity());
+    directWriteMicros = saved.directWriteMicros();
     versionId = saved.versionId() == 0 ? getId() : saved.versionId();
     stagedVersionId = saved.stagedVersionId();
     saved.columns().forEach(column -> columns.put(column.id(), column.state()));

@@ -1,5 +1,7 @@
 package dev.genlock.store.materialization;
 
+import java.time.Duration;
+import dev.genlock.core.image.ClusterVersion;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +115,34 @@ class EntryProducerTest {
     shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(7, 1, 9.0));
     shard.runUntilIdle();
     assertThat(shard.read(7)).isEqualTo(9.0);
+  }
+
+  @Test
+  void deleteIsADirectWriteOfItsOwnGenerationFromClusterVersion3On() {
+    shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
+    shard.push(new Row(7, 1, 9.0));
+    shard.changeImage(editor -> editor.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+
+    shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(7, 2, null));
+    shard.runUntilIdle();
+
+    assertThat(shard.state.findTable(OTHER_SOURCE_ID).getDirectWriteMicros()).isEqualTo(shard.nowSeconds * 1_000_000);
+    assertThat(shard.state.findTable(SOURCE_ID).getDirectWriteMicros()).isNull();
+  }
+
+  @Test
+  void pushesToAFeederAreJoinedUnderTheCurrentMaxLagOfItsProjection() {
+    shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
+    SourceDefinition source = ShardFixture.SOURCE;
+    shard.addSource(SOURCE_ID, new SourceDefinition(source.name(), source.entities(), source.timestampField(), null, source.columns(), source.initialLoad(), Duration.ofSeconds(4), null, null, null));
+
+    for (int time = 1; time <= 2; time++) {
+      shard.nowSeconds += 10;
+      shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(7, time, 9.0));
+      shard.runUntilIdle();
+    }
+
+    assertThat(shard.state.findTable(OTHER_SOURCE_ID).getActivity()).hasSize(2);
   }
 
   @Test

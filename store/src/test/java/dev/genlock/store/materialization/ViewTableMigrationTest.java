@@ -69,7 +69,7 @@ class ViewTableMigrationTest {
             1,
             0,
             0,
-            List.of(new CheckpointHeader.Source(SOURCE_ID, 0, List.of(), 0, 0, null)),
+            List.of(new CheckpointHeader.Source(SOURCE_ID, 0, List.of(), 0, 0, null, null)),
             List.of(
                 new CheckpointHeader.View(ShardFixture.VIEW_ID, SOURCE_ID, 2, 2),
                 new CheckpointHeader.View(STORED_VIEW_ID, SOURCE_ID, 3, 3)),

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
+import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Roster;
@@ -162,6 +163,12 @@ public final class GarbageCollector {
 
   /** Source rows cannot be recomputed, so they stay while a producer may still rely on them. */
   private static boolean isRecentlyWritten(CatalogEditor editor, int sourceId) {
+    Deliveries deliveries = editor.getProgress(sourceId).deliveries();
+    if (deliveries != null) {
+      return editor.getSource(sourceId).findStagedVersion() != null
+          || (deliveries.directWriteMicros() != SourceProgress.NONE && isWithinWindow(editor, deliveries.directWriteMicros()));
+    }
+    // Below cluster version 3, only progress is recorded, without its origin.
     Continuity continuity = editor.getContinuity(sourceId, editor.nowMicros);
     long lastMicros = continuity.progress().getLastProgressMicros();
     return lastMicros != SourceProgress.NONE

@@ -31,6 +31,10 @@ public final class SourceManager {
     List<NodeStatus.Source> known =
         reports.stream().filter(r -> editor.progress.containsKey(r.sourceId())).toList();
     for (NodeStatus.Source report : known) {
+      Long writeMicros = report.directWriteMicros();
+      if (writeMicros != null) {
+        editor.editProgress(report.sourceId(), progress -> progress.recordDirectWrite(writeMicros));
+      }
       if (!report.activity().isEmpty()) {
         for (int fedId : getFedIds(editor.getSource(report.sourceId()))) {
           editor.editProgress(fedId, progress -> progress.addPushProgress(report.activity()));
@@ -62,6 +66,7 @@ public final class SourceManager {
       editor.editProgress(fedId, progress -> results.add(progress.addLoad(request)));
       SuccessorMonitor.compareWithSuccessors(editor, evidence.getSource(fedId));
     }
+    editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
     editor.recordChange(
         "load",
         "%s, %d rows, %s".formatted(name, request.rowCount(), request.full() ? "replace" : "merge"),
