@@ -1,7 +1,5 @@
 package dev.genlock.protocol.control;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.protocol.transport.Batches;
 import java.util.ArrayDeque;
@@ -9,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,8 @@ public record NodeStatus(
    * @param activity the most recent periods of cluster time in which pushes advanced a key with no
    *     silence longer than {@code max_lag}, in ascending order. Each shard keeps its last 16.
    * @param comparison with the newer generations, or null if none was made
-   * @param directWriteMicros the last write of any kind that named this generation; null if there was none since cluster version 3
+   * @param directWriteMicros the last write of any kind that named this generation; null if there
+   *     was none since cluster version 3
    */
   public record Source(
       int sourceId,
@@ -118,7 +119,7 @@ public record NodeStatus(
       long newestEventTimeMicros,
       List<Interval> activity,
       SourceComparison.@Nullable Result comparison,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
     public static Source createEmpty(int sourceId) {
       return createEmpty(sourceId, null);
     }
@@ -138,7 +139,10 @@ public record NodeStatus(
           Math.max(newestEventTimeMicros, other.newestEventTimeMicros),
           Interval.merge(intervals, maxLagMicros),
           other.comparison == null ? comparison : other.comparison.merge(getComparison()),
- Stream.of(directWriteMicros, other.directWriteMicros).filter(Objects::nonNull).max(Long::compare).orElse(null));
+          Stream.of(directWriteMicros, other.directWriteMicros)
+              .filter(Objects::nonNull)
+              .max(Long::compare)
+              .orElse(null));
     }
 
     public SourceComparison.Result getComparison() {

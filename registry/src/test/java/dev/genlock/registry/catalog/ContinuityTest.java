@@ -11,6 +11,8 @@ import dev.genlock.protocol.admin.DefinitionsReply;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The progress, lag and gaps of a source. */
 class ContinuityTest extends ContinuityFixture {
@@ -186,6 +188,20 @@ class ContinuityTest extends ContinuityFixture {
     push(2);
     assertNotMaintained("gap");
     assertThat(getStatus().sources().getLast().gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 0", "3, 3"})
+  void snapshotDoesNotCoverAnOutageAfterItsExport(int secondsBeforeSeal, int secondsAfterSeal) {
+    deploy("4s", "never");
+    push(1);
+    advanceTime(SECOND);
+    Instant asOf = getNow();
+    advanceTime(SECOND.multipliedBy(secondsBeforeSeal));
+    call(new SealLoad("stats", 1, 1, 1, asOf, asOf, true));
+    advanceTime(SECOND.multipliedBy(secondsAfterSeal));
+    push(1);
+    assertNotMaintained("gap");
   }
 
   @Test

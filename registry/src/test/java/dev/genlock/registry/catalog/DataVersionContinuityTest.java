@@ -67,6 +67,18 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
+  void rollbackOfTheOnlyLoadDoesNotEndTheLag() {
+    applySource(SETTINGS);
+    replace(1, getNow());
+    advanceTime(HOUR.multipliedBy(2));
+    rollBackSource(1, null);
+    assertGateClosed("lagging");
+
+    replace(1, getNow());
+    assertGateOpen();
+  }
+
+  @Test
   void olderSnapshotTakesBackTheProgressOfTheLoadsThatItUndoes() {
     applySource(SETTINGS);
     Instant firstAsOf = getNow();

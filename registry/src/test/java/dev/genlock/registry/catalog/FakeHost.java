@@ -292,7 +292,8 @@ final class FakeHost implements CatalogHost {
               rows.rowCount * 100,
               rows.newestEventMicros,
               lastIntervals,
-              compareSources(id, request), rows.directWriteMicros));
+              compareSources(id, request),
+              rows.directWriteMicros));
     }
     for (int id : Objects.requireNonNullElse(request.viewIds(), image.views().keySet())) {
       long rowCount =

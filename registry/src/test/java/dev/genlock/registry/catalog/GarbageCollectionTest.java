@@ -1,9 +1,9 @@
 package dev.genlock.registry.catalog;
 
-import dev.genlock.core.image.SourceGeneration;
 import static dev.genlock.core.error.ErrorCode.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.GarbageReply;
@@ -59,7 +59,9 @@ class GarbageCollectionTest extends CatalogFixture {
 
     collectGarbage();
 
-    assertThat(host.getImage().sources().values()).extracting(SourceGeneration::number).containsExactly(2, 3);
+    assertThat(host.getImage().sources().values())
+        .extracting(SourceGeneration::number)
+        .containsExactly(2, 3);
   }
 
   @Test

@@ -104,7 +104,8 @@ final class StatusCollector {
             inUse ? table.getRows().getByteCount() : 0,
             table.getNewestEventTimeMicros(),
             List.copyOf(table.getActivity()),
-            null, table.getDirectWriteMicros()));
+            null,
+            table.getDirectWriteMicros()));
   }
 
   private void addSource(NodeStatus.Source report) {

@@ -1,10 +1,10 @@
 package dev.genlock.store.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything in a checkpoint or snapshot except its rows. Format version 1 has no {@code
@@ -31,7 +31,7 @@ public record CheckpointHeader(
       int versionId,
       int stagedVersionId,
       List<Column> columns,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
     public Source {
       columns = columns == null ? List.of() : columns;
     }

@@ -1,7 +1,5 @@
 package dev.genlock.store.materialization;
 
-import java.time.Duration;
-import dev.genlock.core.image.ClusterVersion;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import dev.genlock.core.definition.InitialLoad;
 import dev.genlock.core.definition.SourceDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.store.materialization.ShardFixture.Result;
@@ -22,6 +21,7 @@ import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.StateScan;
 import dev.genlock.store.state.TableCommand;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +126,8 @@ class EntryProducerTest {
     shard.submit(Write.Kind.PUSH, 0, OTHER_SOURCE_ID, new Row(7, 2, null));
     shard.runUntilIdle();
 
-    assertThat(shard.state.findTable(OTHER_SOURCE_ID).getDirectWriteMicros()).isEqualTo(shard.nowSeconds * 1_000_000);
+    assertThat(shard.state.findTable(OTHER_SOURCE_ID).getDirectWriteMicros())
+        .isEqualTo(shard.nowSeconds * 1_000_000);
     assertThat(shard.state.findTable(SOURCE_ID).getDirectWriteMicros()).isNull();
   }
 
@@ -134,7 +135,19 @@ class EntryProducerTest {
   void pushesToAFeederAreJoinedUnderTheCurrentMaxLagOfItsProjection() {
     shard.addSource(OTHER_SOURCE_ID, ShardFixture.createSource(null, "x", "added"), SOURCE_ID);
     SourceDefinition source = ShardFixture.SOURCE;
-    shard.addSource(SOURCE_ID, new SourceDefinition(source.name(), source.entities(), source.timestampField(), null, source.columns(), source.initialLoad(), Duration.ofSeconds(4), null, null, null));
+    shard.addSource(
+        SOURCE_ID,
+        new SourceDefinition(
+            source.name(),
+            source.entities(),
+            source.timestampField(),
+            null,
+            source.columns(),
+            source.initialLoad(),
+            Duration.ofSeconds(4),
+            null,
+            null,
+            null));
 
     for (int time = 1; time <= 2; time++) {
       shard.nowSeconds += 10;

@@ -266,8 +266,14 @@ public final class ProgressEditor {
       snapshotMicros = Math.max(snapshotMicros, takenMicros);
       if (current) {
         fullLoadMicros = nowMicros;
-        if (!covered.isEmpty()) {
-          startMicros = Math.min(nowMicros, Math.max(takenMicros, streamMicros));
+        long suppliedMicros = Math.min(nowMicros, Math.max(takenMicros, streamMicros));
+        // A snapshot lacks the updates that a stream missed between its export and its seal.
+        boolean hasStream = deliveries != null && streamMicros != NONE;
+        if (hasStream && streamMicros >= getLastProgressMicros()) {
+          progressMicros = suppliedMicros;
+        }
+        if (!covered.isEmpty() && !(hasStream && isLate(suppliedMicros, progressMicros))) {
+          startMicros = suppliedMicros;
         }
       }
     }
@@ -298,7 +304,13 @@ public final class ProgressEditor {
 
   /** Takes back what replace loads have proved beyond {@code proofs}. Other writes still count. */
   public void restoreProofs(LoadProofs proofs) {
-    covered = unite(proofs.covered(), writtenCovered);
+    List<Interval> restored = unite(proofs.covered(), writtenCovered);
+    if (deliveries != null && restored.isEmpty() && !covered.isEmpty()) {
+      // Without an interval, the source would count as never written, and so never lag.
+      long firstMicros = covered.getFirst().startMicros();
+      restored = List.of(new Interval(firstMicros, firstMicros));
+    }
+    covered = restored;
     snapshotMicros = proofs.snapshotMicros();
     fullLoadMicros = proofs.fullLoadMicros();
     newestEventMicros = proofs.newestEventMicros();

@@ -1,11 +1,11 @@
 package dev.genlock.registry.catalog.generation;
 
-import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.registry.catalog.continuity.Continuity;
+import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -166,7 +166,8 @@ public final class GarbageCollector {
     Deliveries deliveries = editor.getProgress(sourceId).deliveries();
     if (deliveries != null) {
       return editor.getSource(sourceId).findStagedVersion() != null
-          || (deliveries.directWriteMicros() != SourceProgress.NONE && isWithinWindow(editor, deliveries.directWriteMicros()));
+          || (deliveries.directWriteMicros() != SourceProgress.NONE
+              && isWithinWindow(editor, deliveries.directWriteMicros()));
     }
     // Below cluster version 3, only progress is recorded, without its origin.
     Continuity continuity = editor.getContinuity(sourceId, editor.nowMicros);
