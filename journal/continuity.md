@@ -1,5 +1,7 @@
 # Continuity of sources
 
+Writer sessions have since moved to [delivered positions per input](delivered-positions.md).
+
 ## Problem
 
 A rollback must be refused onto a source whose updates were missed, and never refused in normal use. Progress arrives by three paths at

@@ -172,11 +172,16 @@ class ContinuityTest extends ContinuityFixture {
     applyAndBackfill(formatSource("max_lag: 10m") + formatView("prep", 1, "never"));
     Instant exportTime = getNow();
     advanceTime(MINUTE);
-    call(createSkip(1, openWriter(1, "kafka")));
-    assertThat(load(1, exportTime, null, false).warnings())
-        .singleElement()
-        .asString()
-        .contains("positions 10 to 25");
+    long token = openWriter(1, "kafka");
+    call(createSkip(1, token));
+    advanceTime(MINUTE);
+    checkpoint("kafka", token, 30L);
+    for (boolean full : List.of(false, true)) {
+      assertThat(load(1, exportTime, null, full).warnings())
+          .singleElement()
+          .asString()
+          .contains("positions 10 to 25");
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gates follow the data version that is served. */
 class DataVersionContinuityTest extends DataVersionFixture {
@@ -156,6 +157,34 @@ class DataVersionContinuityTest extends DataVersionFixture {
     assertThat(getState("prep", 1)).isEqualTo(GenerationState.READY);
     assertRefused(ErrorCode.GENERATION_NOT_READY, new AdminRequest.RollBackSource("stats", 1, null))
         .contains("never had its initial load");
+  }
+
+  @Test
+  @ExpectedToFail("data-rollback-forgets-missed-rows")
+  void lagBehindARetiredGenerationReturnsWithARollbackOfSeveralVersions() {
+    applySource(SETTINGS);
+    loadEvery40Minutes(2);
+    apply(formatSource("initial_load: none, max_lag: never"));
+    apply(formatSource(SETTINGS + ", revision: v2"));
+    advanceTime(MINUTE);
+    push(2);
+    advanceTime(MINUTE);
+    call(new AdminRequest.RetireSource("stats", 2, false));
+    replace(1, getNow());
+
+    assertThat(rollBackSource(1, 1).warnings()).anyMatch(text -> text.contains("generation 2"));
+  }
+
+  @Test
+  @ExpectedToFail("rollback-onto-rows-removed-by-retention")
+  void viewThatWouldServeRowsWhichARetentionRemovedIsNotMaintained() {
+    String settings = "initial_load: none, max_lag: never";
+    apply(formatSource(settings + ", retention: 1h"));
+    push(1);
+    advanceTime(DAY);
+    applySource(settings);
+
+    assertGateClosed("stats@1");
   }
 
   private void applySource(String settings) {

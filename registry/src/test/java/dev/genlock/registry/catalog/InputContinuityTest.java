@@ -230,4 +230,12 @@ class InputContinuityTest extends ContinuityFixture {
     assertThat(call(new OpenWriter("stats", 1, "kafka")).positions())
         .isEqualTo(Map.of(PARTITION, 200L));
   }
+
+  @Test
+  void firstStreamThatStartsLateDoesNotCoverTheTimeSinceALoad() {
+    load(1, getNow(), null, false);
+    advanceTime(HOUR);
+    checkpointRange(1, "kafka", PARTITION, 5, 10);
+    assertNotMaintained("gap");
+  }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Continuity after a producer moves to a newer source generation. */
 class ProducerMoveContinuityTest extends ContinuityFixture {
@@ -212,5 +213,67 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
         });
     push(1);
     assertNotMaintained("gap", "generation 2");
+  }
+
+  @Test
+  @ExpectedToFail("producer-moves-to-older-generation")
+  void generationLagsOnceItsProducerReturnsToAnOlderOne() {
+    moveProducer("never");
+    apply(formatSource("initial_load: none, max_lag: never"));
+    repeatEveryMinute(2, () -> push(1));
+
+    assertThat(getStatus().sources().getLast().lagging()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("reapplied-narrow-source-is-not-fed")
+  void narrowDefinitionThatIsAppliedAgainIsFedOrLags() {
+    addColumns();
+    addColumns("added");
+    call(new RetireSource("stats", 1, false));
+    addColumns();
+    push(3);
+    repeatEveryMinute(2, () -> push(2));
+
+    assertThat(getStatus().sources().getLast())
+        .matches(source -> source.lagging() || source.rowCount() == 3, "lags or is fed");
+  }
+
+  @Test
+  @ExpectedToFail("retired-middle-generation-forgotten")
+  void rowsMissedFromARetiredGenerationOutlastTheReplayOfALaterOne() {
+    moveProducer("never");
+    apply(formatSource("initial_load: none, max_lag: never, revision: v3"));
+    advanceTime(MINUTE);
+    push(3);
+    call(new RetireSource("stats", 2, false));
+    push(1);
+    reportMatchAtCurrentTime(3);
+
+    assertNotMaintained("generation 2");
+  }
+
+  @Test
+  @ExpectedToFail("expiry-of-missed-rows-ends-lag")
+  void rowInBothGenerationsDoesNotReplaceMissedRowsThatHaveExpired() {
+    moveProducer("never");
+    apply(formatSource("initial_load: none, max_lag: never, revision: v2, retention: 1h"));
+    advanceTime(DAY);
+    push(1);
+    push(2);
+    reportMatchAtCurrentTime(2);
+
+    assertNotMaintained("generation 2");
+  }
+
+  private void reportMatchAtCurrentTime(int newerGeneration) {
+    host.comparisonResults.put(
+        findSource(1).id(),
+        new SourceComparison.Result(
+            Long.MIN_VALUE,
+            findSource(newerGeneration).id(),
+            Long.MAX_VALUE,
+            host.getClusterTimeMicros(),
+            false));
   }
 }

@@ -259,10 +259,14 @@ public final class ProgressEditor {
 
     if (load.full() || !complete) {
       boolean isDatedBySeal = first && (deliveries == null || eventMicros == NONE);
+      // Checkpoints during a load prove its event times as if the stream had delivered them, so the
+      // delay in provenEventTime must not date a snapshot.
+      boolean isDelayUnknown = deliveries != null && (!complete || !deliveries.inputs().isEmpty());
+      long dataMicros = isDelayUnknown ? Math.min(eventMicros, nowMicros) : currentAtMicros;
       long takenMicros =
           asOfMicros != NONE
               ? Math.min(asOfMicros, nowMicros)
-              : isDatedBySeal ? nowMicros : currentAtMicros;
+              : isDatedBySeal ? nowMicros : dataMicros;
       snapshotMicros = Math.max(snapshotMicros, takenMicros);
       if (current) {
         fullLoadMicros = nowMicros;
