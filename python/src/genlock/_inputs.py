@@ -70,7 +70,9 @@ def _create_array(values: Any) -> pa.Array:
         array = _convert_objects(np.asanyarray(values).tolist(), is_nan_missing=True)
     elif isinstance(values, np.ndarray) and dtype.kind == "M":
         # Arrow would ignore the multiplier of a unit such as 10s.
-        array = pa.array(values.astype(f"M8[{np.datetime_data(dtype)[0]}]"), from_pandas=True)
+        array = pa.array(
+            values.astype(f"M8[{np.datetime_data(values.dtype)[0]}]"), from_pandas=True
+        )
     else:
         array = pa.array(values, from_pandas=True)
     return array.combine_chunks() if isinstance(array, pa.ChunkedArray) else array
