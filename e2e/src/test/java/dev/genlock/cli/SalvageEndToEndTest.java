@@ -142,10 +142,10 @@ class SalvageEndToEndTest {
           .hasMessageContaining(retiredManifest.id() + " is retired");
       assertThat(cluster.runForJson("status").at("/cluster/epoch").asLong())
           .isGreaterThan(lastEpoch);
-      assertThat(cluster.applyView("prep", "min")).hasFileName("prep@103.json");
+      assertThat(cluster.applyView("prep", "min")).hasFileName("prep@203.json");
       // The restore's gap refuses a promotion, so the view is read directly.
       cluster.applyView("added", "s");
-      assertThat(cluster.runCommand("get", "added@103", "restaurant_id=7").assertSuccess().stdout())
+      assertThat(cluster.runCommand("get", "added@203", "restaurant_id=7").assertSuccess().stdout())
           .contains("30007");
     }
   }

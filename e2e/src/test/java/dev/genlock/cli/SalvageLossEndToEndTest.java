@@ -19,7 +19,6 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Salvages one store node of a cluster that has dropped an erasure since its backup. */
 class SalvageLossEndToEndTest {
@@ -48,19 +47,16 @@ class SalvageLossEndToEndTest {
   }
 
   @Test
-  @ExpectedToFail("erasure-export-lost-by-power-loss")
   void exportSyncsItsDirectory() {
     assertThat(syncedPaths).contains(directory.toString());
   }
 
   @Test
-  @ExpectedToFail("salvage-revives-dropped-erasure")
   void droppedErasureStaysDropped() throws IOException {
     assertThat(ErasureFile.read(salvageOneStore("dropped").resolve("erasures.bin"))).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("lossy-salvage-leaves-no-gap")
   void resumedWriterDoesNotEndTheGapOfMissingReplicas() {
     Path salvaged = salvageOneStore("lossy");
     try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort());

@@ -161,8 +161,13 @@ final class SimulatedStoreServer implements Server {
           StoreNode node = new StoreNode(settings, environment);
           node.setLayoutSaver(
               onSaved -> {
-                savedImage = node.getImage();
-                onSaved.run();
+                ClusterImage image = node.getImage();
+                loop.schedule(
+                    cluster.shape.maxSyncNanos(),
+                    () -> {
+                      savedImage = image;
+                      onSaved.run();
+                    });
               });
           node.start();
           if (process.isRunning()) {

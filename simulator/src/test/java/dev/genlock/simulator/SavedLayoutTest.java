@@ -9,14 +9,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A salvage reads the saved layout, so a change must not take effect before a node has saved it.
  */
 class SavedLayoutTest extends SourceClusterFixture {
   @Test
-  @ExpectedToFail("salvage-impossible-after-recent-replace")
   void servedDataVersionIsSaved() {
     startCluster(3);
     replaceRows();
@@ -27,7 +25,6 @@ class SavedLayoutTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-last-erasure")
   void executedErasureIsSaved() {
     startCluster(3);
     ErasureReply erasure = callAdmin(new AdminRequest.Erase(Map.of("customer", List.of("1"))));
@@ -37,7 +34,6 @@ class SavedLayoutTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-misses-moved-replica")
   void votersOfAMovedShardAreSaved() {
     startCluster(4);
     callAdmin(new AdminRequest.DrainNode("store-1", false));

@@ -101,14 +101,14 @@ public final class SalvageCommand implements Callable<Integer> {
   }
 
   private Result writeBackup(SalvagedCatalog catalog, StoreDirectories stores) throws IOException {
-    ClusterLayout layout =
-        catalog.chooseLayout(
-            stores
-                .findNewestLayout()
-                .orElseThrow(
-                    () ->
-                        GenlockException.invalidArgument(
-                            "no store directory has the file data/layout, which a node of this release writes after it has registered")));
+    ClusterLayout savedLayout =
+        stores
+            .findNewestLayout()
+            .orElseThrow(
+                () ->
+                    GenlockException.invalidArgument(
+                        "no store directory has the file data/layout, which a node of this release writes after it has registered"));
+    ClusterLayout layout = catalog.chooseLayout(savedLayout);
     ClusterImage image = layout.toImage();
     List<Integer> incompleteShardIds = stores.listIncompleteShards(image);
     if (!incompleteShardIds.isEmpty() && !acceptDataLoss) {
@@ -122,7 +122,7 @@ public final class SalvageCommand implements Callable<Integer> {
     List<BackupIndex.Source> sources = new ArrayList<>();
     try (RowSpool spool = new RowSpool(outputDirectory)) {
       stores.readShards(image, spool::addShard);
-      export = catalog.exportCatalog(layout, spool.getVersionIds());
+      export = catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds);
       for (CatalogReply.SourceTable table : export.reply().sources()) {
         directory.writeRows(table, writeBlock -> spool.drainRows(table.tableId(), writeBlock));
         sources.add(new BackupIndex.Source(table, spool.getRowCount(table.tableId()), null));
@@ -130,7 +130,13 @@ public final class SalvageCommand implements Callable<Integer> {
     }
     List<Erasure> erasures = new ArrayList<>(image.erasures().values());
     if (catalogSource.backupDirectory != null) {
-      erasures.addAll(BackupDirectory.open(catalogSource.backupDirectory).readErasures());
+      BackupDirectory backup = BackupDirectory.open(catalogSource.backupDirectory);
+      // A layout that is newer than the backup lacks an earlier erasure only if that was dropped.
+      long knownEpoch =
+          savedLayout.getEpoch() > backup.readIndex().epoch() ? savedLayout.getEpoch() : 0;
+      backup.readErasures().stream()
+          .filter(erasure -> erasure.epoch() > knownEpoch)
+          .forEach(erasures::add);
     }
     return new Result(
         directory.writeCatalog(

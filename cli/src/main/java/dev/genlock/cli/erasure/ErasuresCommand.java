@@ -7,6 +7,7 @@ import dev.genlock.cli.command.TextTable;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
+import dev.genlock.launcher.credentials.Authority;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.ErasureChangeReply;
 import dev.genlock.protocol.admin.ErasureReply;
@@ -14,8 +15,6 @@ import dev.genlock.protocol.admin.ErasuresReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
@@ -77,14 +76,7 @@ public final class ErasuresCommand {
       try (GenlockClient client = connectToStores()) {
         records = client.callAdmin(new AdminRequest.ExportErasures()).records();
       }
-      // A temporary file is readable only by its owner, and a crash leaves the earlier export.
-      Path temporaryFile = Files.createTempFile(directory, "erasures", "");
-      try {
-        Files.write(temporaryFile, ErasureFile.encode(records), StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(temporaryFile);
-      }
+      Authority.writePrivateFile(file, ErasureFile.encode(records));
       long keyCount = records.stream().mapToLong(Erasure::getKeyCount).sum();
       output.printResult(
           new KeyCount(keyCount),

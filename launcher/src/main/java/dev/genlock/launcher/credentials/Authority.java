@@ -8,6 +8,8 @@ import dev.genlock.protocol.security.PemFiles;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.security.Token;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -113,6 +115,11 @@ public record Authority(Path directory) {
 
   /** Replaces {@code file} atomically with one that only its owner can read. */
   public static void writePrivateFile(Path file, String text) throws IOException {
+    writePrivateFile(file, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Replaces {@code file} atomically and durably by one that only its owner can read. */
+  public static void writePrivateFile(Path file, byte[] content) throws IOException {
     Path temporary =
         Files.createTempFile(
             file.toAbsolutePath().getParent(),
@@ -120,8 +127,11 @@ public record Authority(Path directory) {
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+        directory.force(true);
+      }
     } finally {
       Files.deleteIfExists(temporary);
     }

@@ -15,7 +15,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
   @Test
-  @ExpectedToFail("known-restore-reissues-view-numbers")
   void viewNumbersAreNotReused() {
     byte[] catalog = exportCatalog(this);
     int lostNumber =
@@ -35,7 +34,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("old-load-seals-load-after-restore")
   void loadOfTheOldClusterCannotSealANewOne() {
     byte[] catalog = exportCatalog(this);
     int oldChangeId = call(createReplace(1, getNow())).changeId();
@@ -101,7 +99,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("restore-ignores-failed-backfill")
   void failedBackfillFailsTheRestoreUntilItIsRepeated() {
     AdminRequest.BeginRestore begin =
         new AdminRequest.BeginRestore("backup", exportCatalog(this), 100);

@@ -7,14 +7,13 @@ import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
   @Test
-  @ExpectedToFail("salvage-keeps-removed-keyspace")
   void removedKeyspaceStaysRemoved() {
     byte[] catalog = exportCatalog(this);
     retireViews();
@@ -28,7 +27,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-puts-view-under-shorter-retention")
   void viewsThatOutliveTheRetentionStayRetired() {
     byte[] catalog = exportCatalog(this);
     retireViews();
@@ -40,7 +38,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-returned-gap")
   void undoneLoadLeavesAGapThatNoWriterEnds() {
     checkpointWriter(this, openWriter(this), "a", 1);
     call(new AdminRequest.RecoverShard(1));
@@ -56,7 +53,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-opens-empty-generation-gate")
   void emptyGenerationBesideASalvagedOneIsRefused() {
     byte[] catalog = exportCatalog(createCluster());
     restoreWithCurrentLayout(catalog);
@@ -87,7 +83,7 @@ class SalvagedCatalogTest extends RestoreFixture {
     restoreCatalog(
         target,
         SalvagedCatalog.fromBackup("cluster", catalog)
-            .exportCatalog(ClusterLayout.fromImage(host.getImage()), Map.of())
+            .exportCatalog(ClusterLayout.fromImage(host.getImage()), Map.of(), List.of())
             .reply()
             .catalog());
   }

@@ -47,6 +47,7 @@ public final class RegistrySession {
   private final WitnessGrants witnessGrants = new WitnessGrants();
   private volatile ClusterImage image = ClusterImage.EMPTY;
   private volatile RegistryPosition position = RegistryPosition.NONE;
+  private final SavedLayout savedLayout = new SavedLayout(() -> image.epoch());
   private Lease lease;
   private Roster.Reader self;
   private String clusterId = "";
@@ -135,6 +136,10 @@ public final class RegistrySession {
   /** Thread-safe, and never behind {@link #getImage}. */
   public RegistryPosition getPosition() {
     return position;
+  }
+
+  public SavedLayout getSavedLayout() {
+    return savedLayout;
   }
 
   public Lease getLease() {

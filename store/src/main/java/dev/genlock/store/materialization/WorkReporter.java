@@ -96,7 +96,8 @@ final class WorkReporter {
       GenlockException failure = merge.findFailure();
       if (failure != null) {
         addVersionFailure(merge.getVersion(), failure, reports);
-      } else if (merge.isCommitted()) {
+      } else if (merge.isCommitted()
+          && session.getSavedLayout().ensureSaved(merge.getVersion().stateEpoch())) {
         addReadiness(merge.createReport(), reports);
       }
     }

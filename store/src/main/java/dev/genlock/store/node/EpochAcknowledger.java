@@ -8,7 +8,6 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.store.lease.RegistrySession;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class EpochAcknowledger {
   private final RegistrySession session;
-  private final Consumer<Runnable> saveLayout;
+
   private @Nullable CompletableFuture<Boolean> departure;
 
-  /**
-   * {@code saveLayout} runs its argument on the loop, once the present image's layout is on disk.
-   */
-  EpochAcknowledger(RegistrySession session, Consumer<Runnable> saveLayout) {
+  EpochAcknowledger(RegistrySession session) {
     this.session = session;
-    this.saveLayout = saveLayout;
   }
 
   /** Follows a new image. The serving view must have followed it, and revoked the older views. */
@@ -39,7 +34,7 @@ final class EpochAcknowledger {
             .anyMatch(roster -> roster.hasDeparting(self.nodeId(), self.incarnation()));
     if (image.keyspaces().values().stream().anyMatch(this::isMemberOfReplacedShard)) {
       // The old shards are deleted next, so a salvage must find that the new ones replaced them.
-      saveLayout.accept(() -> session.send(message));
+      session.getSavedLayout().runWhenSaved(image.epoch(), () -> session.send(message));
     } else if (isDeparting) {
       session.send(message);
     }

@@ -1,6 +1,7 @@
 package dev.genlock.store.node;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
@@ -36,6 +37,7 @@ import dev.genlock.store.table.TableFactory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -65,7 +67,7 @@ public final class StoreNode {
   private final BackfillReportQueue backfillReports = new BackfillReportQueue();
   private final SourceComparator sourceComparator;
   private final EpochAcknowledger acknowledger;
-  private Consumer<Runnable> saveLayout = Runnable::run;
+
   private Runnable onImage = () -> {};
   private boolean hasCompiledFirstImage;
 
@@ -153,7 +155,7 @@ public final class StoreNode {
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
     slowness = new SlownessReporter(host.loop, session, replicas, links);
     sourceComparator = new SourceComparator(session, replicas);
-    acknowledger = new EpochAcknowledger(session, onSaved -> saveLayout.accept(onSaved));
+    acknowledger = new EpochAcknowledger(session);
     clients =
         new ClientService(
             host.loop,
@@ -241,7 +243,7 @@ public final class StoreNode {
    * loop.
    */
   public void setLayoutSaver(Consumer<Runnable> saver) {
-    saveLayout = saver;
+    session.getSavedLayout().setSaver(saver);
   }
 
   /**
@@ -339,6 +341,17 @@ public final class StoreNode {
 
     @Override
     public void collectStatus(
+        RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
+      // The status reports which erasures have been executed.
+      SortedMap<Long, Erasure> erasures = session.getImage().erasures();
+      session
+          .getSavedLayout()
+          .runWhenSaved(
+              erasures.isEmpty() ? 0 : erasures.lastEntry().getValue().epoch(),
+              () -> sampleStatus(request, callback));
+    }
+
+    private void sampleStatus(
         RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
       CoverageSampler sampler = new CoverageSampler(host.loop, session, materializer, request);
       SamplingTasks tasks = new SamplingTasks(host.loop);

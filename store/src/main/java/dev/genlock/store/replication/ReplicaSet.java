@@ -9,6 +9,8 @@ import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.LogEntry;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,6 +21,10 @@ public final class ReplicaSet {
   private final ReplicaContext context;
   private final TreeMap<Integer, ShardReplica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
+
+  /** By shard id, the epoch whose layout must be saved before the shard leaves this disk. */
+  private final Map<Integer, Long> deletionEpochs = new TreeMap<>();
+
   private Set<String> suspects = Set.of();
   private boolean hasImage;
   private long newestErasureEpoch;
@@ -147,6 +153,9 @@ public final class ReplicaSet {
   }
 
   public void tick() {
+    for (int shardId : List.copyOf(deletionEpochs.keySet())) {
+      updateReplica(shardId, context.session.getImage().rosters().get(shardId));
+    }
     Set<String> newSuspects = new TreeSet<>();
     for (ShardReplica replica : replicas.values()) {
       replica.tick(newSuspects);
@@ -157,6 +166,7 @@ public final class ReplicaSet {
   }
 
   private void updateReplica(int shardId, @Nullable Roster roster) {
+    Long deletionEpoch = deletionEpochs.remove(shardId);
     if (roster == null) {
       remove(shardId);
       return;
@@ -165,6 +175,16 @@ public final class ReplicaSet {
     boolean needsDisk =
         roster.findVoter(self.nodeId()) != null || roster.target().voters().contains(self.nodeId());
     boolean mayServe = mayServe(roster);
+    ShardReplica current = replicas.get(shardId);
+    if (!needsDisk && current != null && current.getLog().hasDisk()) {
+      // A salvage must find the voters that have replaced this one.
+      long epoch = Objects.requireNonNullElse(deletionEpoch, context.session.getImage().epoch());
+      if (!context.session.getSavedLayout().ensureSaved(epoch)) {
+        deletionEpochs.put(shardId, epoch);
+        current.updateRoster(roster);
+        return;
+      }
+    }
     if (!needsDisk && !mayServe && !roster.target().caches().contains(self.nodeId())) {
       remove(shardId);
       return;

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -34,6 +35,9 @@ import java.util.function.IntFunction;
 public final class RestoreManager {
   /** The old cluster went on issuing epochs, which name promotions and fence writers. */
   private static final long SKIPPED_EPOCH_COUNT = 1_000_000;
+
+  /** A table id also identifies a replace load, and is its token. */
+  private static final int SKIPPED_TABLE_ID_COUNT = 100_000;
 
   private static final int MAX_SKIPPED_GENERATION_COUNT = 10_000;
 
@@ -117,6 +121,7 @@ public final class RestoreManager {
     }
     if (isRestoring(editor, request.backupId())) {
       prepareSources(editor, request);
+      restartFailedBackfills(editor);
       return;
     }
     checkEmpty(editor);
@@ -132,9 +137,17 @@ public final class RestoreManager {
             request.backupId(),
             backup.timeMicros(),
             false,
-            computeSourceNumberFloor(editor, skippedCount),
-            getViewNumberFloor(editor),
+            computeNumberFloor(
+                editor.sources.allIds().keySet(), getSourceNumberFloor(editor), skippedCount),
+            hasRelease3Rules(editor)
+                ? computeNumberFloor(
+                    editor.views.allIds().keySet(), getViewNumberFloor(editor), skippedCount)
+                : getViewNumberFloor(editor),
             List.of());
+    if (hasRelease3Rules(editor)) {
+      editor.skipTableIds(0, SKIPPED_TABLE_ID_COUNT);
+      editor.backfillFailures = CatalogState.EMPTY.backfillFailures();
+    }
     for (Keyspace keyspace : backup.image().keyspaces().values()) {
       editor.image.keyspaces.put(keyspace.withShards(createShards.apply(keyspace.id()), null));
     }
@@ -158,7 +171,7 @@ public final class RestoreManager {
 
   /** Makes the sources accept restored rows, under the retentions of {@code request}. */
   private static void prepareSources(CatalogEditor editor, AdminRequest.BeginRestore request) {
-    if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+    if (!hasRelease3Rules(editor)) {
       if (!request.retentions().isEmpty()) {
         throw new GenlockException(
             ErrorCode.CONFLICT,
@@ -177,6 +190,17 @@ public final class RestoreManager {
     }
   }
 
+  private static void restartFailedBackfills(CatalogEditor editor) {
+    if (hasRelease3Rules(editor)) {
+      for (int viewId : editor.backfillFailures.keySet()) {
+        editor.image.views.put(
+            Objects.requireNonNull(editor.image.views.find(viewId))
+                .withState(GenerationState.BACKFILLING, editor.image.getNextEpoch()));
+      }
+      editor.backfillFailures = CatalogState.EMPTY.backfillFailures();
+    }
+  }
+
   public static void finishRestore(CatalogEditor editor, AdminRequest.FinishRestore request) {
     if (!isRestoring(editor, request.backupId())) {
       throw new GenlockException(
@@ -186,6 +210,13 @@ public final class RestoreManager {
               + " is in progress");
     }
     for (ViewGeneration view : editor.image.views.getAll().values()) {
+      String failure = editor.backfillFailures.get(view.id());
+      if (failure != null && hasRelease3Rules(editor)) {
+        throw new GenlockException(
+            ErrorCode.INSUFFICIENT_MEMORY,
+            "the backfill of %s failed: %s; then run the restore again"
+                .formatted(editor.getViewName(view.id()), failure));
+      }
       if (view.state().isMaintained() && !editor.backfilledEpochs.containsKey(view.id())) {
         throw new GenlockException(
             ErrorCode.GENERATION_NOT_READY,
@@ -257,20 +288,20 @@ public final class RestoreManager {
     return editor.restore == null ? 0 : editor.restore.sourceNumberFloor();
   }
 
-  /** A producer names {@code source@N}, so an N issued after the backup must not change meaning. */
-  private static int computeSourceNumberFloor(CatalogEditor editor, int skippedCount) {
-    int floor = getSourceNumberFloor(editor);
+  /** Callers name {@code name@N}, so an N issued after the backup must not change meaning. */
+  private static int computeNumberFloor(Set<GenerationName> names, int floor, int skippedCount) {
     return skippedCount == 0
         ? floor
-        : skippedCount
-            + editor.sources.allIds().keySet().stream()
-                .mapToInt(GenerationName::number)
-                .reduce(floor, Math::max);
+        : skippedCount + names.stream().mapToInt(GenerationName::number).reduce(floor, Math::max);
   }
 
   private static boolean isRestoring(CatalogEditor editor, String backupId) {
     return editor.isRestoring()
         && Objects.requireNonNull(editor.restore).backupId().equals(backupId);
+  }
+
+  private static boolean hasRelease3Rules(CatalogEditor editor) {
+    return editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
   }
 
   private static void checkEmpty(CatalogEditor editor) {

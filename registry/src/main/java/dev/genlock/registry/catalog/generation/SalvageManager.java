@@ -5,13 +5,18 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.registry.catalog.continuity.Gap;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.RestoreState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,18 +32,23 @@ public final class SalvageManager {
   private SalvageManager() {}
 
   /**
-   * Returns a description of each source that was added or retired.
+   * Returns a description of each generation that was added or retired.
    *
    * @param versionIds the table id of the data version to serve, by source id
+   * @param incompleteShardIds the shards that may lack acknowledged writes
    */
   public static List<String> adoptLayout(
-      CatalogEditor editor, ClusterLayout layout, Map<Integer, Integer> versionIds) {
+      CatalogEditor editor,
+      ClusterLayout layout,
+      Map<Integer, Integer> versionIds,
+      List<Integer> incompleteShardIds) {
     RestoreManager.checkNotRestoring(editor);
     ClusterImage image = layout.toImage();
     editor.image.skipToEpoch(image.epoch());
-    image.keyspaces().values().forEach(editor.image.keyspaces::put);
+    adoptKeyspaces(editor, image);
     List<String> changes = new ArrayList<>();
-    for (int sourceId : List.copyOf(editor.image.sources.getAll().keySet())) {
+    Map<Integer, SourceGeneration> oldSources = editor.image.sources.getAll();
+    for (int sourceId : oldSources.keySet()) {
       if (!image.sources().containsKey(sourceId)) {
         GenerationManager.removeSourceWithViews(editor, sourceId);
         changes.add("retired source " + editor.getSourceName(sourceId) + " and its views");
@@ -51,8 +61,62 @@ public final class SalvageManager {
         changes.add("added source " + editor.getSourceName(source.id()));
       }
     }
+    retireExpiredViews(editor, oldSources, changes);
+    recordLostWrites(editor, image, incompleteShardIds);
     skipIssuedNumbers(editor, layout, image);
     return changes;
+  }
+
+  private static void adoptKeyspaces(CatalogEditor editor, ClusterImage image) {
+    for (int keyspaceId : editor.image.keyspaces.getAll().keySet()) {
+      if (!image.keyspaces().containsKey(keyspaceId)) {
+        editor.image.keyspaces.remove(keyspaceId);
+        editor.lastKeyspaceId = Math.max(editor.lastKeyspaceId, keyspaceId);
+      }
+    }
+    image.keyspaces().values().forEach(editor.image.keyspaces::put);
+  }
+
+  /**
+   * The old cluster retired these views before it could apply a retention that removes their rows.
+   */
+  private static void retireExpiredViews(
+      CatalogEditor editor, Map<Integer, SourceGeneration> oldSources, List<String> changes) {
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      SourceGeneration source = editor.getSource(view.sourceId());
+      Duration retention = source.definition().retention();
+      Duration maxStaleness = view.definition().maxStaleness();
+      boolean hadRetention =
+          retention != null
+              || !Objects.equals(
+                  source.expiredBeforeMicros(),
+                  Objects.requireNonNull(oldSources.get(source.id())).expiredBeforeMicros());
+      if (maxStaleness == null
+          ? hadRetention
+          : retention != null && maxStaleness.compareTo(retention) > 0) {
+        GenerationManager.removeView(editor, view.id());
+        changes.add("retired view " + editor.getViewName(view.id()));
+      }
+    }
+  }
+
+  /** The writers' positions are ahead of such rows, so no replay brings them back. */
+  private static void recordLostWrites(
+      CatalogEditor editor, ClusterImage image, List<Integer> incompleteShardIds) {
+    for (SourceGeneration source : image.sources().values()) {
+      for (int shardId :
+          Objects.requireNonNull(image.keyspaces().get(source.keyspaceId())).shardIds()) {
+        Roster roster = image.rosters().get(shardId);
+        if (incompleteShardIds.contains(shardId)
+            || (roster != null && roster.forcedRecoveryEpoch() > editor.image.getFromEpoch())) {
+          addGap(
+              editor,
+              source.id(),
+              "shard " + shardId + " was salvaged without all its acknowledged writes");
+          break;
+        }
+      }
+    }
   }
 
   private static void adoptSource(
@@ -70,6 +134,11 @@ public final class SalvageManager {
           .entities()
           .forEach(entity -> editor.entities = editor.entities.plus(entity.name(), entity));
       DefinitionManager.createProgress(editor, source);
+    } else {
+      DataVersion served = editor.getSource(source.id()).getServedVersion();
+      if (version.number() < served.number() || version.asOfMicros() < served.asOfMicros()) {
+        addGap(editor, source.id(), "a load was undone after the salvaged catalog");
+      }
     }
     DefinitionManager.saveSource(
         editor,
@@ -113,5 +182,12 @@ public final class SalvageManager {
             RestoreManager.getSourceNumberFloor(editor),
             Math.max(lastViewNumber, RestoreManager.getViewNumberFloor(editor)) + SKIPPED_COUNT,
             List.of());
+  }
+
+  /** Adds a gap that no load in the old catalog ends, even one that is dated in the future. */
+  private static void addGap(CatalogEditor editor, int sourceId, String reason) {
+    long endMicros = Math.max(editor.nowMicros, editor.getProgress(sourceId).snapshotMicros() + 1);
+    editor.editProgress(
+        sourceId, progress -> progress.addGap(new Gap(editor.nowMicros, endMicros, reason)));
   }
 }

@@ -62,12 +62,15 @@ public final class SalvagedCatalog {
    * Encodes the catalog for rows that were read under {@code layout}.
    *
    * @param versionIds the table id of the data version that was read, by source id
+   * @param incompleteShardIds the shards that may lack acknowledged writes
    */
-  public Export exportCatalog(ClusterLayout layout, Map<Integer, Integer> versionIds) {
+  public Export exportCatalog(
+      ClusterLayout layout, Map<Integer, Integer> versionIds, List<Integer> incompleteShardIds) {
     CatalogEditor editor =
         new CatalogEditor(
             catalog.state(), new ImageEditor(catalog.image()), catalog.timeMicros(), 0, false);
-    List<String> changes = SalvageManager.adoptLayout(editor, layout, versionIds);
+    List<String> changes =
+        SalvageManager.adoptLayout(editor, layout, versionIds, incompleteShardIds);
     return new Export(CatalogExport.exportCatalog(editor, clusterId, catalog.history()), changes);
   }
 }

@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.rollout;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
@@ -142,8 +143,12 @@ public final class Gates {
       return;
     }
     for (int olderId : editor.sources.getUnretiredIds(source.definition().name())) {
-      if (olderId < source.id()
-          && editor.getProgress(olderId).getLastProgressMicros() != SourceProgress.NONE) {
+      SourceProgress older = editor.getProgress(olderId);
+      boolean hasRows =
+          older.getLastProgressMicros() != SourceProgress.NONE
+              || (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                  && older.newestEventMicros() != SourceProgress.NONE);
+      if (olderId < source.id() && hasRows) {
         refusals.add(
             new Refusal(
                 ErrorCode.GENERATION_NOT_READY,
