@@ -39,6 +39,7 @@ abstract class SourceClusterFixture {
   SimulatedCluster cluster;
   GenlockClient client;
   SourceWriter writer;
+  int replicationFactor = 3;
 
   @AfterEach
   void closeCluster() {
@@ -57,7 +58,7 @@ abstract class SourceClusterFixture {
             new ClusterShape(
                 3,
                 0,
-                3,
+                replicationFactor,
                 1,
                 300_000,
                 2_000_000,

@@ -2,6 +2,7 @@ package dev.genlock.registry.membership;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
@@ -84,6 +85,12 @@ public final class NodeDirectory {
       if (reported != null) {
         capabilities.put(request.nodeId(), reported);
       }
+      // A service manager restarts a removed node, which the operator is about to stop for good.
+      boolean wasRemoved =
+          editor.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+              && previous == null
+              && request.clusterId() != null
+              && processIds.containsKey(request.nodeId());
       List<Long> ids = new ArrayList<>(processIds.getOrDefault(request.nodeId(), List.of()));
       ids.add(request.processId());
       if (ids.size() > RETAINED_PROCESS_COUNT) {
@@ -101,7 +108,7 @@ public final class NodeDirectory {
               request.peerAddress(),
               request.memoryLimitBytes(),
               true,
-              previous != null && previous.draining()));
+              wasRemoved || (previous != null && previous.draining())));
     }
     new RosterRepair(editor).repairAll(registeredIds);
   }

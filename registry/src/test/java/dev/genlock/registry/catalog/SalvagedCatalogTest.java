@@ -10,6 +10,7 @@ import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -71,6 +72,21 @@ class SalvagedCatalogTest extends RestoreFixture {
             ErrorCode.GENERATION_NOT_READY,
             createPromotion("new", target.createManifest("prep@" + number + ":*")))
         .contains("is empty");
+  }
+
+  @Test
+  @ExpectedToFail("salvage-forgets-initial-load")
+  void initialLoadAfterTheCatalogMakesItsViewReady() {
+    applyAndBackfill(
+        formatSource("initial_load: required, max_lag: never, revision: other")
+            + formatView("loaded", 1, "never"));
+    byte[] catalog = exportCatalog(this);
+    replace(2, getNow());
+
+    restoreWithCurrentLayout(catalog);
+
+    assertThat(List.of(getState("loaded", 1), target.getState("loaded", 1)))
+        .containsOnly(GenerationState.READY);
   }
 
   private void retireViews() {
