@@ -12,6 +12,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.registry.catalog.machine.CatalogExport;
 import java.io.IOException;
@@ -71,9 +72,23 @@ public final class BackupCommand implements Callable<Integer> {
         new RowCopier(client, directory, bar).copySources(catalog.sources());
     CatalogReply finalCatalog = fetchCatalog(client);
     checkRetentions(catalog, finalCatalog);
+    checkRecoveries(catalog.epoch(), CatalogExport.decodeCatalog(finalCatalog.catalog()).history());
     // These include the erasures of rows that were copied meanwhile.
     List<Erasure> erasures = client.callAdmin(new AdminRequest.ExportErasures()).records();
     return directory.writeCatalog(catalog, sources, erasures, finalCatalog.time(), false);
+  }
+
+  /**
+   * The saved catalog lacks the gap of a later recovery, whose shard may have been copied after it.
+   */
+  static void checkRecoveries(long savedEpoch, List<HistoryReply.Entry> history) {
+    for (HistoryReply.Entry entry : history) {
+      if (entry.epoch() > savedEpoch && entry.action().equals("recover shard")) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            entry.summary() + " was recovered during the backup; start a new backup");
+      }
+    }
   }
 
   /** Refuses if a source may have removed rows that the retention in {@code savedCatalog} keeps. */
