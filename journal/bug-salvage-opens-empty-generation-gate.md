@@ -11,3 +11,5 @@
 **Test.** `SalvagedCatalogTest.emptyGenerationBesideASalvagedOneIsRefused`.
 
 **Cost.** None.
+
+**Still open.** The test passes, but on real processes the promotion still succeeds. The remaining cause is not known, and has no test.
