@@ -176,8 +176,35 @@ public record NodeStatus(
    *
    * @param byteCount the estimated size of its derived columns, which other generations may share
    * @param freshRowCount the estimated rows that are not deleted, stale or failed; -1 if unsampled
+   * @param failedRowCount the estimated further rows that are fresh, but have a failed feature; 0
+   *     below cluster version 3
+   * @param truncationVariance the variance of the sum of both estimates that is due to samples with
+   *     too few fresh rows; 0 below cluster version 3
    */
-  public record View(int viewId, long rowCount, long byteCount, long freshRowCount) {}
+  public record View(
+      int viewId,
+      long rowCount,
+      long byteCount,
+      long freshRowCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long failedRowCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) double truncationVariance) {
+    public View(int viewId, long rowCount, long byteCount, long freshRowCount) {
+      this(viewId, rowCount, byteCount, freshRowCount, 0, 0);
+    }
+
+    /** Adds the report of other shards. */
+    public View merge(View other) {
+      return new View(
+          viewId,
+          rowCount + other.rowCount,
+          byteCount + other.byteCount,
+          Math.min(freshRowCount, other.freshRowCount) < 0
+              ? -1
+              : freshRowCount + other.freshRowCount,
+          failedRowCount + other.failedRowCount,
+          truncationVariance + other.truncationVariance);
+    }
+  }
 
   /**
    * The use of one manifest through this node.

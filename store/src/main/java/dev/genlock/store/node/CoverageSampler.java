@@ -1,5 +1,6 @@
 package dev.genlock.store.node;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockReader;
@@ -20,30 +21,35 @@ import dev.genlock.store.table.Table;
 import dev.genlock.transform.StoredColumn;
 import dev.genlock.transform.ViewProjector;
 import dev.genlock.transform.ViewTransform;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the fresh rows and the stored bytes of views, for one status request. */
 final class CoverageSampler {
   /** Enough for a size, which every status request asks for. */
   private static final int SIZE_SAMPLE_ROW_COUNT = 16;
 
+  /** Divided among the scans of one request, so that the reply precedes the request's timeout. */
+  private static final long MAX_SCAN_BYTES = 128 << 20;
+
+  private final long clusterTimeMicros;
   private final EventLoop loop;
   private final RegistrySession session;
   private final Materializer materializer;
   private final RegistryMessage.StatusRequest request;
   private final IdentityHashMap<ShardView, Sample> samples = new IdentityHashMap<>();
   private final Map<Integer, ViewProjector> projectorsByViewId = new HashMap<>();
+  private int scanCount;
   private long[] scratch = new long[0];
   private byte[] viewRow = new byte[256];
 
   /** {@code meanStoredBytes} is over the rows that have the view's derived columns. */
-  private record Sample(double freshFraction, double meanStoredBytes) {
-    static final Sample EMPTY = new Sample(0, 0);
+  private record Sample(@Nullable FreshRowScan scan, double meanStoredBytes) {
+    static final Sample EMPTY = new Sample(null, 0);
   }
 
   CoverageSampler(
@@ -55,6 +61,7 @@ final class CoverageSampler {
     this.session = session;
     this.materializer = materializer;
     this.request = request;
+    clusterTimeMicros = request.sampleCoverage() ? session.getClusterTimeMicros() : 0;
   }
 
   /** Adds a step for each requested view of the shards that the node leads. */
@@ -64,25 +71,75 @@ final class CoverageSampler {
         ShardState state = replica.getState();
         for (ShardView view :
             StatusCollector.select(state.getViews(), request.viewIds(), state::findView)) {
-          tasks.addStep(sampledRows -> samples.put(view, takeSample(state, view, sampledRows)));
+          scanCount++;
+          tasks.addStep(sampledRows -> startSample(tasks, replicas, state, view, sampledRows));
         }
       }
     }
   }
 
-  /** Uses the view's sample, or takes one if the node has begun to lead its shard since. */
+  private void startSample(
+      SamplingTasks tasks,
+      ReplicaSet replicas,
+      ShardState state,
+      ShardView view,
+      RowBlockWriter sampledRows) {
+    Sample sample = takeSample(state, view, sampledRows);
+    samples.put(view, sample);
+    if (sample.scan != null) {
+      addScanStep(tasks, replicas, state, view, sample.scan);
+    }
+  }
+
+  /** Between two steps, the table may be replaced or freed, and then its scan is discarded. */
+  @SuppressWarnings("ReferenceEquality")
+  private void addScanStep(
+      SamplingTasks tasks,
+      ReplicaSet replicas,
+      ShardState state,
+      ShardView view,
+      FreshRowScan scan) {
+    Table table = state.findRows(view.getSourceId());
+    tasks.addStep(
+        page -> {
+          ShardReplica replica = replicas.find(state.getShardId());
+          if (replica == null || replica.getState().findRows(view.getSourceId()) != table) {
+            samples.remove(view);
+          } else if (scan.scanPage(page, MAX_SCAN_BYTES / scanCount)) {
+            addScanStep(tasks, replicas, state, view, scan);
+          }
+        });
+  }
+
+  /**
+   * Uses the view's sample, or reads one page if its shard's primary or table has changed since.
+   */
   NodeStatus.View describeView(ShardState state, ShardView view) {
-    Sample sample =
-        samples.computeIfAbsent(view, _ -> takeSample(state, view, new RowBlockWriter()));
+    Sample sample = samples.get(view);
+    if (sample == null) {
+      sample = takeSample(state, view, new RowBlockWriter());
+      if (sample.scan != null) {
+        sample.scan.scanPage(new RowBlockWriter(), 0);
+      }
+    }
     long sourceRowCount = Objects.requireNonNull(state.findRows(view.getSourceId())).getRowCount();
     long rowCount =
         Math.min(
             sourceRowCount, materializer.getBackfilledRowCount(state.getShardId(), view.getId()));
+    long byteCount = Math.round(rowCount * sample.meanStoredBytes);
+    FreshRowScan scan = sample.scan;
+    if (scan == null) {
+      return new NodeStatus.View(
+          view.getId(), rowCount, byteCount, request.sampleCoverage() ? 0 : -1);
+    }
+    boolean hasVersion3 = session.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3);
     return new NodeStatus.View(
         view.getId(),
         rowCount,
-        Math.round(rowCount * sample.meanStoredBytes),
-        request.sampleCoverage() ? Math.round(sourceRowCount * sample.freshFraction) : -1);
+        byteCount,
+        scan.estimateValidRowCount(),
+        hasVersion3 ? scan.estimateFailedRowCount() : 0,
+        hasVersion3 ? scan.computeTruncationVariance() : 0);
   }
 
   private Sample takeSample(ShardState state, ShardView view, RowBlockWriter sampledRows) {
@@ -96,42 +153,34 @@ final class CoverageSampler {
       return Sample.EMPTY;
     }
     int rowCount = SamplingTasks.getSampleRowCount(table);
-    table.sample(
-        loop.getRandom(),
-        request.sampleCoverage() ? rowCount : Math.min(rowCount, SIZE_SAMPLE_ROW_COUNT),
-        0,
-        sampledRows);
+    table.sample(loop.getRandom(), Math.min(rowCount, SIZE_SAMPLE_ROW_COUNT), 0, sampledRows);
     return new Sample(
-        request.sampleCoverage() ? measureFreshFraction(generation, transform, sampledRows) : 0,
+        request.sampleCoverage() ? createScan(generation, transform, table) : null,
         measureStoredBytes(transform, sampledRows));
   }
 
-  /** A row with a failed expression does not count, so a broken transform cannot be promoted. */
-  private double measureFreshFraction(
-      ViewGeneration view, ViewTransform transform, RowBlockWriter sampledRows) {
+  private FreshRowScan createScan(ViewGeneration view, ViewTransform transform, Table table) {
     RowLayout layout = transform.getOutputLayout();
     ViewProjector projector =
         projectorsByViewId.computeIfAbsent(view.id(), _ -> createProjector(transform));
     long maxStalenessMicros = Staleness.getMaxStalenessMicros(view.definition());
-    long clusterTimeMicros = session.getClusterTimeMicros();
-    byte[] block =
-        Arrays.copyOf(sampledRows.getBuffer(), sampledRows.size() + ViewProjector.PADDING);
-    int freshCount = 0;
-    for (RowBlockReader row = new RowBlockReader(block, 0, sampledRows.size()); row.next(); ) {
-      int offset = row.getRowOffset();
-      boolean fresh =
-          !RowHeader.isTombstone(block, offset)
-              && !Staleness.isStale(
-                  RowHeader.getEventTimeMicros(block, offset),
-                  maxStalenessMicros,
-                  clusterTimeMicros)
-              && tryProject(projector, row);
-      for (int column = 0; fresh && column < layout.getColumnCount(); column++) {
-        fresh = !layout.isError(viewRow, 0, column);
-      }
-      freshCount += fresh ? 1 : 0;
+    return new FreshRowScan(
+        table,
+        row ->
+            !RowHeader.isTombstone(row.getBuffer(), row.getRowOffset())
+                && !Staleness.isStale(
+                    RowHeader.getEventTimeMicros(row.getBuffer(), row.getRowOffset()),
+                    maxStalenessMicros,
+                    clusterTimeMicros),
+        row -> hasFailedFeature(projector, layout, row));
+  }
+
+  private boolean hasFailedFeature(ViewProjector projector, RowLayout layout, RowBlockReader row) {
+    boolean failed = !tryProject(projector, row);
+    for (int column = 0; !failed && column < layout.getColumnCount(); column++) {
+      failed = layout.isError(viewRow, 0, column);
     }
-    return (double) freshCount / Math.max(1, sampledRows.getRowCount());
+    return failed;
   }
 
   private ViewProjector createProjector(ViewTransform transform) {

@@ -122,14 +122,6 @@ final class StatusCollector {
     if (!image.views().containsKey(view.getId())) {
       return;
     }
-    views.merge(
-        view.getId(),
-        sampler.describeView(state, view),
-        (first, second) ->
-            new NodeStatus.View(
-                first.viewId(),
-                first.rowCount() + second.rowCount(),
-                first.byteCount() + second.byteCount(),
-                Math.max(-1, first.freshRowCount() + second.freshRowCount())));
+    views.merge(view.getId(), sampler.describeView(state, view), NodeStatus.View::merge);
   }
 }

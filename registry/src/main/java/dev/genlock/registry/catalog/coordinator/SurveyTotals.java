@@ -28,7 +28,7 @@ final class SurveyTotals {
             getSource(source.id()).merge(part, source.computeFedMaxLagMicros(generations)));
       }
     }
-    status.views().forEach(part -> views.merge(part.viewId(), part, SurveyTotals::sumViews));
+    status.views().forEach(part -> views.merge(part.viewId(), part, NodeStatus.View::merge));
     for (NodeStatus.RouteUse use : status.routes()) {
       routes.merge(new RouteKey(use.deployment(), use.manifestId()), use, SurveyTotals::sumUses);
     }
@@ -44,16 +44,6 @@ final class SurveyTotals {
 
   List<NodeStatus.RouteUse> listRoutes() {
     return List.copyOf(routes.values());
-  }
-
-  private static NodeStatus.View sumViews(NodeStatus.View first, NodeStatus.View second) {
-    return new NodeStatus.View(
-        first.viewId(),
-        first.rowCount() + second.rowCount(),
-        first.byteCount() + second.byteCount(),
-        Math.min(first.freshRowCount(), second.freshRowCount()) < 0
-            ? -1
-            : first.freshRowCount() + second.freshRowCount());
   }
 
   private static NodeStatus.RouteUse sumUses(

@@ -6,7 +6,9 @@ import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.Staleness;
 import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +31,14 @@ public final class Gates {
   private final CatalogEditor editor;
   private final Evidence evidence;
   private final Set<Integer> observedSourceIds = new HashSet<>();
-  private final Map<Integer, Long> freshRowCounts = new HashMap<>();
+  private final Map<Integer, NodeStatus.View> viewReports = new HashMap<>();
   private final Map<Integer, List<Refusal>> refusalsByViewId = new HashMap<>();
 
   public Gates(CatalogEditor editor, Evidence evidence) {
     this.editor = editor;
     this.evidence = evidence;
     evidence.sources().forEach(source -> observedSourceIds.add(source.sourceId()));
-    evidence.views().forEach(view -> freshRowCounts.put(view.viewId(), view.freshRowCount()));
+    evidence.views().forEach(view -> viewReports.put(view.viewId(), view));
   }
 
   /** Returns every reason to refuse {@code plan}, with those of coverage last. */
@@ -167,23 +170,28 @@ public final class Gates {
         || editor.getViewState(replacedId) != GenerationState.READY) {
       return null;
     }
-    long rowCount = freshRowCounts.getOrDefault(viewId, -1L);
-    long replacedRowCount = freshRowCounts.getOrDefault(replacedId, -1L);
-    if (rowCount < 0 || replacedRowCount < 0) {
-      return createUnavailable(editor.getViewName(rowCount < 0 ? viewId : replacedId));
+    NodeStatus.View report = viewReports.get(viewId);
+    NodeStatus.View replacedReport = viewReports.get(replacedId);
+    if (report == null || report.freshRowCount() < 0) {
+      return createUnavailable(editor.getViewName(viewId));
     }
-    if (replacedRowCount == 0 || (double) rowCount / replacedRowCount >= minCoverage) {
-      return null;
+    if (replacedReport == null || replacedReport.freshRowCount() < 0) {
+      return createUnavailable(editor.getViewName(replacedId));
     }
-    return new Refusal(
-        ErrorCode.INSUFFICIENT_COVERAGE,
-        "%s has %d fresh rows, but %s, which it replaces, has %d; min_coverage is %s"
-            .formatted(
+    ViewGeneration view = Objects.requireNonNull(editor.image.views.find(viewId));
+    ViewGeneration replaced = Objects.requireNonNull(editor.image.views.find(replacedId));
+    boolean readsSameRows =
+        view.sourceId() == replaced.sourceId()
+            && Staleness.getMaxStalenessMicros(view.definition())
+                >= Staleness.getMaxStalenessMicros(replaced.definition());
+    String violation =
+        new CoverageCheck(
                 editor.getViewName(viewId),
-                rowCount,
                 editor.getViewName(replacedId),
-                replacedRowCount,
-                minCoverage));
+                readsSameRows,
+                minCoverage)
+            .findViolation(report, replacedReport);
+    return violation == null ? null : new Refusal(ErrorCode.INSUFFICIENT_COVERAGE, violation);
   }
 
   private Refusal createUnavailable(String generationName) {
