@@ -69,13 +69,16 @@ def _create_array(values: Any) -> pa.Array:
         # Arrow would end each value at its first zero.
         array = _convert_objects(np.asanyarray(values).tolist(), is_nan_missing=True)
     elif isinstance(values, np.ndarray) and dtype.kind == "M":
-        # Arrow would ignore the multiplier of a unit such as 10s.
-        array = pa.array(
-            values.astype(f"M8[{np.datetime_data(values.dtype)[0]}]"), from_pandas=True
-        )
+        array = pa.array(_convert_to_base_unit(values), from_pandas=True)
     else:
         array = pa.array(values, from_pandas=True)
     return array.combine_chunks() if isinstance(array, pa.ChunkedArray) else array
+
+
+def _convert_to_base_unit(times: Any) -> Any:
+    """Removes the multiplier of a unit such as 10s, which Arrow ignores and pandas refuses."""
+    unit, multiplier = np.datetime_data(times.dtype)
+    return times if multiplier == 1 else times.astype(f"M8[{unit}]")
 
 
 def _convert_objects(values: list[Any], is_nan_missing: bool) -> pa.Array:
@@ -106,7 +109,7 @@ def _convert_object(value: Any, is_nan_missing: bool) -> Any:
     if isinstance(value, _SEQUENCE_TYPES):
         return list(value)
     if isinstance(value, np.datetime64):
-        value = pd.Timestamp(value)
+        value = pd.Timestamp(_convert_to_base_unit(value))
     elif isinstance(value, np.generic) and not isinstance(value, np.timedelta64):
         value = value.item()
     if value is pd.NaT or value is pd.NA:
