@@ -28,7 +28,7 @@ For a source without sessions it measures an outage from a load's seal, as the g
 
 ## Cost
 
-- The fixes act only after `cluster upgrade`. The old rules stay in `continuity.v2`, for stored logs.
+- The fixes act only after `cluster upgrade`. The old rules stay in `CheckpointProof`, `Handover` and `LateWriters`, for stored logs.
 - Snapshots and backups hold a record per partition and fed generation. The upgrade and a restore derive these from the last checkpoints, and keep existing gaps; gaps that were discarded earlier do not return.
 - Rollouts to an old generation wait while its node is behind the start of a new one.
 - A session that another writer name or pushes replaced must be closed, unless it read the same Kafka partitions.

@@ -6,7 +6,6 @@ import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
-import dev.genlock.registry.catalog.continuity.v2.LateWriters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,8 +1,5 @@
-package dev.genlock.registry.catalog.continuity.v2;
+package dev.genlock.registry.catalog.continuity;
 
-import dev.genlock.registry.catalog.continuity.Continuity;
-import dev.genlock.registry.catalog.continuity.SourceProgress;
-import dev.genlock.registry.catalog.continuity.WriterState;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,14 +1,9 @@
-package dev.genlock.registry.catalog.continuity.v2;
+package dev.genlock.registry.catalog.continuity;
 
 import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 
 import dev.genlock.protocol.admin.AdminRequest.CheckpointWriter;
 import dev.genlock.protocol.control.NodeStatus.Interval;
-import dev.genlock.registry.catalog.continuity.Gap;
-import dev.genlock.registry.catalog.continuity.ProgressEditor;
-import dev.genlock.registry.catalog.continuity.SourceProgress;
-import dev.genlock.registry.catalog.continuity.WriterCheckpoint;
-import dev.genlock.registry.catalog.continuity.WriterState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

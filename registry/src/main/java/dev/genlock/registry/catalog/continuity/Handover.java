@@ -1,6 +1,5 @@
-package dev.genlock.registry.catalog.continuity.v2;
+package dev.genlock.registry.catalog.continuity;
 
-import dev.genlock.registry.catalog.continuity.WriterState;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
