@@ -406,6 +406,7 @@ class RolloutTest extends CatalogFixture {
 
   @Test
   void routesNameTheirFeaturesFromTheUpgradeOn() {
+    host.resetImage(2);
     applyAndBackfill(
         formatSource("initial_load: none, max_lag: never")
             + "views: [{name: pair, source: stats, max_staleness: never, features: [{name: seconds, type: float64},"
