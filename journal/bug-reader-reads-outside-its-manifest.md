@@ -8,6 +8,6 @@
 
 **Fix.** From cluster version 3 on, each route has a mask of its manifest's features, and a store node refuses others unless the caller is an admin. `cluster upgrade` adds the masks to existing routes. After the upgrade from 0.1.0 or a restore, the next catalog command does.
 
-**Test.** `SecureClusterTest.readerCannotReadAFeatureOutsideItsManifest` and `RolloutTest.routesNameTheirFeaturesFromTheUpgradeOn`.
+**Test.** `SecureClusterTest.readerCannotReadAFeatureOutsideItsManifest` and `RouteFeaturesTest`.
 
 **Cost.** A few bytes per view of each route in the image, and one mask test per view of a read with a reader token.

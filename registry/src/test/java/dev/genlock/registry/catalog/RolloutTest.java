@@ -403,23 +403,4 @@ class RolloutTest extends CatalogFixture {
     assertRefused(CONFLICT, new Rollback(List.of("eta"), null, Long.toString(epoch), false))
         .contains("remembers only");
   }
-
-  @Test
-  void routesNameTheirFeaturesFromTheUpgradeOn() {
-    host.resetImage(2);
-    applyAndBackfill(
-        formatSource("initial_load: none, max_lag: never")
-            + "views: [{name: pair, source: stats, max_staleness: never, features: [{name: seconds, type: float64},"
-            + " {name: twice, type: float64, expression: seconds * 2.0}]}]");
-    promote("old", createManifest("pair@1:twice"));
-    assertThat(host.getImage().deployments().get("old").routes().getFirst().featureMasks())
-        .isNull();
-
-    call(new AdminRequest.UpgradeCluster());
-    assertThat(host.getImage().deployments().get("old").routes().getFirst().decodeFeatures())
-        .hasToString("[{1}]");
-    promote("new", createManifest("pair@1:seconds", "other=pair@1:*"));
-    assertThat(host.getImage().deployments().get("new").routes().getFirst().decodeFeatures())
-        .hasToString("[{0}, {0, 1}]");
-  }
 }
