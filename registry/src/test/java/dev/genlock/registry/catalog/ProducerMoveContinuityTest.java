@@ -266,6 +266,20 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
     assertNotMaintained("generation 2");
   }
 
+  @Test
+  @ExpectedToFail("generation-comparisons-block-rollback")
+  void oneStatusRequestDoesNotCompareEveryPairOfGenerations() {
+    int generationCount = 50;
+    for (int number = 1; number <= generationCount; number++) {
+      apply(formatSource("initial_load: none, max_lag: never, revision: v" + number));
+    }
+
+    getStatus();
+
+    assertThat(host.lastStatusRequest.comparisons().size())
+        .isLessThan(generationCount * (generationCount - 1) / 2);
+  }
+
   private void reportMatchAtCurrentTime(int newerGeneration) {
     host.comparisonResults.put(
         findSource(1).id(),
