@@ -117,6 +117,9 @@ public sealed interface NodeMessage {
   /** Asks any registry node for its {@link RegistryMessage.ClockReply}. */
   record ClockQuery(long sentNanos) implements NodeMessage {}
 
+  /** The answer to {@link RegistryMessage.WallTimeQuery}. */
+  record WallTimeReply(String nodeId, long sentNanos, long wallTimeMicros) implements NodeMessage {}
+
   /** Sent between registry nodes. Answered by {@link RegistryMessage.CapabilitiesReport}. */
   record CapabilitiesQuery() implements NodeMessage {}
 

@@ -70,6 +70,9 @@ public sealed interface RegistryMessage {
   record ClockReply(long sentNanos, long referenceId, long timeNanos, boolean isLeader)
       implements RegistryMessage {}
 
+  /** A sole registry node's request for a store node's wall clock, from cluster version 3 on. */
+  record WallTimeQuery(long sentNanos) implements RegistryMessage {}
+
   /** The answer to {@link NodeMessage.CapabilitiesQuery}. */
   record CapabilitiesReport(NodeCapabilities capabilities) implements RegistryMessage {}
 

@@ -1,5 +1,6 @@
 package dev.genlock.registry.node;
 
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterVersion;
@@ -105,7 +106,7 @@ public final class RegistryNode implements LogListener {
     referenceId = loop.getRandom().nextLong();
     List<Address> peers = new ArrayList<>(settings.registryAddresses());
     peers.remove(settings.address());
-    clock = new ClusterClock(loop, settings.registryAddresses().size());
+    clock = new ClusterClock(loop, () -> isSoleLeader() && !readsStoreClocks());
     clockExchange = new ClockExchange(loop, network, clock, peers);
     proposer = new Proposer(loop, log, clock);
     history = new ImageHistory(loop, settings.capabilities().heapBytes());
@@ -162,9 +163,10 @@ public final class RegistryNode implements LogListener {
     return leader != null;
   }
 
-  /** Returns true if this node leads, or follows a leader and could take over from it. */
+  /** Returns true if this node leads, waits only for a first store node, or follows a leader and could take over from it. */
   public boolean isReady() {
     return isLeading()
+        || (readsStoreClocks() && !clock.isKnown() && storeConnections.isEmpty())
         || (leaderAddress != null
             && !isNamedLeader()
             && clock.isKnown()
@@ -270,6 +272,33 @@ public final class RegistryNode implements LogListener {
     }
   }
 
+  /** A named leader has applied its log, so it knows the cluster version. */
+  private boolean isSoleLeader() {
+    return settings.registryAddresses().size() == 1 && isNamedLeader();
+  }
+
+  private boolean readsStoreClocks() {
+    return isSoleLeader() && getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3);
+  }
+
+  /**
+   * Returns whether to read the wall clock of the sender of {@code message}. No process can register
+   * while the time is unknown, so then each counts that can decode the query.
+   */
+  private boolean isClockSource(NodeMessage message) {
+    return switch (message) {
+      case NodeMessage.LeaseRequest request -> {
+        NodeInfo node = getImage().nodes().get(request.nodeId());
+        yield !clock.isKnown() || (node != null && node.incarnation() == request.incarnation());
+      }
+      case NodeMessage.Register request ->
+          !clock.isKnown()
+              && request.capabilities() != null
+              && request.capabilities().clusterVersions().contains(getImage().clusterVersion());
+      default -> false;
+    };
+  }
+
   private boolean isNamedLeader() {
     return settings.address().equals(leaderAddress);
   }
@@ -312,6 +341,9 @@ public final class RegistryNode implements LogListener {
   }
 
   private void startTakeover() {
+    if (isSoleLeader() && !clock.isKnown()) {
+      clock.adjust();
+    }
     if (!isNamedLeader() || takeoverPending || !clock.isKnown()) {
       return;
     }
@@ -353,7 +385,11 @@ public final class RegistryNode implements LogListener {
   }
 
   private void handleMessage(NodeConnection connection, NodeMessage message) {
+    if (readsStoreClocks() && isClockSource(message)) {
+      connection.send(new RegistryMessage.WallTimeQuery(loop.getNanoTime()));
+    }
     switch (message) {
+      case NodeMessage.WallTimeReply reply -> clock.recordReading(reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros(), ClusterClock.UNKNOWN);
       case NodeMessage.WitnessRequest request -> {
         RegistryMessage.WitnessGrant grant =
             hasConfiguredVoters() ? witness.tryGrant(request, getImage()) : null;
@@ -396,6 +432,7 @@ public final class RegistryNode implements LogListener {
       case NodeMessage.WitnessRequest _,
           NodeMessage.WitnessQuery _,
           NodeMessage.ClockQuery _,
+          NodeMessage.WallTimeReply _,
           NodeMessage.CapabilitiesQuery _ -> {}
       case NodeMessage.DataVersionReady ready -> catalog.onDataVersionReady(ready);
       case NodeMessage.StatusReply reply -> connectedNodes.onStatusReply(connection, reply);

@@ -79,7 +79,7 @@ public final class ClockExchange {
     warnedNanos = loop.getNanoTime();
     long skewMicros = loop.getWallTimeMicros() - clock.getTimeMicros();
     if (!clock.isKnown()) {
-      LOG.warn("Cluster time is unknown: it needs three registry nodes, or two whose clocks agree");
+      LOG.warn("Cluster time is unknown: it needs the clocks of three {} nodes, or two that agree", peers.isEmpty() ? "registry or store" : "registry");
     } else if (Math.abs(skewMicros) > WARNING_SKEW_MICROS) {
       LOG.warn(
           "The wall clock of this machine differs from cluster time by {} ms", skewMicros / 1000);
@@ -115,7 +115,7 @@ public final class ClockExchange {
       checkFrame(buffer, offset, length, REPLY_BYTES);
       heardNanos = loop.getNanoTime();
       ByteBuffer reply = ByteBuffer.wrap(buffer, offset + 2, length - 2);
-      clock.recordReading(address, reply.getLong(), reply.getLong(), reply.getLong());
+      clock.recordReading(address.toString(), reply.getLong(), reply.getLong(), reply.getLong());
       clock.adjust();
     }
 

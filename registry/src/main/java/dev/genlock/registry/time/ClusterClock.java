@@ -1,6 +1,6 @@
 package dev.genlock.registry.time;
 
-import dev.genlock.core.image.Address;
+import java.util.function.BooleanSupplier;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Derives cluster time from the wall clocks of the registry nodes, and advances it on the local
- * monotonic clock.
+ * monotonic clock. A sole registry node also reads the store nodes' wall clocks.
  *
  * <p>With three or more readings it follows their median, which one wrong clock cannot move out of
  * the range of the right ones. With two it follows the one near its present value, and otherwise
@@ -32,16 +32,17 @@ public final class ClusterClock {
       long wallOffset, long clusterOffset, long roundTripMicros, long takenMicros) {}
 
   private final EventLoop loop;
-  private final int nodeCount;
+  private final BooleanSupplier isOnlyClock;
   private final long startNanos;
-  private final Map<Address, Reading> readings = new LinkedHashMap<>();
+  private final Map<String, Reading> readings = new LinkedHashMap<>();
   private long offsetMicros = UNKNOWN;
   private long minimumTimeMicros = UNKNOWN;
   private long adjustedMicros;
 
-  public ClusterClock(EventLoop loop, int nodeCount) {
+  /** While {@code isOnlyClock} is true, no readings can be had and the own wall clock decides. */
+  public ClusterClock(EventLoop loop, BooleanSupplier isOnlyClock) {
     this.loop = loop;
-    this.nodeCount = nodeCount;
+    this.isOnlyClock = isOnlyClock;
     this.startNanos = loop.getNanoTime();
   }
 
@@ -67,7 +68,7 @@ public final class ClusterClock {
   }
 
   /** Records the answer to a request that was sent at {@code sentNanos}. */
-  void recordReading(Address peer, long sentNanos, long wallTimeMicros, long clusterTimeMicros) {
+  public void recordReading(String peer, long sentNanos, long wallTimeMicros, long clusterTimeMicros) {
     long nowMicros = getMonotonicMicros();
     long roundTripMicros = (loop.getNanoTime() - sentNanos) / 1000;
     Reading previous = readings.get(peer);
@@ -87,7 +88,7 @@ public final class ClusterClock {
   }
 
   /** Moves the clock towards the recent readings. */
-  void adjust() {
+  public void adjust() {
     long nowMicros = getMonotonicMicros();
     readings.values().removeIf(r -> nowMicros - r.takenMicros > READING_LIFETIME_MICROS);
     List<Long> offsets = new ArrayList<>();
@@ -107,7 +108,7 @@ public final class ClusterClock {
     long lower = offsets.get((offsets.size() - 1) / 2);
     long upper = offsets.get(offsets.size() / 2);
     if (offsets.size() >= 3
-        || nodeCount == 1
+        || isOnlyClock.getAsBoolean()
         || (offsets.size() == 2 && upper - lower <= AGREEMENT_MICROS)) {
       return lower + (upper - lower) / 2;
     }
@@ -115,7 +116,7 @@ public final class ClusterClock {
   }
 
   private long chooseOffset(List<Long> offsets) {
-    if (offsets.size() == 1 && nodeCount > 1) {
+    if (offsets.size() == 1 && !isOnlyClock.getAsBoolean()) {
       return offsetMicros;
     }
     long lower = offsets.get((offsets.size() - 1) / 2);

@@ -42,6 +42,7 @@ public final class FakeStoreNode implements Connection {
 
   public Function<Roster, ShardLoad> getShardLoad = _ -> new ShardLoad(0, 0, 0);
 
+  public long wallErrorMicros;
   private final TestRegistry registry;
   private final NodeMessage.Register registration;
   private final FrameHandler handler;
@@ -188,6 +189,8 @@ public final class FakeStoreNode implements Connection {
       }
       case RegistryMessage.StatusRequest request when !silent ->
           sendMessage(new NodeMessage.StatusReply(request.requestId(), 0, 1, createStatus()));
+      case RegistryMessage.WallTimeQuery query when !silent ->
+          sendMessage(new NodeMessage.WallTimeReply(registration.nodeId(), query.sentNanos(), registry.loop.getTrueTimeMicros() + wallErrorMicros));
       default -> {}
     }
   }

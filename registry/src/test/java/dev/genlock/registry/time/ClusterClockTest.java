@@ -2,7 +2,6 @@ package dev.genlock.registry.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.genlock.core.image.Address;
 import dev.genlock.registry.testing.ManualLoop;
 import java.util.Arrays;
 import java.util.Random;
@@ -12,7 +11,7 @@ class ClusterClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
 
   private final ManualLoop loop = new ManualLoop();
-  private final ClusterClock clock = new ClusterClock(loop, 3);
+  private final ClusterClock clock = new ClusterClock(loop, () -> false);
 
   @Test
   void ownWrongClockDoesNotSetTheTime() {
@@ -30,10 +29,10 @@ class ClusterClockTest {
     exchange(20_000L);
     assertThat(getErrorMicros()).isEqualTo(10_000);
 
-    ClusterClock restarted = new ClusterClock(loop, 3);
+    ClusterClock restarted = new ClusterClock(loop, () -> false);
     long trueMicros = loop.getTrueTimeMicros();
     restarted.recordReading(
-        new Address("peer", 0), loop.getNanoTime(), trueMicros + HOUR_MICROS, trueMicros);
+        "peer", loop.getNanoTime(), trueMicros + HOUR_MICROS, trueMicros);
     restarted.adjust();
     assertThat(restarted.getTimeMicros()).isEqualTo(trueMicros);
   }
@@ -89,7 +88,7 @@ class ClusterClockTest {
 
     for (int port = 0; port < 2; port++) {
       clock.recordReading(
-          new Address("peer", port), sentNanos, loop.getTrueTimeMicros(), ClusterClock.UNKNOWN);
+          "peer:" + port, sentNanos, loop.getTrueTimeMicros(), ClusterClock.UNKNOWN);
     }
     clock.adjust();
 
@@ -102,7 +101,7 @@ class ClusterClockTest {
     for (int port = 0; port < peerErrorsMicros.length; port++) {
       long wallMicros = loop.getTrueTimeMicros() + peerErrorsMicros[port];
       clock.recordReading(
-          new Address("peer", port), loop.getNanoTime(), wallMicros, ClusterClock.UNKNOWN);
+          "peer:" + port, loop.getNanoTime(), wallMicros, ClusterClock.UNKNOWN);
     }
     clock.adjust();
   }

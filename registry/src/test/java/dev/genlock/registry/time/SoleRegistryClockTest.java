@@ -1,0 +1,60 @@
+package dev.genlock.registry.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.registry.node.RegistryNode;
+import dev.genlock.registry.testing.TestRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SoleRegistryClockTest {
+  private static final long DAY_MICROS = 86_400_000_000L;
+
+  @ParameterizedTest
+  @CsvSource({"0, 40", "1, 40", "3, 40", "3, -40"})
+  void stepOfTheOwnClockHasNoEffect(int storeCount, int stepDays) {
+    TestRegistry registry = new TestRegistry(storeCount);
+
+    registry.loop.setWallErrorMicros(stepDays * DAY_MICROS);
+    registry.loop.runForMillis(4000);
+
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
+  }
+
+  @Test
+  void stepOfAStoreNodeCountsOnlyTogetherWithTheOwnClock() {
+    TestRegistry registry = new TestRegistry(1);
+
+    registry.stores.get("n0").wallErrorMicros = DAY_MICROS;
+    registry.loop.runForMillis(4000);
+    assertThat(getErrorMicros(registry)).isBetween(-10_000L, 10_000L);
+
+    registry.loop.setWallErrorMicros(DAY_MICROS);
+    registry.loop.runForMillis(1000);
+    assertThat(getErrorMicros(registry) - DAY_MICROS).isBetween(-10_000L, 10_000L);
+  }
+
+  @Test
+  void restartedNodeCommitsNoTimeThatNoStoreNodeHasConfirmed() {
+    TestRegistry registry = new TestRegistry(3);
+    registry.loop.setWallErrorMicros(DAY_MICROS);
+    List<byte[]> appendedEntries = new ArrayList<>();
+    RegistryNode restarted = registry.createNode(appendedEntries::add);
+
+    restarted.start();
+    registry.loop.runForMillis(1000);
+    registry.committedEntries.forEach(restarted::apply);
+    restarted.onLeaderChanged(TestRegistry.ADDRESS);
+    registry.loop.runForMillis(4000);
+
+    assertThat(appendedEntries).isEmpty();
+    assertThat(restarted.isReady()).isTrue();
+  }
+
+  private static long getErrorMicros(TestRegistry registry) {
+    return registry.getHost().getClusterTimeMicros() - registry.loop.getTrueTimeMicros();
+  }
+}
