@@ -1,5 +1,6 @@
 package dev.genlock.transform;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.transform.TransformFixture.VALUES;
 import static dev.genlock.transform.TransformFixture.apply;
 import static dev.genlock.transform.TransformFixture.compile;
@@ -60,6 +61,15 @@ class CostLimitTest {
     Map<String, Object> row = Map.of("cuisine", pattern);
     assertThat(evaluate("'abc'.matches(cuisine)", ValueType.BOOL, row)).isEqualTo(ERROR);
     assertThat(evaluate("matches('abc', cuisine) || true", ValueType.BOOL, row)).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail("known-upgrade-makes-transform-error")
+  void firstDialectKeepsAValueThatWasServedBeforeTheStepLimit() {
+    FeatureDefinition feature = FeatureDefinition.of("f", ValueType.BOOL, "cuisine.contains(missing_text)").withDialect(1);
+    Map<String, Object> row = Map.of("cuisine", "a".repeat(68_000), "missing_text", "a".repeat(8000));
+
+    assertThat(evaluate(feature, row)).isEqualTo("true");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog;
 
+import java.math.BigInteger;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.LIMIT_EXCEEDED;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -219,5 +221,87 @@ class CatalogLimitTest extends CatalogFixture {
                 """
                     .formatted(prefix, index, expression))
         .collect(joining("", "views:\n", ""));
+  }
+
+  @Test
+  @ExpectedToFail("known-catalog-full-for-good")
+  void retiredGenerationsDoNotFillTheCatalog() {
+    host.registryHeapBytes = 8 << 20;
+    Random random = new Random(1);
+    for (int generation = 1; generation <= 400; generation++) {
+      String description = "description: d" + new BigInteger(20_000, random).toString(36) + ", source:";
+      apply(formatView("old", generation, "never").replace("source:", description));
+      call(new AdminRequest.RetireView("old", generation, true));
+      advanceTime(DAY);
+      call(new AdminRequest.CollectGarbage());
+    }
+
+    assertThat(apply(formatView("last", 1, "never")).views()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("closed-sessions-fill-catalog")
+  void closedSessionsDoNotFillTheCatalog() {
+    host.registryHeapBytes = 8 << 20;
+    Map<String, Long> positions = IntStream.range(0, 128).boxed().collect(toMap(index -> "file-" + index, _ -> 1L));
+    for (int index = 0; index < 200; index++) {
+      String writer = "job" + index;
+      long token = call(new AdminRequest.OpenWriter("stats", 1, writer)).token();
+      call(new AdminRequest.CheckpointWriter("stats", 1, writer, token, positions, null, List.of(), 0, null));
+      call(new AdminRequest.CloseWriter("stats", 1, writer, token));
+      advanceTime(DAY.multipliedBy(8));
+      call(new AdminRequest.CollectGarbage());
+    }
+
+    assertThat(apply(formatView("last", 1, "never")).views()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("yaml-aliases-exhaust-registry-heap")
+  void aliasesCountTowardsTheLimitOfTheText() {
+    host.registryHeapBytes = 1 << 20;
+    String features = IntStream.range(0, 100).mapToObj("{name: f%d, type: float64, expression: seconds}"::formatted).collect(joining(",", "&features [", "]"));
+    String views = IntStream.range(0, 20)
+            .mapToObj(index -> "{name: v%d, source: stats, max_staleness: never, features: %s }".formatted(index, index == 0 ? features : "*features"))
+            .collect(joining(",", "views: [", "]"));
+
+    // The catalog's own limit also refuses it, but only after the whole expansion.
+    assertRefused(LIMIT_EXCEEDED, createApply(views)).contains("apply them in parts");
+  }
+
+  @Test
+  @ExpectedToFail("known-apply-stalls-other-callers")
+  void statusDoesNotWaitForTheThreadThatChecksDefinitions() {
+    host.holdBackgroundTasks = true;
+    send(createApply(formatView("other", 1, "never")), AdminOptions.DEFAULT);
+
+    assertThat(getStatus().views()).hasSize(1);
+  }
+
+  /** The gateway's gauges, and thereby the alerts, depend on this request. */
+  @Test
+  @ExpectedToFail("large-status-silences-alerts")
+  void wholeStatusIsAvailableAfterManyRetrainings() {
+    String prefix = "v".repeat(60);
+    applyAndBackfill(formatViews(prefix, 40, "seconds"));
+    List<String> features = new ArrayList<>(IntStream.range(0, 40).mapToObj(index -> prefix + index + "@1:time").toList());
+    for (int round = 0; round < 8; round++) {
+      Collections.rotate(features, 1);
+      String manifestId = createManifest(features.toArray(String[]::new));
+      call(new AdminRequest.PromoteDeployments(IntStream.range(0, 1200).boxed().collect(toMap(index -> "d" + index, _ -> manifestId)), null));
+    }
+
+    assertThat(getStatus().deployments()).hasSize(1200);
+  }
+
+  @Test
+  @ExpectedToFail("first-reads-of-large-manifest-stall-registry")
+  void manifestIsNotEncodedOnTheLoopThatGrantsLeases() {
+    String manifestId = createManifest("prep@1:time");
+    host.holdBackgroundTasks = true;
+
+    send(new AdminRequest.GetManifest(manifestId), AdminOptions.DEFAULT);
+
+    assertThat(host.heldBackgroundTasks).isNotEmpty();
   }
 }

@@ -1,5 +1,10 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
@@ -365,5 +370,58 @@ class DefinitionTest extends CatalogFixture {
     assertRefused(
         INVALID_ARGUMENT,
         createApply(formatPrep(1).replace("expression:", "unit: \"\\ud83d\", expression:")));
+  }
+
+  @Test
+  @ExpectedToFail("initial-load-required-ignored")
+  void firstViewWaitsForALoadThatBecameRequired() {
+    apply(formatSource("initial_load: none, max_lag: never"));
+
+    applyAndBackfill(formatSource("initial_load: required, max_lag: never") + formatView("prep", 1, "never"));
+
+    assertThat(getState("prep", 1)).isNotEqualTo(GenerationState.READY);
+  }
+
+  @Test
+  @ExpectedToFail("comment-in-folded-expression")
+  void commentThatAbsorbsAFoldedLineIsRefused() {
+    String view =
+        """
+        views:
+          - name: prep
+            source: stats
+            max_staleness: never
+            features:
+              - name: time
+                type: float64
+                expression: >
+                  seconds // in the kitchen
+                  + 7.0
+        """;
+
+    assertRefused(ErrorCode.INVALID_ARGUMENT, createApply(formatSource("initial_load: none, max_lag: never") + view));
+  }
+
+  @Test
+  @ExpectedToFail("known-refusal-not-remembered")
+  void repeatedKeyReturnsTheRefusalOfAManifest() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    var request = new AdminRequest.CreateManifest(List.of("prep@1:time"), false);
+    assertRefused(ErrorCode.NOT_FOUND, () -> call(request, options));
+    apply(formatSource("initial_load: none, max_lag: never") + formatView("prep", 1, "never"));
+
+    assertRefused(ErrorCode.NOT_FOUND, () -> call(request, options));
+  }
+
+  @Test
+  @ExpectedToFail("manifest-retry-loses-first-reply")
+  void repeatedKeyReturnsAManifestWhoseSourceWasRetiredSince() {
+    apply(formatSource("initial_load: none, max_lag: never") + formatView("prep", 1, "never"));
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    var request = new AdminRequest.CreateManifest(List.of("prep@1:time"), false);
+    String manifestId = call(request, options).id();
+    call(new AdminRequest.RetireSource("stats", 1, true));
+
+    assertThat(call(request, options).id()).isEqualTo(manifestId);
   }
 }

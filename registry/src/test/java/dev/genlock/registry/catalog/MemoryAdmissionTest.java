@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.INSUFFICIENT_MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -199,5 +200,24 @@ class MemoryAdmissionTest extends CatalogFixture {
         .isEqualTo(call(new AdminRequest.Plan(other.files()), options).requiredBytes());
     assertThat(call(matching, options).requiredBytes())
         .isEqualTo(call(other, options).requiredBytes());
+  }
+
+  @Test
+  @ExpectedToFail("dry-run-of-load-reserves-memory")
+  void dryRunOfALoadReservesNothing() {
+    call(createLoad(200_000), AdminOptions.DEFAULT.withDryRun(true));
+
+    assertThat(host.catalog.getReservedBytes().values()).containsOnly(0L);
+  }
+
+  @Test
+  @ExpectedToFail("dry-run-seal-releases-reservation")
+  void dryRunOrRefusalOfASealKeepsTheReservation() {
+    call(createLoad(200_000));
+
+    call(new AdminRequest.SealLoad("stats", 1, 0, 0, null, null, false), AdminOptions.DEFAULT.withDryRun(true));
+    assertRefused(ErrorCode.INVALID_ARGUMENT, new AdminRequest.SealLoad("stats", 1, 0, 1, null, null, false));
+
+    assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
   }
 }

@@ -1,5 +1,12 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.registry.catalog.rollout.Pins;
+import dev.genlock.core.image.ImageEditor;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import dev.genlock.core.error.ErrorCode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_IN_MANIFEST;
@@ -402,5 +409,53 @@ class RolloutTest extends CatalogFixture {
     }
     assertRefused(CONFLICT, new Rollback(List.of("eta"), null, Long.toString(epoch), false))
         .contains("remembers only");
+  }
+
+  @Test
+  @ExpectedToFail("epoch-rollback-skips-deployment")
+  void rollbackOfAnEpochIsRefusedIfADeploymentHasForgottenIt() {
+    call(new PromoteDeployments(Map.of("eta", first, "ranker", first), null));
+    long epoch = call(new PromoteDeployments(Map.of("eta", second, "ranker", second), null)).epoch();
+    for (int index = 0; index < 32; index++) {
+      promote("ranker", index % 2 == 0 ? third : second);
+    }
+
+    assertRefused(CONFLICT, new Rollback(null, epoch, null, false)).contains("ranker");
+  }
+
+  @Test
+  @ExpectedToFail("rollback-returns-to-left-canary-route")
+  void secondRollbackDoesNotReturnAnInactiveManifestToTheRouteThatItLeft() {
+    promote("eta", first);
+    String canary = createManifest("prep@1,2,3:time");
+    call(new Admit(Map.of("eta", canary), null));
+    for (int generation : List.of(2, 3, 2)) {
+      call(new PromoteView("prep", generation, null, null));
+    }
+
+    rollBack("eta");
+    rollBack("eta");
+
+    assertThat(getServed("eta", canary)).containsExactly("prep@1");
+  }
+
+  @Test
+  @ExpectedToFail("delete-ignores-recent-reads")
+  void deploymentIsNotDeletedWhileTheNodeThatServedItIsSilent() {
+    promote("eta", first);
+    host.routeUses.add(new NodeStatus.RouteUse("eta", first, 1, host.getClusterTimeMicros()));
+    host.silentNodeIds.add("store-0");
+
+    assertRefused(ErrorCode.UNAVAILABLE, new DeleteDeployment("eta", false));
+  }
+
+  /** The state machine builds these reasons on the loop that grants leases. */
+  @Test
+  @ExpectedToFail("gc-expires-all-leases")
+  void pinsDoNotHoldAReasonForEveryRoute() {
+    call(new PromoteDeployments(IntStream.range(0, 1200).boxed().collect(Collectors.toMap(index -> "d" + index, _ -> first)), null));
+    CatalogEditor editor = new CatalogEditor(host.catalog.getStateMachine().getState(), new ImageEditor(host.getImage()), host.getClusterTimeMicros(), 0, true);
+
+    assertThat(Pins.compute(editor).get(findView("prep", 1).id()).size()).isLessThan(100);
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.registry.ratis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
@@ -66,5 +67,17 @@ class RestartGateTest {
   private static MemberReport createReport(int port, LogPosition position) {
     List<Member> self = List.of(new Member(new Address("peer", port), 1, "disk"));
     return new MemberReport(self.getFirst(), List.of(), self, self, position, false);
+  }
+
+  /** A silent leader counts what the previous process acknowledged for its whole term. */
+  @Test
+  @ExpectedToFail("five-voter-gate-loses-generation")
+  void timeAloneDoesNotOpenTheGateWhileTheLeaderIsSilent() {
+    LogPosition followerPosition = new LogPosition(1, 1, 40);
+    List<MemberReport> reports = IntStream.range(0, 3).mapToObj(port -> createReport(port, followerPosition)).toList();
+
+    gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
+
+    assertThat(gate.permitsVote(new LogPosition(2, 1, 40), false)).isFalse();
   }
 }
