@@ -179,7 +179,7 @@ public final class SourceRoutes {
             source.name(),
             source.number(),
             requireField("row_count", body.rowCount()),
-            body.byteCount()));
+            body.byteCount()), request.getAdminOptions());
   }
 
   private Object sealLoad(ApiRequest request) {

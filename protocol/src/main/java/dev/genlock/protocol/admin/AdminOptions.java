@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The options of an administrative request. Queries ignore them.
+ * The options of an administrative request. Queries ignore them, except a load's dry run.
  *
  * @param idempotencyKey a repeated change with the same key returns the first reply and changes
  *     nothing. A caller that retries after UNAVAILABLE must set one.

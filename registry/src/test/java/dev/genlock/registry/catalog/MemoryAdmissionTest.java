@@ -203,7 +203,6 @@ class MemoryAdmissionTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("dry-run-of-load-reserves-memory")
   void dryRunOfALoadReservesNothing() {
     call(createLoad(200_000), AdminOptions.DEFAULT.withDryRun(true));
 
@@ -211,7 +210,6 @@ class MemoryAdmissionTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("dry-run-seal-releases-reservation")
   void dryRunOrRefusalOfASealKeepsTheReservation() {
     call(createLoad(200_000));
 

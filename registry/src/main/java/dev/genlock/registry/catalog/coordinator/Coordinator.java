@@ -196,10 +196,7 @@ public final class Coordinator {
                           call,
                           new Command.Backfill(backfill, report),
                           leader.createEmptyEvidence()));
-      case AdminRequest.SealLoad seal -> {
-        ledger.releaseLoad(seal.source());
-        yield surveySource(seal.source()).thenCompose(evidence -> execute(call, evidence));
-      }
+      case AdminRequest.SealLoad seal -> sealLoad(call, seal.source());
       case AdminRequest.BeginDataChange begin -> beginDataChange(call, begin);
       case AdminRequest.Erase erase -> eraseKeys(call, erase);
       case AdminRequest.ImportErasures records -> importErasures(call, records);
@@ -248,7 +245,7 @@ public final class Coordinator {
           exporter.exportCatalog().thenApply(AdminCodec::encodeReply);
       case AdminRequest.GetCatalogPart get -> encodeReply(exporter.getPart(get));
       case AdminRequest.GetStatus get -> reportStatus(get);
-      case AdminRequest.BeginLoad begin -> beginLoad(begin);
+      case AdminRequest.BeginLoad begin -> beginLoad(begin, options.dryRun());
       case AdminRequest.Plan plan -> {
         AdminEnvelope dryRun = new AdminEnvelope(plan, AdminOptions.DEFAULT.withDryRun(true));
         yield monitor
@@ -496,12 +493,24 @@ public final class Coordinator {
   }
 
   /** Records the earlier pushes first, so that the load's rows are not attributed to them. */
-  private CompletableFuture<byte[]> beginLoad(AdminRequest.BeginLoad request) {
+  private CompletableFuture<byte[]> beginLoad(AdminRequest.BeginLoad request, boolean dryRun) {
     return surveySource(request.source())
         .thenCompose(monitor::recordEvidence)
         .thenCompose(_ -> leader.awaitBarrier())
-        .thenCompose(_ -> admission.beginLoad(request))
+        .thenCompose(_ -> admission.beginLoad(request, dryRun))
         .thenApply(AdminCodec::encodeReply);
+  }
+
+  private CompletableFuture<byte[]> sealLoad(AdminEnvelope call, String source) {
+    return surveySource(source)
+        .thenCompose(evidence -> execute(call, evidence))
+        .thenApply(
+            reply -> {
+              if (!call.options().dryRun()) {
+                ledger.releaseLoad(source);
+              }
+              return reply;
+            });
   }
 
   private CompletableFuture<Evidence> surveySource(String name) {

@@ -105,7 +105,7 @@ final class MemoryAdmission {
   }
 
   /** Reserves the memory of the keys that a merge load adds, or refuses it. */
-  CompletableFuture<BeginLoadReply> beginLoad(AdminRequest.BeginLoad request) {
+  CompletableFuture<BeginLoadReply> beginLoad(AdminRequest.BeginLoad request, boolean dryRun) {
     SourceGeneration source =
         leader.createEditor().getSource(request.source(), request.generation());
     SourceManager.checkSize("row_count", request.rowCount());
@@ -118,12 +118,12 @@ final class MemoryAdmission {
               // Without a sample, only the keys beyond the stored number are known to be new.
               long newKeyCount = rows.isEmpty() ? 0 : Math.round(newFraction * request.rowCount());
               return measureLoad(source, rows, request.rowCount(), request.byteCount())
-                  .thenApply(report -> reserveMerge(request, newKeyCount, report));
+                  .thenApply(report -> reserveMerge(request, newKeyCount, report, dryRun));
             });
   }
 
   private BeginLoadReply reserveMerge(
-      AdminRequest.BeginLoad request, long newKeyCount, MemoryReport report) {
+      AdminRequest.BeginLoad request, long newKeyCount, MemoryReport report, boolean dryRun) {
     CatalogEditor editor = leader.createEditor();
     SourceGeneration source = editor.getSource(request.source(), request.generation());
     Map<Integer, Long> keyCounts = new TreeMap<>();
@@ -132,7 +132,9 @@ final class MemoryAdmission {
     }
     MemoryEstimator memory = new MemoryEstimator(editor, report).addKeys(keyCounts);
     memory.checkFits("the load of " + editor.getSourceName(source.id()));
-    ledger.reserveForLoad(request.source(), memory.getRequiredBytesByNode(), false);
+    if (!dryRun) {
+ ledger.reserveForLoad(request.source(), memory.getRequiredBytesByNode(), false);
+}
     return new BeginLoadReply(
         editor.getEpoch(),
         Timestamps.toInstant(editor.nowMicros),
