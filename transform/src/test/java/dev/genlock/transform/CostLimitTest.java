@@ -1,6 +1,5 @@
 package dev.genlock.transform;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.transform.TransformFixture.VALUES;
 import static dev.genlock.transform.TransformFixture.apply;
 import static dev.genlock.transform.TransformFixture.compile;
@@ -24,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** This module's tests run with the smallest heap of a store node, 128 MiB. */
 class CostLimitTest {
@@ -66,8 +66,10 @@ class CostLimitTest {
   @Test
   @ExpectedToFail("known-upgrade-makes-transform-error")
   void firstDialectKeepsAValueThatWasServedBeforeTheStepLimit() {
-    FeatureDefinition feature = FeatureDefinition.of("f", ValueType.BOOL, "cuisine.contains(missing_text)").withDialect(1);
-    Map<String, Object> row = Map.of("cuisine", "a".repeat(68_000), "missing_text", "a".repeat(8000));
+    FeatureDefinition feature =
+        FeatureDefinition.of("f", ValueType.BOOL, "cuisine.contains(missing_text)").withDialect(1);
+    Map<String, Object> row =
+        Map.of("cuisine", "a".repeat(68_000), "missing_text", "a".repeat(8000));
 
     assertThat(evaluate(feature, row)).isEqualTo("true");
   }

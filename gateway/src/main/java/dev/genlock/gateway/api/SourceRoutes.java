@@ -179,7 +179,8 @@ public final class SourceRoutes {
             source.name(),
             source.number(),
             requireField("row_count", body.rowCount()),
-            body.byteCount()), request.getAdminOptions());
+            body.byteCount()),
+        request.getAdminOptions());
   }
 
   private Object sealLoad(ApiRequest request) {

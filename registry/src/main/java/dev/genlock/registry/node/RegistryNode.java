@@ -1,10 +1,10 @@
 package dev.genlock.registry.node;
 
-import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageDelta;
+import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.VersionRange;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
@@ -163,7 +163,10 @@ public final class RegistryNode implements LogListener {
     return leader != null;
   }
 
-  /** Returns true if this node leads, waits only for a first store node, or follows a leader and could take over from it. */
+  /**
+   * Returns true if this node leads, waits only for a first store node, or follows a leader and
+   * could take over from it.
+   */
   public boolean isReady() {
     return isLeading()
         || (readsStoreClocks() && !clock.isKnown() && storeConnections.isEmpty())
@@ -282,8 +285,8 @@ public final class RegistryNode implements LogListener {
   }
 
   /**
-   * Returns whether to read the wall clock of the sender of {@code message}. No process can register
-   * while the time is unknown, so then each counts that can decode the query.
+   * Returns whether to read the wall clock of the sender of {@code message}. No process can
+   * register while the time is unknown, so then each counts that can decode the query.
    */
   private boolean isClockSource(NodeMessage message) {
     return switch (message) {
@@ -389,7 +392,9 @@ public final class RegistryNode implements LogListener {
       connection.send(new RegistryMessage.WallTimeQuery(loop.getNanoTime()));
     }
     switch (message) {
-      case NodeMessage.WallTimeReply reply -> clock.recordReading(reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros(), ClusterClock.UNKNOWN);
+      case NodeMessage.WallTimeReply reply ->
+          clock.recordReading(
+              reply.nodeId(), reply.sentNanos(), reply.wallTimeMicros(), ClusterClock.UNKNOWN);
       case NodeMessage.WitnessRequest request -> {
         RegistryMessage.WitnessGrant grant =
             hasConfiguredVoters() ? witness.tryGrant(request, getImage()) : null;

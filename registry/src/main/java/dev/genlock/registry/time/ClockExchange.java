@@ -79,7 +79,9 @@ public final class ClockExchange {
     warnedNanos = loop.getNanoTime();
     long skewMicros = loop.getWallTimeMicros() - clock.getTimeMicros();
     if (!clock.isKnown()) {
-      LOG.warn("Cluster time is unknown: it needs the clocks of three {} nodes, or two that agree", peers.isEmpty() ? "registry or store" : "registry");
+      LOG.warn(
+          "Cluster time is unknown: it needs the clocks of three {} nodes, or two that agree",
+          peers.isEmpty() ? "registry or store" : "registry");
     } else if (Math.abs(skewMicros) > WARNING_SKEW_MICROS) {
       LOG.warn(
           "The wall clock of this machine differs from cluster time by {} ms", skewMicros / 1000);

@@ -1,12 +1,12 @@
 package dev.genlock.registry.time;
 
-import java.util.function.BooleanSupplier;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Derives cluster time from the wall clocks of the registry nodes, and advances it on the local
@@ -68,7 +68,8 @@ public final class ClusterClock {
   }
 
   /** Records the answer to a request that was sent at {@code sentNanos}. */
-  public void recordReading(String peer, long sentNanos, long wallTimeMicros, long clusterTimeMicros) {
+  public void recordReading(
+      String peer, long sentNanos, long wallTimeMicros, long clusterTimeMicros) {
     long nowMicros = getMonotonicMicros();
     long roundTripMicros = (loop.getNanoTime() - sentNanos) / 1000;
     Reading previous = readings.get(peer);

@@ -1,7 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import java.math.BigInteger;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.LIMIT_EXCEEDED;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -13,6 +11,7 @@ import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.protocol.codec.MessageCodec;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -24,6 +23,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogLimitTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -229,7 +229,8 @@ class CatalogLimitTest extends CatalogFixture {
     host.registryHeapBytes = 8 << 20;
     Random random = new Random(1);
     for (int generation = 1; generation <= 400; generation++) {
-      String description = "description: d" + new BigInteger(20_000, random).toString(36) + ", source:";
+      String description =
+          "description: d" + new BigInteger(20_000, random).toString(36) + ", source:";
       apply(formatView("old", generation, "never").replace("source:", description));
       call(new AdminRequest.RetireView("old", generation, true));
       advanceTime(DAY);
@@ -243,11 +244,14 @@ class CatalogLimitTest extends CatalogFixture {
   @ExpectedToFail("closed-sessions-fill-catalog")
   void closedSessionsDoNotFillTheCatalog() {
     host.registryHeapBytes = 8 << 20;
-    Map<String, Long> positions = IntStream.range(0, 128).boxed().collect(toMap(index -> "file-" + index, _ -> 1L));
+    Map<String, Long> positions =
+        IntStream.range(0, 128).boxed().collect(toMap(index -> "file-" + index, _ -> 1L));
     for (int index = 0; index < 200; index++) {
       String writer = "job" + index;
       long token = call(new AdminRequest.OpenWriter("stats", 1, writer)).token();
-      call(new AdminRequest.CheckpointWriter("stats", 1, writer, token, positions, null, List.of(), 0, null));
+      call(
+          new AdminRequest.CheckpointWriter(
+              "stats", 1, writer, token, positions, null, List.of(), 0, null));
       call(new AdminRequest.CloseWriter("stats", 1, writer, token));
       advanceTime(DAY.multipliedBy(8));
       call(new AdminRequest.CollectGarbage());
@@ -260,9 +264,16 @@ class CatalogLimitTest extends CatalogFixture {
   @ExpectedToFail("yaml-aliases-exhaust-registry-heap")
   void aliasesCountTowardsTheLimitOfTheText() {
     host.registryHeapBytes = 1 << 20;
-    String features = IntStream.range(0, 100).mapToObj("{name: f%d, type: float64, expression: seconds}"::formatted).collect(joining(",", "&features [", "]"));
-    String views = IntStream.range(0, 20)
-            .mapToObj(index -> "{name: v%d, source: stats, max_staleness: never, features: %s }".formatted(index, index == 0 ? features : "*features"))
+    String features =
+        IntStream.range(0, 100)
+            .mapToObj("{name: f%d, type: float64, expression: seconds}"::formatted)
+            .collect(joining(",", "&features [", "]"));
+    String views =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    "{name: v%d, source: stats, max_staleness: never, features: %s }"
+                        .formatted(index, index == 0 ? features : "*features"))
             .collect(joining(",", "views: [", "]"));
 
     // The catalog's own limit also refuses it, but only after the whole expansion.
@@ -284,11 +295,18 @@ class CatalogLimitTest extends CatalogFixture {
   void wholeStatusIsAvailableAfterManyRetrainings() {
     String prefix = "v".repeat(60);
     applyAndBackfill(formatViews(prefix, 40, "seconds"));
-    List<String> features = new ArrayList<>(IntStream.range(0, 40).mapToObj(index -> prefix + index + "@1:time").toList());
+    List<String> features =
+        new ArrayList<>(
+            IntStream.range(0, 40).mapToObj(index -> prefix + index + "@1:time").toList());
     for (int round = 0; round < 8; round++) {
       Collections.rotate(features, 1);
       String manifestId = createManifest(features.toArray(String[]::new));
-      call(new AdminRequest.PromoteDeployments(IntStream.range(0, 1200).boxed().collect(toMap(index -> "d" + index, _ -> manifestId)), null));
+      call(
+          new AdminRequest.PromoteDeployments(
+              IntStream.range(0, 1200)
+                  .boxed()
+                  .collect(toMap(index -> "d" + index, _ -> manifestId)),
+              null));
     }
 
     assertThat(getStatus().deployments()).hasSize(1200);

@@ -1,10 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import dev.genlock.core.image.GenerationState;
-import dev.genlock.core.error.ErrorCode;
-import dev.genlock.protocol.admin.AdminOptions;
-import dev.genlock.protocol.admin.AdminRequest;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
@@ -18,9 +13,13 @@ import static dev.genlock.core.image.GenerationState.RETIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.definition.DefinitionChange;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.manifest.Manifest;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.AdminRequest.Admit;
 import dev.genlock.protocol.admin.AdminRequest.BackfillView;
 import dev.genlock.protocol.admin.AdminRequest.BeginLoad;
@@ -44,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DefinitionTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -377,7 +377,8 @@ class DefinitionTest extends CatalogFixture {
   void firstViewWaitsForALoadThatBecameRequired() {
     apply(formatSource("initial_load: none, max_lag: never"));
 
-    applyAndBackfill(formatSource("initial_load: required, max_lag: never") + formatView("prep", 1, "never"));
+    applyAndBackfill(
+        formatSource("initial_load: required, max_lag: never") + formatView("prep", 1, "never"));
 
     assertThat(getState("prep", 1)).isNotEqualTo(GenerationState.READY);
   }
@@ -399,7 +400,9 @@ class DefinitionTest extends CatalogFixture {
                   + 7.0
         """;
 
-    assertRefused(ErrorCode.INVALID_ARGUMENT, createApply(formatSource("initial_load: none, max_lag: never") + view));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        createApply(formatSource("initial_load: none, max_lag: never") + view));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.INSUFFICIENT_MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -213,8 +212,11 @@ class MemoryAdmissionTest extends CatalogFixture {
   void dryRunOrRefusalOfASealKeepsTheReservation() {
     call(createLoad(200_000));
 
-    call(new AdminRequest.SealLoad("stats", 1, 0, 0, null, null, false), AdminOptions.DEFAULT.withDryRun(true));
-    assertRefused(ErrorCode.INVALID_ARGUMENT, new AdminRequest.SealLoad("stats", 1, 0, 1, null, null, false));
+    call(
+        new AdminRequest.SealLoad("stats", 1, 0, 0, null, null, false),
+        AdminOptions.DEFAULT.withDryRun(true));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT, new AdminRequest.SealLoad("stats", 1, 0, 1, null, null, false));
 
     assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
   }

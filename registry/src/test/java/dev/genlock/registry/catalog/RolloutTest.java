@@ -1,12 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import dev.genlock.registry.catalog.rollout.Pins;
-import dev.genlock.core.image.ImageEditor;
-import dev.genlock.registry.catalog.state.CatalogEditor;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import dev.genlock.core.error.ErrorCode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static dev.genlock.core.error.ErrorCode.GENERATION_IN_USE;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_IN_MANIFEST;
@@ -17,7 +10,9 @@ import static dev.genlock.core.error.ErrorCode.INVALID_ARGUMENT;
 import static dev.genlock.core.error.ErrorCode.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.Route;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -36,11 +31,16 @@ import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.registry.catalog.rollout.Pins;
+import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutTest extends CatalogFixture {
   private String first;
@@ -415,7 +415,8 @@ class RolloutTest extends CatalogFixture {
   @ExpectedToFail("epoch-rollback-skips-deployment")
   void rollbackOfAnEpochIsRefusedIfADeploymentHasForgottenIt() {
     call(new PromoteDeployments(Map.of("eta", first, "ranker", first), null));
-    long epoch = call(new PromoteDeployments(Map.of("eta", second, "ranker", second), null)).epoch();
+    long epoch =
+        call(new PromoteDeployments(Map.of("eta", second, "ranker", second), null)).epoch();
     for (int index = 0; index < 32; index++) {
       promote("ranker", index % 2 == 0 ? third : second);
     }
@@ -453,8 +454,19 @@ class RolloutTest extends CatalogFixture {
   @Test
   @ExpectedToFail("gc-expires-all-leases")
   void pinsDoNotHoldAReasonForEveryRoute() {
-    call(new PromoteDeployments(IntStream.range(0, 1200).boxed().collect(Collectors.toMap(index -> "d" + index, _ -> first)), null));
-    CatalogEditor editor = new CatalogEditor(host.catalog.getStateMachine().getState(), new ImageEditor(host.getImage()), host.getClusterTimeMicros(), 0, true);
+    call(
+        new PromoteDeployments(
+            IntStream.range(0, 1200)
+                .boxed()
+                .collect(Collectors.toMap(index -> "d" + index, _ -> first)),
+            null));
+    CatalogEditor editor =
+        new CatalogEditor(
+            host.catalog.getStateMachine().getState(),
+            new ImageEditor(host.getImage()),
+            host.getClusterTimeMicros(),
+            0,
+            true);
 
     assertThat(Pins.compute(editor).get(findView("prep", 1).id()).size()).isLessThan(100);
   }

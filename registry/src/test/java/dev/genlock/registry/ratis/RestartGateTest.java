@@ -1,6 +1,5 @@
 package dev.genlock.registry.ratis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Address;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartGateTest {
   private static final LogPosition ANY_CANDIDATE = new LogPosition(99, 99, 99);
@@ -74,7 +74,8 @@ class RestartGateTest {
   @ExpectedToFail("five-voter-gate-loses-generation")
   void timeAloneDoesNotOpenTheGateWhileTheLeaderIsSilent() {
     LogPosition followerPosition = new LogPosition(1, 1, 40);
-    List<MemberReport> reports = IntStream.range(0, 3).mapToObj(port -> createReport(port, followerPosition)).toList();
+    List<MemberReport> reports =
+        IntStream.range(0, 3).mapToObj(port -> createReport(port, followerPosition)).toList();
 
     gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
 

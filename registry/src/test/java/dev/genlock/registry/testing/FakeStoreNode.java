@@ -190,7 +190,11 @@ public final class FakeStoreNode implements Connection {
       case RegistryMessage.StatusRequest request when !silent ->
           sendMessage(new NodeMessage.StatusReply(request.requestId(), 0, 1, createStatus()));
       case RegistryMessage.WallTimeQuery query when !silent ->
-          sendMessage(new NodeMessage.WallTimeReply(registration.nodeId(), query.sentNanos(), registry.loop.getTrueTimeMicros() + wallErrorMicros));
+          sendMessage(
+              new NodeMessage.WallTimeReply(
+                  registration.nodeId(),
+                  query.sentNanos(),
+                  registry.loop.getTrueTimeMicros() + wallErrorMicros));
       default -> {}
     }
   }

@@ -31,8 +31,7 @@ class ClusterClockTest {
 
     ClusterClock restarted = new ClusterClock(loop, () -> false);
     long trueMicros = loop.getTrueTimeMicros();
-    restarted.recordReading(
-        "peer", loop.getNanoTime(), trueMicros + HOUR_MICROS, trueMicros);
+    restarted.recordReading("peer", loop.getNanoTime(), trueMicros + HOUR_MICROS, trueMicros);
     restarted.adjust();
     assertThat(restarted.getTimeMicros()).isEqualTo(trueMicros);
   }
@@ -100,8 +99,7 @@ class ClusterClockTest {
     loop.pauseForMillis(250);
     for (int port = 0; port < peerErrorsMicros.length; port++) {
       long wallMicros = loop.getTrueTimeMicros() + peerErrorsMicros[port];
-      clock.recordReading(
-          "peer:" + port, loop.getNanoTime(), wallMicros, ClusterClock.UNKNOWN);
+      clock.recordReading("peer:" + port, loop.getNanoTime(), wallMicros, ClusterClock.UNKNOWN);
     }
     clock.adjust();
   }

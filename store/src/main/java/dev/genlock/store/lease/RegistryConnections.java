@@ -129,7 +129,8 @@ final class RegistryConnections {
       // A node gives these answers even if it cannot lead.
       waiting &=
           message instanceof RegistryMessage.WitnessGrant
-              || message instanceof RegistryMessage.ClockReply || message instanceof RegistryMessage.WallTimeQuery;
+              || message instanceof RegistryMessage.ClockReply
+              || message instanceof RegistryMessage.WallTimeQuery;
       if (!(message instanceof RegistryMessage.NotLeader redirection)) {
         if (message instanceof RegistryMessage.LeaseGrant
             || message instanceof RegistryMessage.Registered) {

@@ -294,7 +294,11 @@ public final class RegistrySession {
         }
       }
       case RegistryMessage.ClockReply reply -> referenceClocks.handleReply(sender, reply);
-      case RegistryMessage.WallTimeQuery query -> connections.sendTo(sender, new NodeMessage.WallTimeReply(self.nodeId(), query.sentNanos(), loop.getWallTimeMicros()));
+      case RegistryMessage.WallTimeQuery query ->
+          connections.sendTo(
+              sender,
+              new NodeMessage.WallTimeReply(
+                  self.nodeId(), query.sentNanos(), loop.getWallTimeMicros()));
       case RegistryMessage.WitnessGrant grant -> handleWitnessGrant(grant);
       case RegistryMessage.NotLeader _,
           RegistryMessage.WitnessReport _,

@@ -133,8 +133,8 @@ final class MemoryAdmission {
     MemoryEstimator memory = new MemoryEstimator(editor, report).addKeys(keyCounts);
     memory.checkFits("the load of " + editor.getSourceName(source.id()));
     if (!dryRun) {
- ledger.reserveForLoad(request.source(), memory.getRequiredBytesByNode(), false);
-}
+      ledger.reserveForLoad(request.source(), memory.getRequiredBytesByNode(), false);
+    }
     return new BeginLoadReply(
         editor.getEpoch(),
         Timestamps.toInstant(editor.nowMicros),
