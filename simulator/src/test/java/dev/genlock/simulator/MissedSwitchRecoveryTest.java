@@ -6,26 +6,39 @@ import dev.genlock.client.FeatureReader;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @Test
-  @ExpectedToFail("recover-discards-rows-after-missed-switch")
   void recoveredReplicaKeepsTheRowsThatAreNewerThanAMissedSnapshot() {
     startCluster(3);
     getStore(3).getHost().stopProcess(false);
     runForMillis(5000);
     replaceRows();
+    assertRecoveryKeepsWrittenRows();
+  }
+
+  @Test
+  void recoveredReplicaKeepsWrittenRowsAcrossTwoMissedSnapshots() {
+    startCluster(3);
+    runWhenStaged = () -> getStore(3).getHost().stopProcess(false);
+    replaceRows();
+    replaceRows();
+    assertRecoveryKeepsWrittenRows();
+  }
+
+  private void assertRecoveryKeepsWrittenRows() {
     getStore(1).getHost().stopProcess(false);
     getStore(2).getHost().stopProcess(false);
     getStore(3).start();
     runForMillis(10_000);
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
     for (int shardId : cluster.getImage().rosters().keySet()) {
-      callAdmin(new AdminRequest.RecoverShard(shardId));
+      assertThat(callAdmin(new AdminRequest.RecoverShard(shardId)).warnings())
+          .anyMatch(warning -> warning.contains("missed a replace load or rollback of orders@1"));
     }
     runForMillis(10_000);
-
-    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
-    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", 0))).isPresent(0)).isTrue();
+    for (int key = 0; key < KEY_COUNT; key++) {
+      assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).isPresent(0)).isTrue();
+    }
   }
 }

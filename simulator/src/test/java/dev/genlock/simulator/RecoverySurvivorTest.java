@@ -6,14 +6,14 @@ import dev.genlock.client.FeatureReader;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.admin.AdminRequest;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery must start from the best replica that remains. */
 class RecoverySurvivorTest extends SourceClusterFixture {
   @Test
-  @ExpectedToFail("recover-picks-older-replica")
   void newestLogIsChosen() {
     replicationFactor = 5;
     startCluster(5);
@@ -31,9 +31,9 @@ class RecoverySurvivorTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("recover-discards-serving-cache")
   void cacheIsPreferredToEmptyDisks() {
     startCluster(4);
+    replaceRows();
     new RandomPlacement(cluster).addCachesEverywhere();
     runUntil(() -> findRoster(0).readers().size() == 4);
     Roster roster = findRoster(0);
@@ -45,6 +45,28 @@ class RecoverySurvivorTest extends SourceClusterFixture {
     }
 
     assertKeySurvivesRecovery(0);
+    assertThat(cluster.getImage().sources().values())
+        .allMatch(source -> source.dataVersions().size() == 1);
+  }
+
+  @Test
+  void recoveredCacheIsOnDiskBeforeItLeads() {
+    startCluster(4);
+    new RandomPlacement(cluster).addCachesEverywhere();
+    runUntil(() -> findRoster(0).readers().size() == 4);
+    Roster roster = findRoster(0);
+    Map<Boolean, List<SimulatedStoreServer>> storesByIsVoter =
+        cluster.storeServers.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    store -> roster.findVoter(store.getHost().getName()) != null));
+    storesByIsVoter.get(true).forEach(store -> store.getHost().stopProcess(false));
+    runForMillis(5000);
+    callAdmin(new AdminRequest.RecoverShard(roster.shardId()));
+    runUntil(() -> !findRoster(0).recovering());
+    storesByIsVoter.get(false).getFirst().crash(true, 1_000_000_000);
+    runForMillis(10_000);
+    assertKeyIsPresent(0);
   }
 
   private Roster findRoster(long key) {
@@ -58,6 +80,10 @@ class RecoverySurvivorTest extends SourceClusterFixture {
     runForMillis(10_000);
     callAdmin(new AdminRequest.RecoverShard(findRoster(key).shardId()));
     runForMillis(10_000);
+    assertKeyIsPresent(key);
+  }
+
+  private void assertKeyIsPresent(long key) {
     FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
     assertThat(awaitResult(reader.getVectorAsync(Map.of("id", key))).isPresent(0)).isTrue();
   }

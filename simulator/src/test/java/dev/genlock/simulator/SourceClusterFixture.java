@@ -40,6 +40,7 @@ abstract class SourceClusterFixture {
   GenlockClient client;
   SourceWriter writer;
   int replicationFactor = 3;
+  Runnable runWhenStaged = () -> {};
 
   @AfterEach
   void closeCluster() {
@@ -115,6 +116,7 @@ abstract class SourceClusterFixture {
                     new AdminRequest.BeginReplace("orders", 1, asOf, asOf, 1, 0, null, List.of()),
                     AdminOptions.DEFAULT));
     awaitResult(load.writeAsync(List.of(Map.of("id", -1, "time", asOf, "text", "loaded"))));
+    runWhenStaged.run();
     assertThat(awaitResult(load.sealAsync()).state()).isEqualTo(DataChangeReply.State.SERVED);
   }
 

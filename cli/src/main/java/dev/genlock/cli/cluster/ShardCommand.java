@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
     description = "Recover a shard that has lost too many disks.",
     subcommands = ShardCommand.Recover.class)
 public final class ShardCommand {
-  @Command(name = "recover", description = "Restart a shard from the disks that remain.")
+  @Command(name = "recover", description = "Restart a shard from the newest replica that remains.")
   static final class Recover extends ChangeCommand {
     @Parameters(paramLabel = "SHARD", description = "The shard's id.")
     int shardId;

@@ -6,6 +6,7 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -79,7 +80,15 @@ public abstract class ChangeCommand extends GatewayCommand {
     printReply(
         sendChange(path, body),
         EpochReply.class,
-        reply -> formatOutcome(description, reply.epoch()));
+        reply -> formatOutcome(description, reply.epoch()) + formatWarnings(reply));
+  }
+
+  private static String formatWarnings(EpochReply reply) {
+    return reply.warnings() == null
+        ? ""
+        : reply.warnings().stream()
+            .map(warning -> "\nWarning: " + warning)
+            .collect(Collectors.joining());
   }
 
   protected final String formatOutcome(String description, long epoch) {

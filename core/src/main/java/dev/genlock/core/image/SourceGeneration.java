@@ -98,6 +98,14 @@ public record SourceGeneration(
     throw new IllegalStateException("source generation " + id + " has no served data version");
   }
 
+  /** Returns the SWITCHING version, or else the served one. */
+  public DataVersion getSealedVersion() {
+    DataVersion staged = findStagedVersion();
+    return staged != null && staged.state() == DataVersion.State.SWITCHING
+        ? staged
+        : getServedVersion();
+  }
+
   public @Nullable DataVersion findStagedVersion() {
     for (DataVersion version : dataVersions) {
       if (version.state().isStaged()) {

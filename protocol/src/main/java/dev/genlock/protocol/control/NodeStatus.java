@@ -91,6 +91,7 @@ public record NodeStatus(
    * @param rowCount the rows of all its tables
    * @param byteCount the length of their keys and values
    * @param erasedEpoch the newest erasure that the replica has applied, or 0
+   * @param report null unless the request names the shard as {@code recoveredShardId}
    */
   public record Shard(
       int shardId,
@@ -100,7 +101,29 @@ public record NodeStatus(
       long byteCount,
       long readKeyCount,
       long writtenRowCount,
-      long erasedEpoch) {}
+      long erasedEpoch,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReplicaReport report) {
+    public Shard(
+        int shardId,
+        long term,
+        boolean leading,
+        long rowCount,
+        long byteCount,
+        long readKeyCount,
+        long writtenRowCount,
+        long erasedEpoch) {
+      this(
+          shardId,
+          term,
+          leading,
+          rowCount,
+          byteCount,
+          readKeyCount,
+          writtenRowCount,
+          erasedEpoch,
+          null);
+    }
+  }
 
   /**
    * The progress of a source generation.

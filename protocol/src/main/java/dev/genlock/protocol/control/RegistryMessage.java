@@ -90,6 +90,8 @@ public sealed interface RegistryMessage {
    *     client has them open, or null for all
    * @param openDeployments the further deployments whose open routes are reported, or null for all
    * @param comparisons the source generations to compare in each shard that the node leads
+   * @param recoveredShardId the shard for which to send a {@link ReplicaReport}; null below cluster
+   *     version 3
    */
   record StatusRequest(
       long requestId,
@@ -100,16 +102,22 @@ public sealed interface RegistryMessage {
       @Nullable List<String> lastReadDeployments,
       @Nullable List<String> openDeployments,
       List<SourceComparison> comparisons,
-      RowSample.@Nullable Request sample)
+      RowSample.@Nullable Request sample,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId)
       implements RegistryMessage {
     /** Asks only for the replicas. */
     public static final StatusRequest SHARDS_ONLY =
         new StatusRequest(
-            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null);
+            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null, null);
 
     public static StatusRequest forSample(RowSample.Request sample) {
       return new StatusRequest(
-          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), sample);
+          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), sample, null);
+    }
+
+    public static StatusRequest forRecovery(int shardId) {
+      return new StatusRequest(
+          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null, shardId);
     }
 
     public StatusRequest withRequestId(long newRequestId) {
@@ -122,7 +130,8 @@ public sealed interface RegistryMessage {
           lastReadDeployments,
           openDeployments,
           comparisons,
-          sample);
+          sample,
+          recoveredShardId);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
@@ -104,9 +105,10 @@ public interface CatalogHost {
    * Recovers a shard that has too few live durable replicas from those that remain, at the risk of
    * losing acknowledged writes. Deterministic.
    *
+   * @param survivor the process to continue from, or null to choose one by the roster alone
    * @throws GenlockException if the shard is unknown or has a live primary
    */
-  void forceRecovery(ImageEditor editor, int shardId);
+  void forceRecovery(ImageEditor editor, int shardId, Roster.@Nullable Reader survivor);
 
   /**
    * Completes once the keyspace has {@code shardCount} shards or is changing to that. Valid on the

@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
@@ -151,8 +152,8 @@ record NodeCatalogHost(
   }
 
   @Override
-  public void forceRecovery(ImageEditor editor, int shardId) {
-    new RosterRepair(editor).forceRecovery(shardId);
+  public void forceRecovery(ImageEditor editor, int shardId, Roster.@Nullable Reader survivor) {
+    new RosterRepair(editor).forceRecovery(shardId, survivor);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings rosters in line with the liveness of the nodes, within one command.
@@ -104,10 +105,11 @@ public final class RosterRepair {
   }
 
   /**
-   * Starts cold recovery with one voter: an intact durable replica, else a replica that had fallen
-   * behind, else any live node of the target. The primary then adds the other voters again.
+   * Starts cold recovery with one voter: {@code process}, else an intact durable replica, else a
+   * replica that had fallen behind, else any live node of the target. The primary then adds the
+   * other voters again.
    */
-  public void forceRecovery(int shardId) {
+  public void forceRecovery(int shardId, Roster.@Nullable Reader process) {
     Roster roster = editor.rosters.find(shardId);
     if (roster == null) {
       throw new GenlockException(ErrorCode.NOT_FOUND, "shard " + shardId + " does not exist");
@@ -117,7 +119,17 @@ public final class RosterRepair {
           ErrorCode.CONFLICT,
           "shard " + shardId + " needs no recovery: its primary " + roster.primary() + " is live");
     }
-    List<String> survivors = new ArrayList<>(health.findIntactDurable(roster));
+    List<String> survivors = new ArrayList<>();
+    if (process != null) {
+      if (!health.isCurrent(process)) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE,
+            "store node %s failed after it reported its replica of shard %d; retry"
+                .formatted(process.nodeId(), shardId));
+      }
+      survivors.add(process.nodeId());
+    }
+    survivors.addAll(health.findIntactDurable(roster));
     roster.voters().stream().filter(health::isCurrent).forEach(v -> survivors.add(v.nodeId()));
     roster.target().voters().stream().filter(health::isLive).forEach(survivors::add);
     NodeInfo survivor = survivors.isEmpty() ? null : editor.nodes.find(survivors.getFirst());

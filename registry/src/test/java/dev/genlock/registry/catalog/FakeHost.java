@@ -251,7 +251,7 @@ final class FakeHost implements CatalogHost {
   }
 
   @Override
-  public void forceRecovery(ImageEditor editor, int shardId) {
+  public void forceRecovery(ImageEditor editor, int shardId, Roster.Reader survivor) {
     editor.requireNewEpoch();
   }
 

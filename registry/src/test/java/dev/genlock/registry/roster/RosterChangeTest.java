@@ -215,7 +215,7 @@ class RosterChangeTest {
   }
 
   private void forceRecovery() {
-    registry.runCommand(editor -> registry.getHost().forceRecovery(editor, 1));
+    registry.runCommand(editor -> registry.getHost().forceRecovery(editor, 1, null));
   }
 
   private void propose(

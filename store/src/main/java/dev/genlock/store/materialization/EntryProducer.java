@@ -6,7 +6,9 @@ import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,16 @@ final class EntryProducer {
   private final NodeContext node;
   private final ShardState state;
   private final int keyspaceId;
+  private final long forcedRecoveryEpoch;
+  private final Map<Integer, MissedMerge> missedMerges = new HashMap<>();
   private final List<Write> appended = new ArrayList<>();
   private boolean awaitsCompilation;
   private boolean tablesMatchImage;
   private boolean canCompute;
   private boolean completesBackfill;
 
-  EntryProducer(ShardContext shard, int keyspaceId) {
+  EntryProducer(ShardContext shard, int keyspaceId, long forcedRecoveryEpoch) {
+    this.forcedRecoveryEpoch = forcedRecoveryEpoch;
     node = shard.node();
     state = shard.state();
     this.keyspaceId = keyspaceId;
@@ -74,7 +79,7 @@ final class EntryProducer {
    */
   int produceEntry(BatchLimits limits, ShardRole role, long clusterTimeMicros) {
     node.entry.begin();
-    boolean takesWrites = tablesMatchImage || reconcileTables(role);
+    boolean takesWrites = tablesMatchImage || reconcileTables(role, limits);
     if (!takesWrites || !canCompute) {
       return 0;
     }
@@ -113,15 +118,23 @@ final class EntryProducer {
   }
 
   /** Returns whether writes may share the entry: it must not rename the tables that they go to. */
-  private boolean reconcileTables(ShardRole role) {
-    TableReconciler tables = new TableReconciler(node.generations, state, keyspaceId);
+  private boolean reconcileTables(ShardRole role, BatchLimits limits) {
+    TableReconciler tables =
+        new TableReconciler(node.generations, state, keyspaceId, forcedRecoveryEpoch, missedMerges);
     tables.commands.forEach(node.entry::addCommand);
     tables.commands.forEach(background::handleCommand);
-    tablesMatchImage = tables.commands.isEmpty();
+    tablesMatchImage = tables.commands.isEmpty() && tables.missedMerges.isEmpty();
     awaitsCompilation = tables.awaitsCompilation;
     canCompute = tables.canCompute;
     if (tablesMatchImage) {
       background.updateTasks(tables, role, node.loop.getNanoTime());
+    }
+    if (!tables.missedMerges.isEmpty()) {
+      tables
+          .missedMerges
+          .getFirst()
+          .addPage(node, BackgroundTask.MAX_PAGES_PER_ENTRY * limits.backfillBytes());
+      return false;
     }
     return tables.commands.stream()
         .map(TableCommand::kind)

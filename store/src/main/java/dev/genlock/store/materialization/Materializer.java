@@ -7,6 +7,7 @@ import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
+import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeMessage.CompletedBackfill;
 import dev.genlock.protocol.serving.ClientReply;
@@ -111,8 +112,8 @@ public final class Materializer {
       Primary primary = replica.getPrimary();
       int shardId = replica.getState().getShardId();
       if (primary != null && !writers.containsKey(shardId)) {
-        int keyspaceId = Objects.requireNonNull(image.rosters().get(shardId)).keyspaceId();
-        ShardWriter writer = new ShardWriter(this, node, primary, replica.getState(), keyspaceId);
+        Roster roster = Objects.requireNonNull(image.rosters().get(shardId));
+        ShardWriter writer = new ShardWriter(this, node, primary, replica.getState(), roster);
         primary.setListener(writer);
         writers.put(shardId, writer);
         schedule(writer);

@@ -2,6 +2,7 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Roster;
 import dev.genlock.store.replication.Primary;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
@@ -35,15 +36,17 @@ final class ShardWriter implements Primary.Listener {
       NodeContext node,
       Primary primary,
       ShardState state,
-      int keyspaceId) {
+      Roster roster) {
     this.materializer = materializer;
     this.primary = primary;
     this.state = state;
-    this.keyspaceId = keyspaceId;
+    keyspaceId = roster.keyspaceId();
     entry = node.entry;
     producer =
         new EntryProducer(
-            new ShardContext(node, state, () -> materializer.schedule(this)), keyspaceId);
+            new ShardContext(node, state, () -> materializer.schedule(this)),
+            keyspaceId,
+            roster.forcedRecoveryEpoch());
   }
 
   int getShardId() {

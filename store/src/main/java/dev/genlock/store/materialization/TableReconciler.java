@@ -33,6 +33,9 @@ final class TableReconciler {
   /** By source id, the stopped columns. */
   final Map<Integer, Set<Long>> stoppedColumnIds = new TreeMap<>();
 
+  /** The merges that must end before their switches. */
+  final List<MissedMerge> missedMerges = new ArrayList<>();
+
   /** True if a view of the keyspace cannot start yet. */
   boolean awaitsCompilation;
 
@@ -44,11 +47,21 @@ final class TableReconciler {
 
   private final GenerationIndex generations;
   private final ShardState state;
+  private final long forcedRecoveryEpoch;
+  private final Map<Integer, MissedMerge> mergesByVersionId;
 
   /** By source id, the columns of the shard's views once the commands have been applied. */
   private final Map<Integer, Set<Long>> requiredColumnIds = new TreeMap<>();
 
-  TableReconciler(GenerationIndex generations, ShardState state, int keyspaceId) {
+  /** {@code mergesByVersionId} keeps the progress of missed merges, by their staged versions. */
+  TableReconciler(
+      GenerationIndex generations,
+      ShardState state,
+      int keyspaceId,
+      long forcedRecoveryEpoch,
+      Map<Integer, MissedMerge> mergesByVersionId) {
+    this.forcedRecoveryEpoch = forcedRecoveryEpoch;
+    this.mergesByVersionId = mergesByVersionId;
     this.generations = generations;
     this.state = state;
     for (IndexedSource source : generations.getSources()) {
@@ -71,11 +84,22 @@ final class TableReconciler {
     int servedId = table == null ? source.getId() : table.getVersionId();
     int stagedId = table == null ? 0 : table.getStagedVersionId();
     if (servedId != source.served().tableId()) {
-      // Only a new shard of a reshard can miss a switch. It archives the rows that it has staged,
-      // which are not exported again, and catches up in the next entry.
+      // A new shard of a reshard can miss a switch. It archives the rows that it has staged, which
+      // are not exported again, and catches up in the next entry. A recovered shard merges first.
+      boolean needsMerge = table != null && source.served().stateEpoch() < forcedRecoveryEpoch;
       if (generations.findSourceOfVersion(stagedId) == null
           || stagedId == source.getStagedVersionId()) {
         addCommand(Kind.STAGE_VERSION, source.getId(), source.served().tableId());
+        if (needsMerge) {
+          return;
+        }
+      } else if (table != null && needsMerge) {
+        MissedMerge merge =
+            mergesByVersionId.computeIfAbsent(stagedId, _ -> new MissedMerge(state, source, table));
+        if (!merge.isFinished()) {
+          missedMerges.add(merge);
+          return;
+        }
       }
       addCommand(Kind.SWITCH_VERSION, source.getId(), 0);
 

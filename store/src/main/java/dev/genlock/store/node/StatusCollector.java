@@ -55,7 +55,10 @@ final class StatusCollector {
               state.getTableByteCount(),
               state.getReadKeyCount(),
               state.getWrittenRowCount(),
-              state.getErasedEpoch()));
+              state.getErasedEpoch(),
+              Objects.equals(request.recoveredShardId(), state.getShardId())
+                  ? replica.createReport(image)
+                  : null));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.
         boolean inUse = isInUse(state.getShardId());

@@ -60,7 +60,14 @@ final class Checkpointer {
       return;
     }
     job = null;
-    List<Integer> shardIds = new ArrayList<>(context.disk.listShardsToCheckpoint());
+    List<Integer> shardIds = new ArrayList<>();
+    replicas.forEach(
+        (shardId, replica) -> {
+          if (replica.getLog().needsFirstCheckpoint()) {
+            shardIds.add(shardId);
+          }
+        });
+    shardIds.addAll(context.disk.listShardsToCheckpoint());
     shardIds.addAll(shrunkShardIds);
     for (int shardId : shardIds) {
       ShardReplica replica = replicas.get(shardId);
@@ -123,6 +130,7 @@ final class Checkpointer {
           if (current.isCurrent()) {
             context.metrics.checkpoints.increment();
             job = null;
+            current.log.handleCheckpoint();
           }
         });
   }

@@ -189,6 +189,12 @@ public final class ReplicaSet {
       remove(shardId);
       return;
     }
+    if (current != null
+        && !current.getLog().hasDisk()
+        && roster.recovering()
+        && roster.primary().equals(self.nodeId())) {
+      current.addDisk();
+    }
     if (needsDisk && !mayServe && !getOrCreate(shardId, ReplicaKind.VOTER).getLog().hasDisk()) {
       remove(shardId);
     }

@@ -25,6 +25,7 @@ final class ShardLog {
   private long clearedCommitIndex;
   private long storedIndex;
   private long checkpointIndex;
+  private boolean needsFirstCheckpoint;
   private long truncationCount;
   private long lastAppendNanos;
 
@@ -74,6 +75,13 @@ final class ShardLog {
     return getTerm(getLastIndex());
   }
 
+  /** Returns the newest cluster time of any entry, committed or not. */
+  long getTimeMicros() {
+    return uncommitted.stream()
+        .mapToLong(LogEntry::getTimeMicros)
+        .reduce(state.getTimeMicros(), Math::max);
+  }
+
   /** Returns for how long the last entry has waited for the disk, or 0 if it is stored. */
   long getUnsyncedNanos() {
     return getStoredIndex() < getLastIndex() ? context.loop.getNanoTime() - lastAppendNanos : 0;
@@ -112,7 +120,12 @@ final class ShardLog {
       truncationCount++;
     }
     uncommitted.add(entry);
+    storeEntry(entry);
+  }
+
+  private void storeEntry(LogEntry entry) {
     if (hasDisk()) {
+      long index = entry.getIndex();
       long version = diskVersion;
       long truncationsBefore = truncationCount;
       long startNanos = context.loop.getNanoTime();
@@ -223,6 +236,29 @@ final class ShardLog {
     state.clear();
   }
 
+  /** Turns a cache's log into a voter's. Nothing may be appended before its first checkpoint. */
+  void addDisk() {
+    kind = ReplicaKind.VOTER;
+    state.keepArchives();
+    needsFirstCheckpoint = true;
+    storedIndex = 0;
+    checkpointIndex = 0;
+    handleCheckpoint();
+  }
+
+  boolean needsFirstCheckpoint() {
+    return needsFirstCheckpoint;
+  }
+
+  /** The checkpoint that {@link #markCheckpoint} began is durable. */
+  void handleCheckpoint() {
+    if (needsFirstCheckpoint && !hasCommitsSinceCheckpoint()) {
+      needsFirstCheckpoint = false;
+      storedIndex = commitIndex;
+      uncommitted.forEach(this::storeEntry);
+    }
+  }
+
   /** Turns a voter's log into a cache's. */
   void dropDisk() {
     deleteFromDisk();
@@ -232,6 +268,7 @@ final class ShardLog {
 
   private void deleteFromDisk() {
     diskVersion++;
+    needsFirstCheckpoint = false;
     if (hasDisk()) {
       context.disk.deleteShard(state.getShardId());
     }

@@ -1,6 +1,9 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.control.ReplicaReport;
 import dev.genlock.store.lease.ReferenceInterval;
 import dev.genlock.store.replication.PeerMessage.Append;
 import dev.genlock.store.replication.PeerMessage.CommitWitness;
@@ -15,6 +18,9 @@ import dev.genlock.store.replication.PeerMessage.WitnessQuery;
 import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.ShardTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -105,6 +111,26 @@ public final class ShardReplica {
     }
   }
 
+  public ReplicaReport createReport(ClusterImage image) {
+    List<Integer> outdatedSourceIds = new ArrayList<>();
+    for (SourceGeneration source : image.sources().values()) {
+      ShardTable table = state.findTable(source.id());
+      int versionId = table == null ? source.id() : table.getVersionId();
+      if (roster != null
+          && source.keyspaceId() == roster.keyspaceId()
+          && versionId != source.getSealedVersion().tableId()) {
+        outdatedSourceIds.add(source.id());
+      }
+    }
+    return new ReplicaReport(
+        log.hasDisk(),
+        log.getLastTerm(),
+        log.getLastIndex(),
+        log.getCommitIndex(),
+        log.getTimeMicros(),
+        outdatedSourceIds);
+  }
+
   ShardLog getLog() {
     return log;
   }
@@ -177,6 +203,16 @@ public final class ShardReplica {
     }
   }
 
+  /** Turns a cache that a forced recovery has chosen into a voter. */
+  void addDisk() {
+    replicaId = context.createId();
+    if (role instanceof Follower follower) {
+      follower.abortSnapshot();
+    }
+    context.purger.recordWrite(state.getErasedEpoch());
+    log.addDisk();
+  }
+
   /** Turns a voter into a cache. */
   void dropDisk() {
     replicaId = context.createId();
@@ -196,7 +232,10 @@ public final class ShardReplica {
 
   void tick(Set<String> suspects) {
     readBarrier.tick();
-    role.tick(suspects);
+    // A recovery must not end before its survivor is on disk.
+    if (!log.needsFirstCheckpoint()) {
+      role.tick(suspects);
+    }
     snapshotDonor.tick();
     if (isConfirmationLate()) {
       readBarrier.failAll();

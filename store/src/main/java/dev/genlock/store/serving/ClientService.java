@@ -120,7 +120,7 @@ public final class ClientService {
     clusterId = session.getClusterId();
     readRate.recordCount(metrics.readRequests.count(), loop.getNanoTime());
     if (deltas.isEmpty()) {
-      if (view.awaitsErasures()) {
+      if (view.awaitsRecovery()) {
         rebuildView();
       } else {
         view = view.withLease(session.getLease());

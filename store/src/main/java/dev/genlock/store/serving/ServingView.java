@@ -4,6 +4,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.store.lease.Lease;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.ReplicaSet;
@@ -35,7 +36,7 @@ public final class ServingView {
   private AtomicBoolean revoked = new AtomicBoolean();
 
   private final @Nullable ShardState[][] shardsByKeyspace;
-  private final boolean awaitsErasures;
+  private final boolean awaitsRecovery;
 
   /** Creates a view that answers nothing. */
   public ServingView(Lease lease) {
@@ -50,8 +51,8 @@ public final class ServingView {
       Lease lease,
       ServingRoutes routes,
       @Nullable ShardState[][] shardsByKeyspace,
-      boolean awaitsErasures) {
-    this.awaitsErasures = awaitsErasures;
+      boolean awaitsRecovery) {
+    this.awaitsRecovery = awaitsRecovery;
     this.lease = lease;
     this.routes = routes;
     this.shardsByKeyspace = shardsByKeyspace;
@@ -108,13 +109,16 @@ public final class ServingView {
     return keyspaceId < shardsByKeyspace.length ? shardsByKeyspace[keyspaceId] : NO_SHARDS;
   }
 
-  /** Returns whether the view omits a recovered shard until that has repeated its erasures. */
-  boolean awaitsErasures() {
-    return awaitsErasures;
+  /**
+   * Returns whether the view omits a recovered shard until that has repeated its erasures and
+   * switches.
+   */
+  boolean awaitsRecovery() {
+    return awaitsRecovery;
   }
 
   ServingView withLease(Lease newLease) {
-    ServingView renewed = new ServingView(newLease, routes, shardsByKeyspace, awaitsErasures);
+    ServingView renewed = new ServingView(newLease, routes, shardsByKeyspace, awaitsRecovery);
     renewed.revoked = revoked;
     return renewed;
   }
@@ -123,22 +127,23 @@ public final class ServingView {
   static ServingView create(RegistrySession session, ServingRoutes routes, ReplicaSet replicas) {
     ClusterImage image = session.getImage();
     Roster.Reader self = session.getSelf();
-    boolean awaitsErasures = false;
+    boolean awaitsRecovery = false;
     Map<Integer, ShardState> readable = new HashMap<>();
     // A failed process can remain in readers, but the registry fences it as if it read nothing.
     boolean live = image.isLive(self.nodeId());
     for (ShardReplica replica : replicas.getAll()) {
       Roster roster = image.rosters().get(replica.getState().getShardId());
       if (live && roster != null && roster.readers().contains(self)) {
-        if (hasLostErasure(image, roster, replica.getState())) {
-          awaitsErasures = true;
+        if (hasLostErasure(image, roster, replica.getState())
+            || hasLostSwitch(image, roster, replica.getState())) {
+          awaitsRecovery = true;
         } else {
           readable.put(roster.shardId(), replica.getState());
         }
       }
     }
     return new ServingView(
-        session.getLease(), routes, buildShards(image, readable), awaitsErasures);
+        session.getLease(), routes, buildShards(image, readable), awaitsRecovery);
   }
 
   /**
@@ -150,6 +155,19 @@ public final class ServingView {
             .mapToLong(Erasure::epoch)
             .takeWhile(epoch -> epoch > state.getErasedEpoch())
             .anyMatch(epoch -> epoch < roster.forcedRecoveryEpoch());
+  }
+
+  /** Returns whether the shard serves a data version that was replaced before a recovery. */
+  private static boolean hasLostSwitch(ClusterImage image, Roster roster, ShardState state) {
+    return roster.forcedRecoveryEpoch() > 0
+        && state.getSources().stream()
+            .anyMatch(
+                table -> {
+                  SourceGeneration source = image.sources().get(table.getId());
+                  return source != null
+                      && source.getSealedVersion().stateEpoch() < roster.forcedRecoveryEpoch()
+                      && source.getSealedVersion().tableId() != table.getVersionId();
+                });
   }
 
   private static @Nullable ShardState[][] buildShards(

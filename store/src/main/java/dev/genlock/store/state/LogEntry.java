@@ -139,7 +139,7 @@ public final class LogEntry {
     return LittleEndian.getLong(bytes, COMMIT_INDEX_OFFSET);
   }
 
-  long getTimeMicros() {
+  public long getTimeMicros() {
     return LittleEndian.getLong(bytes, TIME_OFFSET);
   }
 

@@ -227,6 +227,13 @@ public final class ShardState {
     loader.flush(chunk);
   }
 
+  /**
+   * Turns a cache's state into a voter's, which archives the versions that it replaces from now on.
+   */
+  public void keepArchives() {
+    keepsArchives = true;
+  }
+
   /** Turns a voter's state into a cache's. */
   public void dropArchives() {
     keepsArchives = false;

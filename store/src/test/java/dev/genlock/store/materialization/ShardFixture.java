@@ -121,7 +121,7 @@ final class ShardFixture implements AutoCloseable {
             workers,
             new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, 100),
             () -> hasLease);
-    producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID);
+    producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID, 0);
     addSource(SOURCE_ID, SOURCE);
     addView(VIEW_ID, SOURCE_ID, List.of(FeatureDefinition.of("y", ValueType.FLOAT64, "x * 2.0")));
     runUntilIdle();
@@ -347,7 +347,7 @@ final class ShardFixture implements AutoCloseable {
   /** Forgets the progress of background work, as a new primary does. */
   void restartProducer() {
     producer.background.close();
-    producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID);
+    producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID, 0);
   }
 
   void runWorkers() {

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminCodec;
@@ -206,6 +207,12 @@ public final class Coordinator {
       case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
       case AdminRequest.UpgradeCluster _ ->
           leader.awaitBarrier().thenCompose(_ -> upgradeCluster(call));
+      case AdminRequest.RecoverShard recover
+          when leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3) ->
+          leader
+              .awaitBarrier()
+              .thenCompose(_ -> SurvivorSurvey.run(leader, recover.shardId()))
+              .thenCompose(operation -> execute(call, operation, leader.createEmptyEvidence()));
       case AdminRequest.ReshardKeyspace reshard ->
           leader
               .awaitBarrier()

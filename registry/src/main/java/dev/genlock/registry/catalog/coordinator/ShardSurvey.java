@@ -116,6 +116,7 @@ final class ShardSurvey {
             retainKnownNames(scope.lastReadDeployments(), image),
             retainKnownNames(scope.openDeployments(), image),
             SuccessorMonitor.listComparisons(leader.createEditor(), sources),
+            null,
             null);
     for (String nodeId : pendingNodes) {
       leader.host.requestStatus(nodeId, request, status -> onReply(nodeId, status));

@@ -131,16 +131,20 @@ public final class DataVersionManager {
             && ageMicros < editor.rollbackWindowMicros) {
           break;
         }
-        DataChangeManager.editVersions(
-            editor, sourceId, version -> version.equals(oldest) ? null : version);
-        editor.editDataHistory(
-            sourceName,
-            history ->
-                history.withoutVersions(
-                    version ->
-                        version.sourceId() == sourceId && version.number() == oldest.number()));
+        removeVersion(editor, sourceName, sourceId, oldest);
       }
     }
+  }
+
+  static void removeVersion(
+      CatalogEditor editor, String sourceName, int sourceId, DataVersion removed) {
+    DataChangeManager.editVersions(
+        editor, sourceId, version -> version.equals(removed) ? null : version);
+    editor.editDataHistory(
+        sourceName,
+        history ->
+            history.withoutVersions(
+                version -> version.sourceId() == sourceId && version.number() == removed.number()));
   }
 
   /** Returns the archived versions in the order in which they were archived. */

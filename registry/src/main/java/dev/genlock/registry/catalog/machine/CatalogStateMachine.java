@@ -26,6 +26,7 @@ import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.Ownership;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
+import dev.genlock.registry.catalog.generation.ShardRecoveryManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.generation.WriterManager;
 import dev.genlock.registry.catalog.machine.CatalogSnapshot.RecentCommand;
@@ -226,9 +227,24 @@ public final class CatalogStateMachine {
           ReshardManager.failReshard(editor, failure);
       case Command.FailWork(NodeMessage.WorkFailed failure) ->
           GenerationManager.failBackfill(editor, failure);
+      case Command.RecoverShard recover -> {
+        return recoverShard(editor, recover);
+      }
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
+  }
+
+  private EpochReply recoverShard(CatalogEditor editor, Command.RecoverShard recover) {
+    int shardId = recover.shardId();
+    ShardRecoveryManager.Survivor survivor = recover.survivor();
+    List<String> losses = List.of();
+    if (!ReshardManager.abandonShard(editor, shardId)) {
+      host.forceRecovery(editor.image, shardId, survivor == null ? null : survivor.process());
+      losses = ShardRecoveryManager.recordLosses(editor, shardId, survivor);
+    }
+    editor.recordChange("recover shard", "shard " + shardId, List.of());
+    return new EpochReply(editor.getEpoch(), losses);
   }
 
   private UpgradeReply raiseClusterVersion(CatalogEditor editor, int version) {
@@ -247,6 +263,7 @@ public final class CatalogStateMachine {
       case Command.CompleteBackfills _,
           Command.ConfirmPurge _,
           Command.FailWork _,
+          Command.RecoverShard _,
           Command.RecordEvidence _ ->
           true;
       case Command.Execute(AdminRequest<?> request) ->
@@ -308,7 +325,7 @@ public final class CatalogStateMachine {
       }
       case AdminRequest.RecoverShard recover -> {
         if (editor.rulesVersion == 0 || !ReshardManager.abandonShard(editor, recover.shardId())) {
-          host.forceRecovery(editor.image, recover.shardId());
+          host.forceRecovery(editor.image, recover.shardId(), null);
           SourceManager.recordDataLoss(editor, recover.shardId());
         }
         editor.recordChange("recover shard", "shard " + recover.shardId(), List.of());

@@ -10,10 +10,12 @@ import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DataSwitcher;
 import dev.genlock.registry.catalog.generation.ErasedKeys;
 import dev.genlock.registry.catalog.generation.MemoryReport;
+import dev.genlock.registry.catalog.generation.ShardRecoveryManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A catalog entry of the registry's log. It carries everything that its outcome depends on.
@@ -79,6 +81,10 @@ public record Command(
 
   /** A backfill or reshard that a store node cannot continue. */
   public record FailWork(NodeMessage.WorkFailed failure) implements Operation {}
+
+  /** A forced recovery from cluster version 3 on. Without a survivor the shard restarts empty. */
+  public record RecoverShard(int shardId, ShardRecoveryManager.@Nullable Survivor survivor)
+      implements Operation {}
 
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}

@@ -1,0 +1,15 @@
+# A recovered replica that had missed a replace load served an empty shard
+
+**Found by** an independent tester.
+
+**How it showed.** A voter was down during a replace load, and the other two were then lost. After `shard recover`, the written rows that belong to both versions were `NOT_FOUND`, although that voter held them.
+
+**Cause.** `TableReconciler` assumed that only a new shard of a reshard misses a switch, and switched to an empty table without a merge.
+
+**Fix.** If the switch precedes the roster's `forcedRecoveryEpoch`, the primary first copies the written rows to the staged table (`MissedMerge`). The unswitched table is the durable record of the work, so a new primary repeats it. The shard refuses reads and holds writes until it has switched. The loaded rows exist nowhere; the command names each source that lacks them.
+
+**Test.** `MissedSwitchRecoveryTest`, for one missed load, and for two of which the first was half loaded.
+
+**Cost.** The shard holds the written rows twice until the switch, without a check of table memory.
+
+**Not covered.** After a missed rollback, or a load with an earlier as-of time, rows in the replica's archives are not merged; the warning names the source. If the replica's version has expired from the catalog as well, its as-of time is unknown, and its loaded rows that are dated after the new as-of time are kept.

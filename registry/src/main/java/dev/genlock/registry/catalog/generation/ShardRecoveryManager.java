@@ -1,0 +1,80 @@
+package dev.genlock.registry.catalog.generation;
+
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.control.ReplicaReport;
+import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Restarts a shard from the replica that the leader has found, and names what that lacks. */
+public final class ShardRecoveryManager {
+  /** The process that holds the newest log. A cache loses it when it stops. */
+  public record Survivor(Roster.Reader process, ReplicaReport report) {}
+
+  private ShardRecoveryManager() {}
+
+  /**
+   * Records the losses of a shard that continues from {@code survivor}, and describes them.
+   *
+   * @param survivor null if no live node holds an entry of the shard
+   */
+  public static List<String> recordLosses(
+      CatalogEditor editor, int shardId, @Nullable Survivor survivor) {
+    SourceManager.recordDataLoss(editor, shardId);
+    int keyspaceId = Objects.requireNonNull(editor.image.rosters.find(shardId)).keyspaceId();
+    List<SourceGeneration> sources =
+        editor.image.sources.getAll().values().stream()
+            .filter(source -> source.keyspaceId() == keyspaceId)
+            .toList();
+    List<String> losses = new ArrayList<>();
+    if (survivor == null || survivor.report().timeMicros() == 0) {
+      losses.add("no live node holds a row of shard %d, so it restarts empty".formatted(shardId));
+    } else {
+      losses.add(
+          "shard %d continues from the replica on %s; writes after %s are lost"
+              .formatted(
+                  shardId,
+                  survivor.process().nodeId(),
+                  Timestamps.format(survivor.report().timeMicros())));
+      for (SourceGeneration source : sources) {
+        String name = editor.getSourceName(source.id());
+        if (survivor.report().outdatedSourceIds().contains(source.id())) {
+          losses.add(
+              "the replica missed a replace load or rollback of %s, so the shard lacks that data version's rows and keeps only later writes"
+                  .formatted(name));
+        }
+        if (!survivor.report().hasDisk() && removeArchivedVersions(editor, source)) {
+          losses.add(
+              "the replica is a cache, so %s loses its archived data versions".formatted(name));
+        }
+      }
+    }
+    if (!sources.isEmpty()) {
+      losses.add(
+          "these sources have a gap until they are loaded with --mode replace: "
+              + sources.stream()
+                  .map(source -> editor.getSourceName(source.id()))
+                  .collect(Collectors.joining(", ")));
+    }
+    return losses;
+  }
+
+  /** A rollback to one would omit the shard's rows. Returns whether the source had any. */
+  private static boolean removeArchivedVersions(CatalogEditor editor, SourceGeneration source) {
+    DataVersion staged = source.findStagedVersion();
+    List<DataVersion> archived = new ArrayList<>(DataVersionManager.listArchivedVersions(source));
+    // A sealed rollback removes the version that it restores.
+    archived.removeIf(version -> staged != null && version.number() == staged.number());
+    archived.forEach(
+        version ->
+            DataVersionManager.removeVersion(
+                editor, source.definition().name(), source.id(), version));
+    return !archived.isEmpty();
+  }
+}
