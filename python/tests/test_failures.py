@@ -1,7 +1,12 @@
 """Delays and failures, from a scripted gateway on a simulated clock."""
 
 import asyncio
+import select
+import socket
+import socketserver
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from types import SimpleNamespace
 
 import grpc
@@ -122,3 +127,43 @@ def test_read_uses_grpc_where_only_that_passes(gateway, read):
     gateway.delays = [0]
 
     assert read(gateway.url).epoch == 1
+
+
+class DroppingProxy(socketserver.ThreadingTCPServer):
+    """Forwards connections, and after ``drop_connections`` discards the bytes of the open ones."""
+
+    daemon_threads = True
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", 0), None)
+        self._port = port
+        self._drop_count = 0
+
+    def drop_connections(self):
+        self._drop_count += 1
+
+    def finish_request(self, request, client_address):
+        drop_count = self._drop_count
+        with socket.create_connection(("127.0.0.1", self._port)) as upstream, suppress(OSError):
+            while True:
+                source = select.select([request, upstream], [], [])[0][0]
+                if not (data := source.recv(65536)):
+                    return
+                if drop_count == self._drop_count:
+                    (upstream if source is request else request).sendall(data)
+
+
+@pytest.mark.xfail(strict=True, reason="python-never-reconnects-after-silent-drop")
+def test_silently_dropped_connection_is_replaced(gateway):
+    with DroppingProxy(int(gateway.url.rsplit(":", 1)[1])) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        with genlock.connect(f"http://127.0.0.1:{proxy.server_address[1]}") as client:
+            client.open_reader("model", MANIFEST)
+            proxy.drop_connections()
+            reader = None
+            for _ in range(15):
+                with suppress(genlock.GenlockError):
+                    reader = reader or client.open_reader("model", MANIFEST, timeout=2)
+        proxy.shutdown()
+
+    assert reader is not None

@@ -65,6 +65,8 @@ final class FakeNode {
   private long busyUntilNanos = Long.MIN_VALUE;
 
   long replyDelayMillis;
+  long pongDelayMillis;
+  boolean refusesToken;
   LongSupplier jitterNanos = () -> 0;
   int acceptedCount;
   int costlySourceId;
@@ -93,7 +95,7 @@ final class FakeNode {
     FakeConnection connection = new FakeConnection(handler);
     connections.add(connection);
     acceptedCount++;
-    if (dead) {
+    if (dead || refusesToken) {
       connection.close();
     }
     return connection;
@@ -196,6 +198,11 @@ final class FakeNode {
     }
 
     @Override
+    public boolean isUnauthenticated() {
+      return refusesToken;
+    }
+
+    @Override
     public void close() {
       if (connections.remove(this)) {
         cluster.loop.schedule(ONE_WAY_NANOS, handler::onClosed);
@@ -253,9 +260,13 @@ final class FakeNode {
       }
       ClientReply.Body scripted = cluster.script.apply(request.body());
       ClientReply.Body body = scripted != null ? scripted : answer(request.body());
+      long delayMillis =
+          request.body() instanceof ClientRequest.Write
+              ? replyDelayMillis
+              : request.body() instanceof ClientRequest.Ping ? pongDelayMillis : 0;
       deliver(
           ClientFrames.encodeReply(new ClientReply(request.requestId(), body)),
-          request.body() instanceof ClientRequest.Write ? replyDelayMillis * 1_000_000 : 0);
+          delayMillis * 1_000_000);
     }
 
     private ClientReply.Body answer(ClientRequest.Body body) {

@@ -14,11 +14,14 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.RolloutReply;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GenerationSafetyTest extends ClientFixture {
   @Test
@@ -80,6 +83,24 @@ class GenerationSafetyTest extends ClientFixture {
     awaitFailure(second.getVectorAsync(KEYS), ErrorCode.CONFLICT);
 
     cluster.admit("eta", manifest, "prep@2", "zone@1");
+
+    assertThat(readVector(second).getDouble(0)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("pinned-read-refused-after-promotion")
+  void namedGenerationIsReadAlthoughTheMetadataNodeHasNotHeardOfItsPromotion() {
+    FeatureReader second = openReader().select(List.of("prep@2:minutes"));
+    RouteState oldState = cluster.describeRoute(new RouteKey("eta", manifest.id()));
+    cluster.admit("eta", manifest, "prep@2", "zone@1");
+    // A store node renews its lease before it resolves a view, but not for a readable route.
+    cluster.script =
+        body ->
+            body instanceof ClientRequest.ResolveRoutes resolve
+                    && resolve.minimumEpoch() <= oldState.epoch()
+                    && cluster.listRequests(ClientRequest.ResolveView.class).isEmpty()
+                ? new ClientReply.Routes(List.of(oldState))
+                : null;
 
     assertThat(readVector(second).getDouble(0)).isEqualTo(2);
   }

@@ -32,6 +32,17 @@ import tools.jackson.databind.JsonNode;
 
 /** A gateway, one registry node and one store node in this JVM, and an HTTP client for them. */
 final class GatewayFixture implements AutoCloseable {
+  static final String DEFINITIONS =
+      """
+      entities: [{name: shop, key: shop_id, type: int64}]
+      sources:
+        - {name: NAME, entities: [shop], timestamp_field: at, initial_load: none, max_lag: never,
+           columns: [{name: seconds, type: float64}]}
+      views:
+        - {name: NAME, source: NAME, max_staleness: never,
+           features: [{name: time, type: float64, expression: seconds}]}
+      """;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   record Reply(int status, String body) {
@@ -53,7 +64,8 @@ final class GatewayFixture implements AutoCloseable {
   private final Address storeAddress;
   private final RegistryServer registry;
   private final StoreServer store;
-  private final GatewayServer gateway;
+
+  private GatewayServer gateway;
 
   /** The reply of /health before the other nodes were started. */
   final Reply initialHealth;
@@ -118,6 +130,20 @@ final class GatewayFixture implements AutoCloseable {
     HttpRequest.Builder request =
         createRequest(path).POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
     return send(headers.length == 0 ? request : request.headers(headers));
+  }
+
+  /** Replaces the gateway by a new one on another port. */
+  void restartGateway() {
+    gateway.close();
+    gateway =
+        GatewayServer.start(
+            new GatewaySettings(new Address("127.0.0.1", 0), List.of(storeAddress)));
+  }
+
+  /** Creates a source and a view from {@link #DEFINITIONS}. */
+  void applyDefinitions(String name) {
+    post("/v1/definitions", DEFINITIONS.replace("NAME", name)).expectSuccess();
+    waitUntilReady(name, 1);
   }
 
   void waitUntilReady(String view, int generation) {

@@ -1,5 +1,6 @@
 package dev.genlock.gateway;
 
+import static dev.genlock.gateway.GatewayFixture.DEFINITIONS;
 import static dev.genlock.gateway.GatewayFixture.parseLiteral;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
@@ -41,20 +42,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Each test uses one name of its own for its source, view and deployment. */
 class GatewayServerTest {
-  private static final String DEFINITIONS =
-      """
-      entities: [{name: shop, key: shop_id, type: int64}]
-      sources:
-        - {name: NAME, entities: [shop], timestamp_field: at, initial_load: none, max_lag: never,
-           columns: [{name: seconds, type: float64}]}
-      views:
-        - {name: NAME, source: NAME, max_staleness: never,
-           features: [{name: time, type: float64, expression: seconds}]}
-      """;
   private static final String TIME = "2020-01-07T12:00:00Z";
 
   private static GatewayFixture gateway;
@@ -107,6 +99,25 @@ class GatewayServerTest {
             .expectSuccess()
             .at("/differences/0/field")
             .asString());
+  }
+
+  @Test
+  @ExpectedToFail("gateway-keeps-retired-numbers")
+  void selectionNamesTheServedNumberOfAReappliedDefinition() {
+    apply("renumbered", DEFINITIONS);
+    push("renumbered", "/rows", 540, "").expectSuccess();
+    String id = promote("renumbered", "renumbered@1:time");
+    assertEquals(540, getValue(readFeature("renumbered", id, "renumbered@1:time")));
+    apply("renumbered", DEFINITIONS.replace("expression: seconds", "expression: seconds / 60.0"));
+    promote("renumbered", "renumbered@2:time");
+    gateway.post("/v1/views/renumbered/generations/1/retire", "{'force':true}").expectSuccess();
+    apply("renumbered", DEFINITIONS);
+    assertEquals(id, promote("renumbered", "renumbered@3:time"));
+
+    assertEquals(540, getValue(readFeature("renumbered", id, "renumbered@3:time")));
+    for (String feature : List.of("renumbered@1:time", "renumbered@2:time")) {
+      readFeature("renumbered", id, feature).expectError(409, "GENERATION_NOT_IN_MANIFEST", id);
+    }
   }
 
   @Test
@@ -590,6 +601,13 @@ class GatewayServerTest {
         "/v1/vectors",
         "{'deployment':'%s','manifest':'%s','entities':[{'shop_id':7}]}"
             .formatted(deployment, manifestId));
+  }
+
+  private static Reply readFeature(String deployment, String manifestId, String feature) {
+    return gateway.post(
+        "/v1/vectors",
+        "{'deployment':'%s','manifest':'%s','features':['%s'],'entities':[{'shop_id':7}]}"
+            .formatted(deployment, manifestId, feature));
   }
 
   private static double readView(String view) {

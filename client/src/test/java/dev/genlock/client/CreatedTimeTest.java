@@ -1,0 +1,96 @@
+package dev.genlock.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class CreatedTimeTest extends ClientFixture {
+  private SourceWriter openWriter() {
+    return awaitResult(connect().openWriterAsync("orders", 1, null));
+  }
+
+  private static Map<String, Object> createRow(long key, double amount) {
+    return Map.of("restaurant_id", key, "event_time", Instant.EPOCH, "amount", amount);
+  }
+
+  /** Returns by how much the created time of a new row is ahead of the true time. */
+  private long measureLeadMicros(SourceWriter writer) {
+    long startMicros = loop.getTrueTimeMicros();
+    awaitResult(writer.writeAsync(List.of(createRow(7, 1))));
+    List<ClientRequest.Write> writes = getNode("a").savedWrites;
+    RowBlockReader row = new RowBlockReader(writes.get(writes.size() - 1).rows());
+    row.next();
+    return RowHeader.getCreatedTimeMicros(row.getBuffer(), row.getRowOffset()) - startMicros;
+  }
+
+  @Test
+  @ExpectedToFail("created-time-runs-ahead")
+  void rowCountsDoNotAdvanceTheCreatedTime() {
+    SourceWriter writer = openWriter();
+    List<Map<String, Object>> rows =
+        LongStream.range(0, 20_000).mapToObj(key -> createRow(key, 1)).toList();
+
+    writer.validate(rows);
+    awaitResult(writer.writeAsync(rows));
+
+    assertThat(measureLeadMicros(writer)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("delayed-ping-reply-loses-later-write")
+  void slowLinkDoesNotDateRowsInThePast() {
+    cluster.nodes.values().forEach(node -> node.pongDelayMillis = 600);
+    SourceWriter writer = openWriter();
+
+    assertThat(measureLeadMicros(writer)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("delayed-ping-reply-loses-later-write")
+  void lateReplyDoesNotMoveClusterTimeBack() {
+    loop.wallClockErrorMicros = -3_600_000_000L;
+    SourceWriter writer = openWriter();
+    cluster.nodes.values().forEach(node -> node.pongDelayMillis = 900);
+    loop.runForMillis(2000);
+
+    assertThat(measureLeadMicros(writer)).isBetween(-30_000L, 0L);
+  }
+
+  @Test
+  void followsAStepOfClusterTimeInBothDirections() {
+    connect();
+    for (long errorMicros : List.of(5_000_000L, -5_000_000L)) {
+      cluster.clockErrorMicros = errorMicros;
+      loop.runForMillis(600);
+
+      assertThat(client.getClusterTimeMicros() - loop.getTrueTimeMicros() - errorMicros)
+          .isBetween(-1000L, 0L);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("future-created-time-saves-other-rows")
+  void futureCreatedTimeRefusesTheWholeCall() {
+    SourceWriter writer = openWriter();
+    Map<String, Object> futureRow = new HashMap<>(createRow(8, 1));
+    futureRow.put("_created_time", Timestamps.toInstant(loop.getTrueTimeMicros()).plusSeconds(301));
+    List<Map<String, Object>> rows = List.of(createRow(7, 1), createRow(7, 2), futureRow);
+
+    assertThatThrownBy(() -> writer.validate(rows))
+        .hasMessageStartingWith("rows[2]: field _created_time");
+    awaitFailure(writer.writeAsync(rows), ErrorCode.INVALID_ARGUMENT);
+    assertThat(getNode("a").savedWrites).isEmpty();
+  }
+}

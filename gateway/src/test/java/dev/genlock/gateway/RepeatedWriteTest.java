@@ -1,0 +1,130 @@
+package dev.genlock.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.linecorp.armeria.client.grpc.GrpcClients;
+import dev.genlock.gateway.v1.Column;
+import dev.genlock.gateway.v1.FeatureServiceGrpc;
+import dev.genlock.gateway.v1.Values;
+import dev.genlock.gateway.v1.WriteRowsRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each test writes 1 and then 2 to a source of its own, and repeats the first write. */
+class RepeatedWriteTest {
+  private static final Instant TIME = Instant.parse("2020-01-07T12:00:00Z");
+
+  private static GatewayFixture gateway;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    gateway = new GatewayFixture(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    gateway.close();
+  }
+
+  @Test
+  @ExpectedToFail("known-http-retry-at-other-gateway")
+  void repeatedHttpWriteKeepsTheLaterWrite() {
+    checkRepeatAtNewGateway("http", false);
+    checkRepeatAtNewGateway("feast", false);
+  }
+
+  @Test
+  @ExpectedToFail("known-repeated-grpc-write-undoes-write")
+  void repeatedGrpcWriteKeepsTheLaterWrite() {
+    checkRepeatAtNewGateway("grpc", false);
+  }
+
+  @Test
+  @ExpectedToFail("known-repeated-correction-undoes-write")
+  void repeatedCorrectionKeepsTheLaterWrite() {
+    checkRepeatAtNewGateway("grpc", true);
+    checkRepeatAtNewGateway("http", true);
+  }
+
+  private static void checkRepeatAtNewGateway(String api, boolean overwrite) {
+    String source = api + "_" + overwrite;
+    gateway.applyDefinitions(source);
+    write(api, source, overwrite, 1, "first");
+    write(api, source, false, 2, "second");
+    gateway.restartGateway();
+
+    write(api, source, overwrite, 1, "first");
+
+    assertThat(readValue(source)).isEqualTo(2);
+    assertThatThrownBy(() -> write(api, source, overwrite, 3, "first"))
+        .hasMessageContaining("different rows");
+  }
+
+  /** A write that follows a correction has a later event time, and otherwise an equal one. */
+  private static void write(
+      String api, String source, boolean overwrite, double value, String key) {
+    Instant time = source.endsWith("true") && !overwrite ? TIME.plusSeconds(1) : TIME;
+    switch (api) {
+      case "http" ->
+          gateway
+              .post(
+                  "/v1/sources/" + source + "/generations/1/rows",
+                  "{'rows':[{'shop_id':7,'at':'%s','seconds':%s}],'overwrite':%s}"
+                      .formatted(time, value, overwrite),
+                  "Idempotency-Key",
+                  key)
+              .expectSuccess();
+      case "feast" ->
+          gateway
+              .post(
+                  "/feast/" + source + "/1/push",
+                  "{'push_source_name':'%s','df':{'shop_id':[7],'at':['%s'],'seconds':[%s]}}"
+                      .formatted(source, time, value),
+                  "Idempotency-Key",
+                  key)
+              .expectSuccess();
+      default ->
+          GrpcClients.builder("http://127.0.0.1:" + gateway.getPort())
+              .addHeader("idempotency-key", key)
+              .build(FeatureServiceGrpc.FeatureServiceBlockingStub.class)
+              .writeRows(
+                  WriteRowsRequest.newBuilder()
+                      .setSource(source)
+                      .setGeneration(1)
+                      .setRowCount(1)
+                      .setOverwrite(overwrite)
+                      .addColumns(createColumn("shop_id", "int64", 7))
+                      .addColumns(createColumn("at", "timestamp", time.toEpochMilli() * 1000))
+                      .addColumns(
+                          createColumn("seconds", "float64", Double.doubleToLongBits(value)))
+                      .build());
+    }
+  }
+
+  private static Column createColumn(String name, String type, long bits) {
+    byte[] data =
+        ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(bits).array();
+    return Column.newBuilder()
+        .setName(name)
+        .setValues(Values.newBuilder().setType(type).setData(ByteString.copyFrom(data)))
+        .build();
+  }
+
+  private static double readValue(String view) {
+    return gateway
+        .post("/v1/views/" + view + "/generations/1/vectors", "{'entities':[{'shop_id':7}]}")
+        .expectSuccess()
+        .at("/vectors/0/values/0")
+        .doubleValue();
+  }
+}

@@ -1,0 +1,108 @@
+"""Writes that are split, repeated or sent from a forked process."""
+
+import subprocess
+import sys
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import genlock
+from local_cluster import define_source, define_view
+
+TIME = datetime(2020, 1, 7, tzinfo=UTC)
+COLUMNS = {"x": "float64", "flags": "list<bool>"}
+
+FORKING_SCRIPT = """
+import os, signal, sys
+import genlock
+
+def write_row(client, x):
+    row = {"parcel_id": [3], "event_time": ["2020-01-07"], "x": [x], "flags": [None]}
+    return client.write_rows("parcels@1", row, timeout=30)
+
+parent = genlock.connect(sys.argv[1])
+write_row(parent, 1)
+if os.fork() == 0:
+    signal.alarm(40)
+    with genlock.connect(sys.argv[1]) as child:
+        assert write_row(child, 2) == 1
+        try:
+            write_row(child, "é")
+        except genlock.GenlockError as error:
+            os._exit(0 if error.code == "INVALID_ARGUMENT" and "é" in error.message else 2)
+    os._exit(3)
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+
+
+@pytest.fixture(scope="module")
+def read_values(cluster, client):
+    cluster.apply(
+        entities=[{"name": "parcel", "key": "parcel_id", "type": "int64"}],
+        sources=[define_source("parcels", ["parcel"], COLUMNS)],
+        views=[define_view("parcels", "parcels", COLUMNS, max_staleness="never")],
+    )
+    reader = client.open_reader("parcels", cluster.promote("parcels", "parcels@1:x"))
+    return lambda *keys: reader.get_vectors({"parcel_id": keys}).to_numpy()[:, 0].tolist()
+
+
+def create_rows(keys, values, time=TIME):
+    count = len(keys)
+    return {"parcel_id": keys, "event_time": [time] * count, "x": values, "flags": [None] * count}
+
+
+@pytest.mark.xfail(strict=True, reason="known-repeated-grpc-write-undoes-write")
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_repeated_split_write_keeps_later_writes(client, read_values, monkeypatch, overwrite):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
+    keys = [10 + overwrite, 20 + overwrite]
+    options = {"overwrite": overwrite, "idempotency_key": f"clé {overwrite}"}
+    client.write_rows("parcels@1", create_rows(keys, [1, 1]), **options)
+    client.write_rows("parcels@1", create_rows(keys, [2, 2], TIME + timedelta(days=overwrite)))
+
+    result = client.write_rows("parcels@1", create_rows(keys, [1, 1]), **options)
+
+    assert result.superseded_row_count == 2
+    assert read_values(*keys) == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="python-split-omits-superseded-rows")
+def test_split_write_counts_tied_rows_as_superseded(client, read_values, monkeypatch):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
+
+    result = client.write_rows("parcels@1", create_rows([1, 1, 1], [3, 2, 1]))
+
+    assert (result.row_count, result.superseded_row_count) == (3, 2)
+    assert read_values(1) == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="python-integer-decimal-mix-refused")
+def test_column_mixes_long_integers_with_decimals(client, read_values):
+    client.write_rows("parcels@1", create_rows([4, 5], [123456, Decimal("1.5")]))
+
+    assert read_values(4, 5) == [123456, 1.5]
+
+
+@pytest.mark.xfail(strict=True, reason="python-bool-lists-not-split")
+def test_bool_lists_are_split_by_their_packed_size(client, read_values):
+    count = 20_000
+    flags = pa.FixedSizeListArray.from_arrays(pa.array(np.ones(count * 1024, bool)), 1024)
+    rows = create_rows(np.arange(count) + 1000, np.ones(count)) | {"flags": flags}
+
+    assert client.write_rows("parcels@1", rows) == count
+
+
+@pytest.mark.xfail(strict=True, reason="python-bool-lists-not-split")
+def test_row_above_the_request_limit_exceeds_a_limit(client, read_values):
+    with pytest.raises(genlock.GenlockError, match="LIMIT_EXCEEDED"):
+        client.write_rows("parcels@1", create_rows([6], ["1" * (17 << 20)]))
+
+
+@pytest.mark.xfail(strict=True, reason="python-new-client-hangs-after-fork")
+def test_forked_process_writes_although_its_parent_has_a_client(cluster, read_values):
+    subprocess.run([sys.executable, "-c", FORKING_SCRIPT, cluster.url], check=True, timeout=90)
+
+    assert read_values(3) == [2]
