@@ -54,7 +54,6 @@ def create_rows(keys, values, time=TIME):
     return {"parcel_id": keys, "event_time": [time] * count, "x": values, "flags": [None] * count}
 
 
-@pytest.mark.xfail(strict=True, reason="known-repeated-grpc-write-undoes-write")
 @pytest.mark.parametrize("overwrite", [False, True])
 def test_repeated_split_write_keeps_later_writes(client, read_values, monkeypatch, overwrite):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)

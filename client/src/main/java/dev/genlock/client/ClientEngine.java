@@ -174,7 +174,7 @@ final class ClientEngine
   /** Fails calls at once, instead of at their deadlines, until a node accepts a subscription. */
   @Override
   public void onUnauthenticated(NodeLink link, String reason) {
-    if (!subscription.isConnected()) {
+    if (subscription.isLastCandidate(link)) {
       GenlockException error =
           new GenlockException(ErrorCode.UNAUTHENTICATED, link.describeFailure(reason));
       context.setClusterRefusal(error);

@@ -27,7 +27,11 @@ public final class DataVersionClient {
   /** Begins a replace load of the generation of {@code writer}, which {@code request} names. */
   public ReplaceLoad beginReplace(
       SourceWriter writer, AdminRequest.BeginReplace request, AdminOptions options) {
-    return context.await(() -> beginReplaceAsync(writer, request, options));
+    return context.await(
+        () -> beginReplaceAsync(writer, request, options),
+        load -> {
+          CompletableFuture<Void> unused = load.closeAsync();
+        });
   }
 
   public CompletableFuture<ReplaceLoad> beginReplaceAsync(
@@ -41,8 +45,9 @@ public final class DataVersionClient {
               "request must name the writer's generation %s@%d, and options must not be a dry run"
                   .formatted(source.definition().name(), source.number())));
     }
-    return sendStep(request, options)
-        .thenApply(begun -> ReplaceLoad.start(client, context, writer, begun, options.caller()));
+    return ClientContext.convertResult(
+        sendStep(request, options),
+        begun -> ReplaceLoad.start(client, context, writer, begun, options.caller()));
   }
 
   /** Restores an archived data version, and returns once every shard serves it. */
@@ -53,7 +58,10 @@ public final class DataVersionClient {
   public CompletableFuture<DataChangeReply> rollBackAsync(
       AdminRequest.RollBackSource request, AdminOptions options) {
     CompletableFuture<DataChangeReply> begun = sendStep(request, options);
-    return options.dryRun() ? begun : begun.thenCompose(this::whenServed);
+    CompletableFuture<DataChangeReply> result =
+        options.dryRun() ? begun : begun.thenCompose(this::whenServed);
+    ClientContext.cancelWhenDone(begun, result);
+    return result;
   }
 
   /** Completes once {@code change} is SERVED, or fails with the reason why it is FAILED. */

@@ -45,6 +45,7 @@ public final class GenlockClient implements AutoCloseable {
   private final ClientEngine engine;
   private final AdminClient admin;
   private final BulkClient bulk;
+  private final WriteRecorder writeRecorder;
   private final @Nullable NettyNetwork ownedNetwork;
 
   private GenlockClient(
@@ -66,6 +67,7 @@ public final class GenlockClient implements AutoCloseable {
                 : network.withCredentials(options.credentials()));
     this.admin = new AdminClient(context, engine.topology, engine.subscription, engine.retrier);
     this.bulk = new BulkClient(context, engine.topology, engine.retrier, engine.writes);
+    this.writeRecorder = new WriteRecorder(context, admin);
     this.ownedNetwork = ownedNetwork;
     loop.execute(engine::start);
   }
@@ -125,7 +127,7 @@ public final class GenlockClient implements AutoCloseable {
 
   /** Returns an estimate of cluster time, which is the wall clock until the client connects. */
   public long getClusterTimeMicros() {
-    return context.getClusterTimeMicros();
+    return context.clock.getClusterTimeMicros();
   }
 
   /**
@@ -161,7 +163,7 @@ public final class GenlockClient implements AutoCloseable {
 
   /** Opens a reader, or throws MANIFEST_NOT_ADMITTED unless the deployment admits the manifest. */
   public FeatureReader openReader(String deployment, Manifest manifest) {
-    return context.await(() -> openReaderAsync(deployment, manifest));
+    return context.await(() -> openReaderAsync(deployment, manifest), FeatureReader::close);
   }
 
   public CompletableFuture<FeatureReader> openReaderAsync(String deployment, Manifest manifest) {
@@ -229,20 +231,26 @@ public final class GenlockClient implements AutoCloseable {
         new ClientRequest.ResolveSource(source, generation),
         ClientReply.Source.class,
         ClientReply.Source::epoch,
-        reply -> new SourceWriter(this, context, engine.writes, reply.source(), revision));
+        reply ->
+            new SourceWriter(
+                this, context, engine.writes, writeRecorder, reply.source(), revision));
   }
 
   /** Opens a writer session, and fences the previous one named {@code writerName}. */
   public WriterSession openSession(SourceWriter writer, String writerName) {
-    return context.await(() -> openSessionAsync(writer, writerName));
+    return context.await(
+        () -> openSessionAsync(writer, writerName),
+        session -> {
+          CompletableFuture<Void> unused = session.closeAsync();
+        });
   }
 
   public CompletableFuture<WriterSession> openSessionAsync(SourceWriter writer, String writerName) {
     SourceGeneration source = writer.getSource();
-    return callAdminAsync(
-            new AdminRequest.OpenWriter(source.definition().name(), source.number(), writerName))
-        .thenApply(
-            reply -> new WriterSession(this, context, engine.writes, writer, writerName, reply));
+    return ClientContext.convertResult(
+        callAdminAsync(
+            new AdminRequest.OpenWriter(source.definition().name(), source.number(), writerName)),
+        reply -> new WriterSession(this, context, engine.writes, writer, writerName, reply));
   }
 
   public AdminClient getAdminClient() {

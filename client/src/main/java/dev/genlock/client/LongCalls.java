@@ -39,7 +39,7 @@ final class LongCalls {
               options.idempotencyKey() != null
                   ? options
                   : options.withIdempotencyKey(context.createIdempotencyKey());
-          failOnError(call(change, keyed, 1).thenAccept(reply::complete), reply);
+          failOnError(call(change, keyed, 1, reply).thenAccept(reply::complete), reply);
         });
   }
 
@@ -67,15 +67,21 @@ final class LongCalls {
           context.computeBackoffNanos(pollCount, FIRST_POLL_DELAY_NANOS, MAX_POLL_DELAY_NANOS),
           () ->
               failOnError(
-                  call(query, AdminOptions.DEFAULT, 1)
+                  call(query, AdminOptions.DEFAULT, 1, result)
                       .thenAccept(next -> handleReply(query, next, isFinal, result, pollCount + 1)),
                   result));
     }
   }
 
+  /** Sends no further attempt once {@code operation} has been cancelled. */
   private <R> CompletableFuture<R> call(
-      AdminRequest<R> request, AdminOptions options, int attemptNumber) {
-    return ClientContext.runFirst(client.callAdminAsync(request, options), error -> {})
+      AdminRequest<R> request,
+      AdminOptions options,
+      int attemptNumber,
+      CompletableFuture<?> operation) {
+    CompletableFuture<R> attempt = client.callAdminAsync(request, options);
+    ClientContext.cancelWhenDone(attempt, operation);
+    return ClientContext.runFirst(attempt, error -> {})
         .exceptionallyCompose(
             error -> {
               if (!(error instanceof GenlockException failure)
@@ -83,7 +89,7 @@ final class LongCalls {
                 return CompletableFuture.failedFuture(error);
               }
               return attemptNumber < MAX_ATTEMPT_COUNT
-                  ? call(request, options, attemptNumber + 1)
+                  ? call(request, options, attemptNumber + 1, operation)
                   : CompletableFuture.failedFuture(
                       new GenlockException(
                           ErrorCode.OUTCOME_UNKNOWN,

@@ -103,9 +103,16 @@ public final class ReplaceLoad implements AutoCloseable {
       savedRowCount =
           savedRowCount.thenCombine(started, (count, result) -> count + result.rowCount());
     }
-    CompletableFuture<WriteResult> write =
-        ClientContext.runFirst(ClientContext.catchFailure(submit), error -> {})
-            .exceptionallyCompose(this::explainFencing);
+    CompletableFuture<WriteResult> write;
+    try {
+      write =
+          ClientContext.copyOutcome(ClientContext.catchFailure(submit))
+              .exceptionallyCompose(this::explainFencing);
+    } catch (RuntimeException | Error e) {
+      started.completeExceptionally(
+          new GenlockException(ErrorCode.INVALID_ARGUMENT, "a write of the load threw " + e, e));
+      throw e;
+    }
     CompletableFuture<?> unused =
         write.whenComplete(
             (result, error) -> {
@@ -115,7 +122,7 @@ public final class ReplaceLoad implements AutoCloseable {
                 started.completeExceptionally(error);
               }
             });
-    return started;
+    return ClientContext.copyOutcome(started);
   }
 
   /** A store node knows only that the load has ended. The registry knows why. */

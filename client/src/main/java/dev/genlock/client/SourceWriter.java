@@ -15,6 +15,7 @@ import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * each is saved atomically but the call is not: after a failure, repeat all of it.
  */
 public final class SourceWriter {
+  /** The result of a part of a correction, and the epoch that its other parts state. */
+  public record CorrectionPart(WriteResult result, long correctionEpoch) {}
+
   private final GenlockClient client;
   private final ClientContext context;
   private final WriteDispatcher dispatcher;
+  private final WriteRecorder recorder;
   private final SourceGeneration source;
   private final ConcurrentLinkedQueue<SourceRowEncoder> idleEncoders =
       new ConcurrentLinkedQueue<>();
@@ -39,6 +44,7 @@ public final class SourceWriter {
       GenlockClient client,
       ClientContext context,
       WriteDispatcher dispatcher,
+      WriteRecorder recorder,
       SourceGeneration source,
       @Nullable String revision) {
     String declared = source.definition().revision();
@@ -55,6 +61,7 @@ public final class SourceWriter {
     this.client = client;
     this.context = context;
     this.dispatcher = dispatcher;
+    this.recorder = recorder;
     this.source = source;
   }
 
@@ -73,6 +80,30 @@ public final class SourceWriter {
 
   public WriteResult write(List<? extends Map<String, ?>> rows, ClientRequest.WriteKind kind) {
     return context.await(() -> submitRows(rows, new WriteMode(kind, null), true));
+  }
+
+  /**
+   * With an idempotency key in {@code options}, a repeated call from any process writes identical
+   * rows, and so undoes no later write. Unless every row has a {@code _created_time}, that takes a
+   * request to the registry.
+   */
+  public WriteResult write(List<? extends Map<String, ?>> rows, AdminOptions options) {
+    return write(rows, new WriteMode(ClientRequest.WriteKind.PUSH, null), options);
+  }
+
+  /** Like {@link #write(List, AdminOptions)}, for any kind of write but a correction. */
+  public WriteResult write(
+      List<? extends Map<String, ?>> rows, WriteMode mode, AdminOptions options) {
+    if (options.dryRun()) {
+      validate(rows);
+      return new WriteResult(rows.size(), 0);
+    }
+    boolean needsKey =
+        options.idempotencyKey() != null && !rows.stream().allMatch(SourceWriter::hasCreatedTime);
+    byte[] block = encodeRows(rows, mode.kind(), needsKey ? options.idempotencyKey() : null);
+    return context
+        .await(() -> dispatcher.submit(source.keyspaceId(), block, mode, true))
+        .includeDroppedRows(rows.size());
   }
 
   /** Like {@link #write(List)}, but fails with OVERLOADED instead of waiting for buffer space. */
@@ -108,11 +139,45 @@ public final class SourceWriter {
     return overwrite(rows, AdminOptions.DEFAULT);
   }
 
-  /**
-   * With an idempotency key in {@code options}, a repeated call does not undo a later correction.
-   */
+  /** With an idempotency key in {@code options}, a repeated call undoes no later write. */
   public WriteResult overwrite(List<? extends Map<String, ?>> rows, AdminOptions options) {
-    return overwriteBlock(encodeRows(rows), options).includeDroppedRows(rows.size());
+    return overwritePart(rows, options, rows.size(), 0).result();
+  }
+
+  /**
+   * Writes a part of a correction. If {@code options} has no idempotency key, the first part gets a
+   * random one, which a retryable failure names.
+   *
+   * @param totalRowCount the rows of all parts, for the history
+   * @param correctionEpoch 0 for the first part, and otherwise that of the first part's result
+   */
+  public CorrectionPart overwritePart(
+      List<? extends Map<String, ?>> rows,
+      AdminOptions options,
+      int totalRowCount,
+      long correctionEpoch) {
+    if (rows.isEmpty() || options.dryRun()) {
+      validate(rows);
+      return new CorrectionPart(new WriteResult(rows.size(), 0), correctionEpoch);
+    }
+    boolean createsKey = options.idempotencyKey() == null && correctionEpoch == 0;
+    String key = createsKey ? UUID.randomUUID().toString() : options.idempotencyKey();
+    try {
+      byte[] block = encodeRows(rows, ClientRequest.WriteKind.OVERWRITE, key);
+      long epoch =
+          correctionEpoch != 0
+              ? correctionEpoch
+              : recordCorrection(totalRowCount, options.withIdempotencyKey(key));
+      return new CorrectionPart(
+          overwriteBlock(block, epoch).includeDroppedRows(rows.size()), epoch);
+    } catch (GenlockException e) {
+      throw createsKey && e.getCode().isRetryable()
+          ? new GenlockException(
+              e.getCode(),
+              e.getMessage() + "; repeat the correction with the idempotency key " + key,
+              e)
+          : e;
+    }
   }
 
   /** Like {@link #overwrite(List, AdminOptions)}, for a row block. */
@@ -153,38 +218,46 @@ public final class SourceWriter {
 
   /** Throws what {@link #write(List)} would throw for an invalid row, and writes nothing. */
   public void validate(List<? extends Map<String, ?>> rows) {
-    encodeRows(rows);
+    encodeRows(rows, 0);
   }
 
-  /** Encodes rows as a block. Among equal event times of a key, the later row wins. */
   byte[] encodeRows(List<? extends Map<String, ?>> rows) {
-    return encodeRows(rows, reserveCreatedTimes(rows.size()));
+    return encodeRows(rows, context.clock.reserveCreatedTime());
   }
 
-  /** Returns the first of {@code rowCount} created times, later than all this client has used. */
-  public long reserveCreatedTimes(int rowCount) {
-    return context.reserveCreatedTimes(rowCount);
+  private byte[] encodeRows(
+      List<? extends Map<String, ?>> rows,
+      ClientRequest.WriteKind kind,
+      @Nullable String idempotencyKey) {
+    return idempotencyKey == null
+        ? encodeRows(rows)
+        : encodeRows(rows, recorder.recordWrite(source, idempotencyKey, kind, encodeRows(rows, 0)));
   }
 
-  /** Encodes rows for {@link GenlockClient#writeBlock}, with consecutive default created times. */
-  public byte[] encodeRows(List<? extends Map<String, ?>> rows, long firstCreatedMicros) {
+  /**
+   * Encodes rows for {@link GenlockClient#writeBlock}, with the default created time {@code
+   * createdMicros}. Of a key's rows with equal times, only the last is encoded.
+   */
+  public byte[] encodeRows(List<? extends Map<String, ?>> rows, long createdMicros) {
     SourceRowEncoder idleEncoder = idleEncoders.poll();
     SourceRowEncoder encoder =
         idleEncoder != null ? idleEncoder : new SourceRowEncoder(source.definition());
     RowBlockWriter block = new RowBlockWriter();
     try {
       for (Map<String, ?> row : rows) {
-        encoder.appendTo(block, source.id(), row, firstCreatedMicros + block.getRowCount());
+        encoder.appendTo(block, source.id(), row, createdMicros);
       }
     } catch (GenlockException e) {
       throw e.withContext("rows[" + block.getRowCount() + "]");
     }
     idleEncoders.add(encoder);
-    // Default created times are distinct, so only explicit ones can tie.
-    boolean mayTie =
-        rows.stream().anyMatch(row -> row.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
-    byte[] encoded = (mayTie ? RowTies.removeEarlierRows(block) : block).toByteArray();
+    byte[] encoded = block.toByteArray();
     dispatcher.validateBlock(encoded, "field " + source.definition().timestampField());
-    return encoded;
+    RowBlockWriter lastRows = block.getRowCount() > 1 ? RowTies.removeEarlierRows(block) : block;
+    return lastRows.getRowCount() == block.getRowCount() ? encoded : lastRows.toByteArray();
+  }
+
+  private static boolean hasCreatedTime(Map<String, ?> row) {
+    return row.get(SourceRowEncoder.CREATED_TIME_FIELD) != null;
   }
 }

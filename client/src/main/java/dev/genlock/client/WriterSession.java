@@ -113,7 +113,7 @@ public final class WriterSession implements AutoCloseable {
     synchronized (this) {
       earlierWrites = CompletableFuture.allOf(earlierWrites, write);
     }
-    return write;
+    return ClientContext.copyOutcome(write);
   }
 
   /** Reports lost records with the next checkpoint, which gives the source a gap. */
@@ -229,13 +229,14 @@ public final class WriterSession implements AutoCloseable {
     AdminRequest.CloseWriter request =
         new AdminRequest.CloseWriter(
             source.definition().name(), source.number(), identity.name(), identity.token());
-    return CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
-        .exceptionally(error -> null)
-        .thenCompose(
-            none ->
-                fenced
-                    ? CompletableFuture.<Void>completedFuture(null)
-                    : client.callAdminAsync(request).thenRun(() -> {}));
+    return ClientContext.copyOutcome(
+        CompletableFuture.allOf(earlierWrites, earlierCheckpoints)
+            .exceptionally(error -> null)
+            .thenCompose(
+                none ->
+                    fenced
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : client.callAdminAsync(request).thenRun(() -> {})));
   }
 
   @Override

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls whose caller completes the returned future, is interrupted, or catches an exception. */
 class AbandonedCallTest extends ClientFixture {
@@ -86,7 +85,6 @@ class AbandonedCallTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("completed-future-lets-checkpoint-pass-lost-write")
   void checkpointWaitsForAWriteWhoseFutureTheCallerCompleted() {
     WriterSession session = awaitResult(client.openSessionAsync(writer, "job"));
 
@@ -96,7 +94,6 @@ class AbandonedCallTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("completed-future-lets-checkpoint-pass-lost-write")
   void sealWaitsForAWriteWhoseFutureTheCallerCompleted() {
     ReplaceLoad load = beginReplace();
 
@@ -106,7 +103,6 @@ class AbandonedCallTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("seal-hangs-after-write-throws")
   void sealFailsAfterAWriteHasThrown() {
     ReplaceLoad load = beginReplace();
 
@@ -118,7 +114,6 @@ class AbandonedCallTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("interrupted-open-reader-counts-process")
   void interruptedOpenReaderHoldsNoRoute() {
     runInterrupted(() -> client.openReader("eta", manifest));
     loop.runForMillis(1000);
@@ -128,7 +123,6 @@ class AbandonedCallTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("interrupted-open-session-fences-successor")
   void interruptedOpenSessionIsNotRetried() {
     hasRegistry = false;
     runInterrupted(() -> client.openSession(writer, "job"));
@@ -140,13 +134,11 @@ class AbandonedCallTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("interrupted-begin-replace-leaks-load")
   void interruptedBeginReplaceIsNotKeptAlive() {
     checkInterruptedBeginReplace(true);
   }
 
   @Test
-  @ExpectedToFail("interrupted-begin-replace-leaks-load")
   void interruptedBeginReplaceIsNotRetried() {
     checkInterruptedBeginReplace(false);
   }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CreatedTimeTest extends ClientFixture {
   private SourceWriter openWriter() {
@@ -36,7 +35,6 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("created-time-runs-ahead")
   void rowCountsDoNotAdvanceTheCreatedTime() {
     SourceWriter writer = openWriter();
     List<Map<String, Object>> rows =
@@ -49,7 +47,6 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("delayed-ping-reply-loses-later-write")
   void slowLinkDoesNotDateRowsInThePast() {
     cluster.nodes.values().forEach(node -> node.pongDelayMillis = 600);
     SourceWriter writer = openWriter();
@@ -58,7 +55,6 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("delayed-ping-reply-loses-later-write")
   void lateReplyDoesNotMoveClusterTimeBack() {
     loop.wallClockErrorMicros = -3_600_000_000L;
     SourceWriter writer = openWriter();
@@ -81,7 +77,6 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("future-created-time-saves-other-rows")
   void futureCreatedTimeRefusesTheWholeCall() {
     SourceWriter writer = openWriter();
     Map<String, Object> futureRow = new HashMap<>(createRow(8, 1));

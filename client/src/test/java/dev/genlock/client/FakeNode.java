@@ -276,7 +276,7 @@ final class FakeNode {
       } else if (body instanceof ClientRequest.Ping && refusesPings) {
         refusedPingCount++;
         return new ClientReply.Failure(ErrorCode.LEASE_EXPIRED, "no lease", cluster.epoch);
-      } else if (body instanceof ClientRequest.Ping) {
+      } else if (body instanceof ClientRequest.Ping || body instanceof ClientRequest.RenewLease) {
         return new ClientReply.Pong(
             Math.min(cluster.epoch, isolatedAtEpoch),
             updateEpoch,

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GenerationSafetyTest extends ClientFixture {
   @Test
@@ -88,17 +87,15 @@ class GenerationSafetyTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("pinned-read-refused-after-promotion")
   void namedGenerationIsReadAlthoughTheMetadataNodeHasNotHeardOfItsPromotion() {
     FeatureReader second = openReader().select(List.of("prep@2:minutes"));
     RouteState oldState = cluster.describeRoute(new RouteKey("eta", manifest.id()));
     cluster.admit("eta", manifest, "prep@2", "zone@1");
-    // A store node renews its lease before it resolves a view, but not for a readable route.
+    // A store node does not renew its lease before it resolves a readable route.
     cluster.script =
         body ->
             body instanceof ClientRequest.ResolveRoutes resolve
                     && resolve.minimumEpoch() <= oldState.epoch()
-                    && cluster.listRequests(ClientRequest.ResolveView.class).isEmpty()
                 ? new ClientReply.Routes(List.of(oldState))
                 : null;
 

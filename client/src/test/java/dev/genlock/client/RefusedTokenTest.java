@@ -8,7 +8,6 @@ import dev.genlock.protocol.transport.Connection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusedTokenTest extends ClientFixture {
   private void createClient() {
@@ -17,7 +16,6 @@ class RefusedTokenTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("one-refusing-node-disables-client-for-good")
   void connectsAlthoughOneNodeRefusesTheToken() {
     getNode("b").refusesToken = true;
     for (int index = 0; index < 20; index++) {
@@ -28,7 +26,6 @@ class RefusedTokenTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("one-refusing-node-disables-client-for-good")
   void refusalBetweenTheSubscriptionAndItsFirstPongFailsNoCall() {
     FeatureReader reader = openReader();
     for (int index = 0; index < 100; index++) {

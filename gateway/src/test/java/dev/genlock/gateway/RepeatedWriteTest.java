@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test writes 1 and then 2 to a source of its own, and repeats the first write. */
 class RepeatedWriteTest {
@@ -37,20 +36,17 @@ class RepeatedWriteTest {
   }
 
   @Test
-  @ExpectedToFail("known-http-retry-at-other-gateway")
   void repeatedHttpWriteKeepsTheLaterWrite() {
     checkRepeatAtNewGateway("http", false);
     checkRepeatAtNewGateway("feast", false);
   }
 
   @Test
-  @ExpectedToFail("known-repeated-grpc-write-undoes-write")
   void repeatedGrpcWriteKeepsTheLaterWrite() {
     checkRepeatAtNewGateway("grpc", false);
   }
 
   @Test
-  @ExpectedToFail("known-repeated-correction-undoes-write")
   void repeatedCorrectionKeepsTheLaterWrite() {
     checkRepeatAtNewGateway("grpc", true);
     checkRepeatAtNewGateway("http", true);
@@ -59,14 +55,14 @@ class RepeatedWriteTest {
   private static void checkRepeatAtNewGateway(String api, boolean overwrite) {
     String source = api + "_" + overwrite;
     gateway.applyDefinitions(source);
-    write(api, source, overwrite, 1, "first");
-    write(api, source, false, 2, "second");
+    write(api, source, overwrite, 1, source + "-first");
+    write(api, source, false, 2, source + "-second");
     gateway.restartGateway();
 
-    write(api, source, overwrite, 1, "first");
+    write(api, source, overwrite, 1, source + "-first");
 
     assertThat(readValue(source)).isEqualTo(2);
-    assertThatThrownBy(() -> write(api, source, overwrite, 3, "first"))
+    assertThatThrownBy(() -> write(api, source, overwrite, 3, source + "-first"))
         .hasMessageContaining("different rows");
   }
 

@@ -39,17 +39,21 @@ public abstract class ChangeCommand extends GatewayCommand {
     try {
       return getGateway().post(path + query, body, idempotencyKey);
     } catch (GenlockException error) {
-      if (dryRun
-          || ExitCodes.fromErrorCode(error.getCode()) != ExitCodes.UNAVAILABLE
-          || error.getCause() instanceof ConnectException) {
-        throw error;
-      }
-      throw new GenlockException(
-          error.getCode(),
-          error.getMessage()
-              + "\nThe change may have been applied. To retry safely, add --idempotency-key "
-              + idempotencyKey);
+      throw dryRun ? error : addRetryAdvice(error, idempotencyKey);
     }
+  }
+
+  /** Names {@code idempotencyKey} if {@code error} leaves the outcome unknown. */
+  public static GenlockException addRetryAdvice(GenlockException error, String idempotencyKey) {
+    if (ExitCodes.fromErrorCode(error.getCode()) != ExitCodes.UNAVAILABLE
+        || error.getCause() instanceof ConnectException) {
+      return error;
+    }
+    return new GenlockException(
+        error.getCode(),
+        error.getMessage()
+            + "\nThe change may have been applied. To retry safely, add --idempotency-key "
+            + idempotencyKey);
   }
 
   /** Fetches {@code path} until {@code isFinal}. {@code outageContext} starts a timeout's error. */

@@ -67,7 +67,7 @@ public final class GatewayClient {
     return post(path, body, UUID.randomUUID().toString());
   }
 
-  JsonNode post(String path, Object body, String idempotencyKey) {
+  public JsonNode post(String path, Object body, String idempotencyKey) {
     Map<String, String> headers =
         Map.of(
             "Idempotency-Key",

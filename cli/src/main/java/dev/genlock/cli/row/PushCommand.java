@@ -1,5 +1,6 @@
 package dev.genlock.cli.row;
 
+import dev.genlock.cli.command.ChangeCommand;
 import dev.genlock.cli.command.GatewayClient;
 import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.InputFiles;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,12 @@ public final class PushCommand extends GatewayCommand {
   @Option(names = "--dry-run", description = "Validate the rows and write nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "A repeated command with the same key undoes no later write. Default: random.")
+  private String idempotencyKey = UUID.randomUUID().toString();
+
   @Override
   protected void execute() throws IOException {
     GenerationName generation = GenerationName.parse(source);
@@ -107,11 +115,11 @@ public final class PushCommand extends GatewayCommand {
   private JsonNode sendRows(GenerationName generation, ObjectNode body) {
     try {
       String path = GatewayClient.createGenerationPath("sources", generation) + "/rows";
-      return getGateway().post(dryRun ? path + "?dry_run=true" : path, body);
+      return getGateway().post(dryRun ? path + "?dry_run=true" : path, body, idempotencyKey);
     } catch (GenlockException error) {
       Matcher rowError = ROW_ERROR.matcher(String.valueOf(error.getMessage()));
       if (!rowError.matches()) {
-        throw error;
+        throw dryRun ? error : ChangeCommand.addRetryAdvice(error, idempotencyKey);
       }
       throw new GenlockException(error.getCode(), rowError.group(2), error)
           .withContext(rowLocations.get(Integer.parseInt(rowError.group(1))));

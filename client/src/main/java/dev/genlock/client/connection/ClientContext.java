@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("UndefinedEquals") // A CompletableFuture is equal only to itself.
 public final class ClientContext {
-  /** A wall clock that is within this of cluster time counts as correct. */
-  public static final long MAX_CLOCK_SKEW_MICROS = 250_000;
-
   public final EventLoop loop;
   public final ClientOptions options;
+  public final ClientClock clock;
 
   private final AtomicLong newestEpoch = new AtomicLong();
   private final AtomicLong requiredEpoch = new AtomicLong();
-  private final AtomicLong lastCreatedTimeMicros = new AtomicLong();
+
   private final Map<CompletableFuture<?>, ErrorCode> codesOnClose = new LinkedHashMap<>();
-  private volatile long clusterTimeOffsetMicros;
+  private volatile int clusterVersion;
   private volatile @Nullable GenlockException clusterRefusal;
   private volatile boolean closed;
   private @Nullable String expectedClusterId;
@@ -39,7 +38,7 @@ public final class ClientContext {
   public ClientContext(EventLoop loop, ClientOptions options) {
     this.loop = loop;
     this.options = options;
-    clusterTimeOffsetMicros = loop.getWallTimeMicros() - loop.getNanoTime() / 1000;
+    clock = new ClientClock(loop);
   }
 
   public long getNewestEpoch() {
@@ -59,25 +58,12 @@ public final class ClientContext {
     requiredEpoch.accumulateAndGet(epoch, Math::max);
   }
 
-  public void observeClusterTime(long clusterTimeMicros) {
-    clusterTimeOffsetMicros = clusterTimeMicros - loop.getNanoTime() / 1000;
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
-  public long getClusterTimeMicros() {
-    return loop.getNanoTime() / 1000 + clusterTimeOffsetMicros;
-  }
-
-  /**
-   * Returns the first of {@code rowCount} consecutive created times, all later than any returned
-   * before. A correct wall clock is preferred, because cluster time lags by a network delay.
-   */
-  public long reserveCreatedTimes(int rowCount) {
-    long wallMicros = loop.getWallTimeMicros();
-    long clusterMicros = getClusterTimeMicros();
-    long nowMicros =
-        Math.abs(wallMicros - clusterMicros) <= MAX_CLOCK_SKEW_MICROS ? wallMicros : clusterMicros;
-    return lastCreatedTimeMicros.updateAndGet(last -> Math.max(last, nowMicros) + rowCount)
-        - rowCount;
+  public void setClusterVersion(int version) {
+    clusterVersion = version;
   }
 
   /**
@@ -172,6 +158,19 @@ public final class ClientContext {
     return runFirst(source.thenRun(() -> {}), error -> {});
   }
 
+  /** Like {@code thenApply}, but cancelling the result also cancels {@code source}. */
+  public static <T, R> CompletableFuture<R> convertResult(
+      CompletableFuture<T> source, Function<T, R> converter) {
+    CompletableFuture<R> result = source.thenApply(converter);
+    cancelWhenDone(source, result);
+    return result;
+  }
+
+  /** Cancels {@code step}, which ends its retries, once {@code operation} has an outcome. */
+  public static void cancelWhenDone(CompletableFuture<?> step, CompletableFuture<?> operation) {
+    CompletableFuture<?> unused = operation.whenComplete((result, error) -> step.cancel(false));
+  }
+
   /** Starts an operation, and turns a refusal that it throws into a failed future. */
   public static <T> CompletableFuture<T> catchFailure(Supplier<CompletableFuture<T>> operation) {
     try {
@@ -202,6 +201,11 @@ public final class ClientContext {
     return result;
   }
 
+  /** Returns a future that a caller may complete or cancel without an effect on {@code source}. */
+  public static <T> CompletableFuture<T> copyOutcome(CompletableFuture<T> source) {
+    return runFirst(source, error -> {});
+  }
+
   private void checkBlockingAllowed() {
     if (loop.isCurrentThread()) {
       throw new IllegalStateException(
@@ -211,10 +215,25 @@ public final class ClientContext {
 
   /** Starts an operation, waits for it, and rethrows its failure with the caller's stack trace. */
   public <T extends @Nullable Object> T await(Supplier<CompletableFuture<T>> operation) {
+    return await(operation, result -> {});
+  }
+
+  /**
+   * An interrupt cancels the operation. If that is too late, {@code closeResult} runs on the loop
+   * with the result that the caller did not receive.
+   */
+  public <T extends @Nullable Object> T await(
+      Supplier<CompletableFuture<T>> operation, Consumer<T> closeResult) {
     checkBlockingAllowed();
+    CompletableFuture<T> future = operation.get();
     try {
-      return operation.get().get();
+      return future.get();
     } catch (InterruptedException e) {
+      loop.execute(
+          () -> {
+            future.cancel(false);
+            CompletableFuture<Void> unused = future.thenAccept(closeResult);
+          });
       Thread.currentThread().interrupt();
       throw new GenlockException(ErrorCode.OUTCOME_UNKNOWN, "interrupted while waiting", e);
     } catch (ExecutionException e) {

@@ -83,6 +83,9 @@ public abstract class ReadCall {
   /** The resolution of the route that the call waits or has waited for, or 0. */
   long routeRequestId;
 
+  /** True once {@link #minimumEpoch} covers every change that was acknowledged before the call. */
+  boolean hasCurrentEpoch;
+
   // The state of WaitingReads.
   boolean hasWaited;
   boolean isProbe;

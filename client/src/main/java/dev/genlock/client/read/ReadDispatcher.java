@@ -12,6 +12,7 @@ import dev.genlock.client.topology.RouteTable;
 import dev.genlock.client.topology.Topology;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.protocol.serving.ReadFrames;
 import dev.genlock.protocol.serving.RouteState;
@@ -165,7 +166,13 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     try {
       return call.binding.bindRoute(state, topology);
     } catch (GenlockException refusal) {
-      if (isConfirmed) {
+      if (state.refusal() == null
+          && !route.fixed
+          && !call.hasCurrentEpoch
+          && context.getClusterVersion() >= ClusterVersion.RELEASE_0_3) {
+        // The metadata node confirms only its own refusals with the registry.
+        waitForCurrentRoute(call);
+      } else if (isConfirmed) {
         completer.fail(call, refusal);
       } else {
         // A promotion that was acknowledged before this read began may not have arrived yet.
@@ -442,6 +449,20 @@ public final class ReadDispatcher implements WaitingReads.Listener {
     waiting.remove(call);
     call.endRound();
     startRound(call, loop.getNanoTime());
+  }
+
+  private void waitForCurrentRoute(ReadCall call) {
+    call.routeRequestId = Long.MAX_VALUE;
+    admission.release(call);
+    waiting.addRouteWaiter(call);
+    routes.requestCurrentEpoch(
+        epoch -> {
+          if (call.phase == ReadCall.Phase.RESOLVING_ROUTE) {
+            call.hasCurrentEpoch = true;
+            call.minimumEpoch = Math.max(call.minimumEpoch, epoch);
+            call.routeRequestId = routes.requestResolution(call.binding.route, call.minimumEpoch);
+          }
+        });
   }
 
   private void waitForRoute(ReadCall call) {

@@ -1,6 +1,6 @@
 package dev.genlock.client.read;
 
-import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.ClientClock;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.FeatureStatus;
@@ -27,7 +27,7 @@ final class StalenessCheck {
   static byte @Nullable [] computeRowStatuses(ReadCall call, long nowNanos, long wallMicros) {
     long clusterMicros = nowNanos / 1000 + call.clusterTimeOffsetMicros;
     long skewMicros = wallMicros - clusterMicros;
-    boolean skewed = Math.abs(skewMicros) > ClientContext.MAX_CLOCK_SKEW_MICROS;
+    boolean skewed = Math.abs(skewMicros) > ClientClock.MAX_CLOCK_SKEW_MICROS;
     ViewDecoder[][] decoders = call.getPlan().decoders;
     byte[] statuses = new byte[call.rowOffsets.length];
     for (KeyLookup lookup : call.lookups) {
@@ -41,7 +41,7 @@ final class StalenessCheck {
           status = Staleness.getRowStatus(reply, offset, boundMicros, clusterMicros);
           if (skewed && status != Staleness.getRowStatus(reply, offset, boundMicros, wallMicros)) {
             long delayMicros = call.maxRoundTripNanos / 1000;
-            if (skewMicros > 0 && skewMicros - delayMicros <= ClientContext.MAX_CLOCK_SKEW_MICROS) {
+            if (skewMicros > 0 && skewMicros - delayMicros <= ClientClock.MAX_CLOCK_SKEW_MICROS) {
               return null;
             }
             throw createSkewError(decoder, skewMicros);

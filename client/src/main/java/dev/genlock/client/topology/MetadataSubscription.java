@@ -5,12 +5,15 @@ import dev.genlock.client.connection.LinkHealth;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +37,9 @@ public final class MetadataSubscription {
   private static final long MIN_BACKOFF_NANOS = 20_000_000L;
   private static final long MAX_BACKOFF_NANOS = 1_000_000_000L;
 
+  /** So many nodes, or all, must fail before one's refusal of the credentials counts for all. */
+  private static final int REFUSAL_NODE_COUNT = 3;
+
   /** Receives the subscription's results. */
   public interface Listener {
     /** Called after the topology has been updated. */
@@ -49,6 +55,9 @@ public final class MetadataSubscription {
   private final ClientContext context;
   private final Topology topology;
   private final Listener listener;
+
+  /** The nodes at which subscribing has failed since it last succeeded. */
+  private final Set<Address> failedAddresses = new HashSet<>();
 
   private volatile @Nullable NodeLink link;
   private @Nullable String clusterId;
@@ -131,6 +140,7 @@ public final class MetadataSubscription {
           }
           clusterId = update.clusterId();
           context.setClusterRefusal(null);
+          failedAddresses.clear();
           applyUpdate(update);
           sendPing(target, /* first= */ true);
         });
@@ -157,6 +167,7 @@ public final class MetadataSubscription {
   }
 
   private void sendPing(NodeLink target, boolean first) {
+    long sentNanos = context.loop.getNanoTime();
     send(
         new ClientRequest.Ping(),
         PING_TIMEOUT_NANOS,
@@ -164,7 +175,7 @@ public final class MetadataSubscription {
         pong -> {
           metadataEpoch = Math.max(metadataEpoch, pong.epoch());
           context.observeEpoch(pong.epoch());
-          context.observeClusterTime(pong.clusterTimeMicros());
+          context.clock.observeReply(pong.clusterTimeMicros(), sentNanos);
           if (pong.updateEpoch() > updateEpoch) {
             subscribe(target);
             return;
@@ -286,6 +297,7 @@ public final class MetadataSubscription {
   }
 
   private void applyUpdate(ClientReply.Update update) {
+    context.setClusterVersion(update.clusterVersion());
     if (update.clusterVersion() >= ClusterVersion.RELEASE_0_3) {
       context.setExpectedClusterId(update.clusterId());
     }
@@ -302,7 +314,20 @@ public final class MetadataSubscription {
     }
   }
 
+  /**
+   * Returns whether a subscription at {@code source} is pending, and other nodes have failed too.
+   */
+  public boolean isLastCandidate(NodeLink source) {
+    return source == link
+        && updateEpoch < 0
+        && failedAddresses.size() + (failedAddresses.contains(source.address) ? 0 : 1)
+            >= Math.min(REFUSAL_NODE_COUNT, topology.listMetadataNodeCandidates().size());
+  }
+
   private void failOver(String reason) {
+    if (link != null) {
+      failedAddresses.add(link.address);
+    }
     unsubscribe(reason);
     schedule(
         context.computeBackoffNanos(failureCount++, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS),

@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class RouteResolver {
   static final long REQUEST_TIMEOUT_NANOS = 2_000_000_000L;
 
-  private static final long EPOCH_CHECK_INTERVAL_NANOS = 250_000_000L;
+  static final long EPOCH_CHECK_INTERVAL_NANOS = 250_000_000L;
 
   /** Each refusal costs the registry a barrier, so reads of a refused route must not spin. */
-  private static final long PAUSE_NANOS = 20_000_000L;
+  static final long PAUSE_NANOS = 20_000_000L;
 
   /** Bounds the time for which one reply, and the readers that it opens, delay reads. */
   private static final int MAX_KEYS_PER_REQUEST = 32;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,7 @@ public final class RouteTable {
   /** Confirming a refusal waits for the registry, which other routes must not queue behind. */
   private final RouteResolver refusalResolver;
 
+  private final EpochLookup epochLookup;
   private final Map<RouteKey, RouteEntry> entries = new LinkedHashMap<>();
 
   /** The active routes of the deployments in which an open route is revoked. */
@@ -55,6 +57,7 @@ public final class RouteTable {
     this.listener = listener;
     resolver = new RouteResolver(context, subscription, this, listener);
     refusalResolver = new RouteResolver(context, subscription, this, listener);
+    epochLookup = new EpochLookup(context, subscription);
   }
 
   public RouteEntry acquire(RouteKey key) {
@@ -98,6 +101,11 @@ public final class RouteTable {
   public long requestResolution(RouteEntry entry, long minimumEpoch) {
     entry.minimumEpoch = Math.max(entry.minimumEpoch, minimumEpoch);
     return enqueue(entry, true);
+  }
+
+  /** Passes an epoch that covers every change that was acknowledged before now. */
+  public void requestCurrentEpoch(LongConsumer callback) {
+    epochLookup.request(callback);
   }
 
   private long enqueue(RouteEntry entry, boolean urgent) {

@@ -12,6 +12,7 @@ import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Duration;
@@ -160,31 +161,41 @@ public final class WriteDispatcher {
   }
 
   /**
-   * Checks the framing and the event times, and returns the number of rows.
+   * Checks the framing and the times, and returns the number of rows.
    *
    * @param eventTimeName what an error calls the event time
    */
   public int validateBlock(byte[] block, String eventTimeName) {
-    long clusterMicros = context.getClusterTimeMicros();
+    long clusterMicros = context.clock.getClusterTimeMicros();
     int rowCount = 0;
     for (RowBlockReader reader = new RowBlockReader(block); reader.next(); rowCount++) {
       if (reader.getRowLength() < RowHeader.SOURCE_HEADER_SIZE) {
         throw GenlockException.invalidArgument(
             "rows[%d]: %d bytes are not a source row".formatted(rowCount, reader.getRowLength()));
       }
-      long eventMicros = RowHeader.getEventTimeMicros(block, reader.getRowOffset());
-      if (eventMicros > clusterMicros + TimeLimits.MAX_FUTURE_MICROS) {
-        throw GenlockException.invalidArgument(
-            "rows[%d]: %s: %s is more than %s in the future; cluster time is %s"
-                .formatted(
-                    rowCount,
-                    eventTimeName,
-                    Timestamps.format(eventMicros),
-                    Durations.format(Duration.ofMillis(TimeLimits.MAX_FUTURE_MICROS / 1000)),
-                    Timestamps.format(clusterMicros)));
-      }
+      int rowOffset = reader.getRowOffset();
+      checkTime(
+          rowCount, eventTimeName, RowHeader.getEventTimeMicros(block, rowOffset), clusterMicros);
+      checkTime(
+          rowCount,
+          "field " + SourceRowEncoder.CREATED_TIME_FIELD,
+          RowHeader.getCreatedTimeMicros(block, rowOffset),
+          clusterMicros);
     }
     return rowCount;
+  }
+
+  private static void checkTime(int rowIndex, String name, long timeMicros, long clusterMicros) {
+    if (timeMicros > clusterMicros + TimeLimits.MAX_FUTURE_MICROS) {
+      throw GenlockException.invalidArgument(
+          "rows[%d]: %s: %s is more than %s in the future; cluster time is %s"
+              .formatted(
+                  rowIndex,
+                  name,
+                  Timestamps.format(timeMicros),
+                  Durations.format(Duration.ofMillis(TimeLimits.MAX_FUTURE_MICROS / 1000)),
+                  Timestamps.format(clusterMicros)));
+    }
   }
 
   /** Refuses rows that would only wait until their deadline and delay all later ones. */

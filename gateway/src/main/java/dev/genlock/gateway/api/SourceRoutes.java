@@ -6,6 +6,7 @@ import static dev.genlock.gateway.http.ApiRequest.requireField;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
 import dev.genlock.client.WriteResult;
+import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.Timestamps;
@@ -57,7 +58,6 @@ public final class SourceRoutes {
       boolean full) {}
 
   private final GenlockClient client;
-  private final WriteAttempts attempts = new WriteAttempts();
 
   public SourceRoutes(GenlockClient client) {
     this.client = client;
@@ -111,22 +111,9 @@ public final class SourceRoutes {
       identity = ClientRequest.Writer.ofReplaceLoad(change.changeId());
     }
     SourceWriter writer = client.openWriter(source.name(), source.number(), body.revision());
-    long createdTimeMicros = writer.reserveCreatedTimes(rows.size());
-    byte[] block = writer.encodeRows(rows, createdTimeMicros);
-    if (options.dryRun()) {
-      return new WriteResult(rows.size(), 0);
-    }
-    if (options.idempotencyKey() != null) {
-      long firstMicros =
-          attempts.recordAttempt(
-              source, options.idempotencyKey(), request.getBodyText(), createdTimeMicros);
-      block = firstMicros == createdTimeMicros ? block : writer.encodeRows(rows, firstMicros);
-    }
-    WriteResult result =
-        body.overwrite()
-            ? writer.overwriteBlock(block, options)
-            : client.writeBlock(writer.getSource().keyspaceId(), block, kind, identity);
-    return result.includeDroppedRows(rows.size());
+    return body.overwrite()
+        ? writer.overwrite(rows, options)
+        : writer.write(rows, new WriteMode(kind, identity), options);
   }
 
   private Object openWriter(ApiRequest request) {

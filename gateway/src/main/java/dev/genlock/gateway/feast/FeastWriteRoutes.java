@@ -138,6 +138,7 @@ public final class FeastWriteRoutes {
         frame.getRowCount() * (frame.getColumnCount() + 1L) * HEAP_BYTES_PER_VALUE);
     SourceWriter writer =
         client.openWriter(target.source().name(), target.source().number(), target.revision());
-    return writer.write(frame.convertRows(writer.getSource().definition()));
+    return writer.write(
+        frame.convertRows(writer.getSource().definition()), request.getAdminOptions());
   }
 }

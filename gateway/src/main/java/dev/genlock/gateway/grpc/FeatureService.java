@@ -8,6 +8,8 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.KeyBatch;
@@ -109,7 +111,8 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
 
   @Override
   public void writeRows(WriteRowsRequest request, StreamObserver<WriteRowsResponse> observer) {
-    calls.run(observer, call -> saveRows(call, request));
+    RequestHeaders headers = ServiceRequestContext.current().request().headers();
+    calls.run(observer, call -> saveRows(call, request, headers));
   }
 
   @Override
@@ -234,7 +237,8 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     return keys;
   }
 
-  private WriteRowsResponse saveRows(GrpcCalls.Call call, WriteRowsRequest request) {
+  private WriteRowsResponse saveRows(
+      GrpcCalls.Call call, WriteRowsRequest request, RequestHeaders headers) {
     GenerationName source = new GenerationName(request.getSource(), request.getGeneration());
     call.principal().checkWrite(source.name(), source.number());
     long valueCount =
@@ -251,19 +255,20 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
       return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
     }
 
+    AdminOptions options =
+        call.createAdminOptions().withIdempotencyKey(ApiRequest.findIdempotencyKey(headers));
     WriteResult result;
-    if (request.getOverwrite() && !rows.isEmpty()) {
-      byte[] block = writer.encodeRows(rows, writer.reserveCreatedTimes(rows.size()));
-      long epoch =
-          request.getCorrectionEpoch() != 0
-              ? request.getCorrectionEpoch()
-              : writer.recordCorrection(
-                  Math.max(rows.size(), request.getCorrectionRowCount()),
-                  call.createAdminOptions());
-      result = writer.overwriteBlock(block, epoch).includeDroppedRows(rows.size());
-      response.setCorrectionEpoch(epoch);
+    if (request.getOverwrite()) {
+      SourceWriter.CorrectionPart part =
+          writer.overwritePart(
+              rows,
+              options,
+              Math.max(rows.size(), request.getCorrectionRowCount()),
+              request.getCorrectionEpoch());
+      result = part.result();
+      response.setCorrectionEpoch(part.correctionEpoch());
     } else {
-      result = writer.write(rows);
+      result = writer.write(rows, options);
     }
     return response.setSupersededRowCount((int) result.supersededRowCount()).build();
   }

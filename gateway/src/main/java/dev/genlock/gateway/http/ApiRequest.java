@@ -5,6 +5,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.json.JsonCodec;
@@ -103,7 +104,7 @@ public final class ApiRequest {
     return AccessPolicy.restrictOptions(
         getPrincipal(),
         new AdminOptions(
-            findHeader("Idempotency-Key"),
+            findIdempotencyKey(request.headers()),
             getCaller(),
             Boolean.parseBoolean(dryRun),
             findInteger("expect_epoch", Long.MAX_VALUE)));
@@ -155,7 +156,7 @@ public final class ApiRequest {
   }
 
   private String getCaller() {
-    String caller = findHeader("Genlock-Caller");
+    String caller = findHeader(request.headers(), "Genlock-Caller");
     if (caller == null) {
       return AdminOptions.DEFAULT.caller();
     }
@@ -166,8 +167,12 @@ public final class ApiRequest {
     }
   }
 
-  private @Nullable String findHeader(String name) {
-    String value = request.headers().get(name);
+  public static @Nullable String findIdempotencyKey(RequestHeaders headers) {
+    return findHeader(headers, "Idempotency-Key");
+  }
+
+  private static @Nullable String findHeader(RequestHeaders headers, String name) {
+    String value = headers.get(name);
     if (value != null && (value.isEmpty() || value.length() > MAX_HEADER_LENGTH)) {
       throw invalidArgument(
           "%s has %d characters; expected 1 to %d"

@@ -409,6 +409,18 @@ public sealed interface AdminRequest<R> {
     }
   }
 
+  /**
+   * Proposes the created time of a write that has an idempotency key. The reply has the first
+   * proposal for {@code keyHash}. It needs cluster version 3.
+   */
+  record RecordWrite(String source, int generation, long keyHash, long rowsHash, long createdMicros)
+      implements AdminRequest<CreatedTimeReply>, SourceWrite {
+    @Override
+    public Class<CreatedTimeReply> getReplyType() {
+      return CreatedTimeReply.class;
+    }
+  }
+
   /** Records an overwrite in the history. The reply's epoch orders the rows of the correction. */
   record RecordCorrection(String source, int generation, long rowCount)
       implements Change, SourceWrite {}

@@ -34,6 +34,12 @@ public record ClientRequest(long requestId, Body body) {
   public record Ping() implements Body {}
 
   /**
+   * Like {@link Ping}, but the node renews its lease first, so the reply's epoch covers every
+   * acknowledged change. From cluster version 3 on.
+   */
+  public record RenewLease() implements Body {}
+
+  /**
    * Asks for {@link ClientReply.Routes} at {@code minimumEpoch} or later. The connection then
    * counts as one process on each manifest, and updates carry the changes of these routes. Before
    * it reports a route as refused, the node renews its lease.

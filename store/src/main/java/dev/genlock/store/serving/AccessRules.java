@@ -49,6 +49,7 @@ final class AccessRules {
       case ClientRequest.Subscribe _,
           ClientRequest.ExpectCluster _,
           ClientRequest.Ping _,
+          ClientRequest.RenewLease _,
           ClientRequest.ResolveRoutes _,
           ClientRequest.ReleaseRoutes _,
           ClientRequest.ReportReads _,

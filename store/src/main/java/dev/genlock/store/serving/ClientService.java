@@ -177,7 +177,8 @@ public final class ClientService {
           resolve.minimumEpoch() > epoch
               || resolve.keys().stream()
                   .anyMatch(key -> subscriptions.getState(key).refusal() != null);
-      case ClientRequest.ResolveSource _, ClientRequest.ResolveView _ -> true;
+      case ClientRequest.ResolveSource _, ClientRequest.ResolveView _, ClientRequest.RenewLease _ ->
+          true;
       default -> false;
     };
   }
@@ -226,7 +227,7 @@ public final class ClientService {
       case ClientRequest.ExpectCluster _ ->
           throw new IllegalStateException("ClientConnection handles " + body);
       case ClientRequest.Subscribe _ -> reply.accept(subscriptions.subscribe(client));
-      case ClientRequest.Ping _ ->
+      case ClientRequest.Ping _, ClientRequest.RenewLease _ ->
           reply.accept(
               new ClientReply.Pong(
                   image.epoch(),

@@ -163,7 +163,8 @@ public final class Coordinator {
   /** The reply to any change acknowledges all earlier ones too, so each waits for the fence. */
   private CompletableFuture<byte[]> executeRequest(AdminEnvelope call) {
     CompletableFuture<byte[]> reply = dispatchRequest(call);
-    if (call.request() instanceof AdminRequest.Query) {
+    if (call.request() instanceof AdminRequest.Query
+        || call.request() instanceof AdminRequest.RecordWrite) {
       return reply;
     }
     CompletableFuture<byte[]> fenced = new CompletableFuture<>();
@@ -199,6 +200,7 @@ public final class Coordinator {
                           leader.createEmptyEvidence()));
       case AdminRequest.SealLoad seal -> sealLoad(call, seal.source());
       case AdminRequest.BeginDataChange begin -> beginDataChange(call, begin);
+      case AdminRequest.RecordWrite write -> recordWrite(write);
       case AdminRequest.Erase erase -> eraseKeys(call, erase);
       case AdminRequest.ImportErasures records -> importErasures(call, records);
       case AdminRequest.DropErasures _ -> execute(call, leader.createEmptyEvidence());
@@ -286,6 +288,20 @@ public final class Coordinator {
                                 call,
                                 new Command.Define(prepared.definitions(), report, checkMemory),
                                 prepared.growth())));
+  }
+
+  /** The request is its own idempotency key, and leaves half of the pending requests to others. */
+  private CompletableFuture<byte[]> recordWrite(AdminRequest.RecordWrite write) {
+    if (leader.host.getImage().clusterVersion() < ClusterVersion.RELEASE_0_3) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT, "RecordWrite needs cluster version 3; run 'genlock cluster upgrade'");
+    }
+    if (pendingRequestCount > MAX_PENDING_REQUEST_COUNT / 2) {
+      throw new GenlockException(
+          ErrorCode.OVERLOADED, "the registry has " + pendingRequestCount + " requests pending");
+    }
+    return leader.execute(
+        new Command.Execute(write), leader.createEmptyEvidence(), Leader.INTERNAL, "");
   }
 
   private CompletableFuture<byte[]> beginDataChange(

@@ -30,7 +30,8 @@ public final class CatalogExport {
     editor.image.sources.getAll().values().forEach(image.sources::put);
     editor.image.views.getAll().values().forEach(image.views::put);
     editor.image.deployments.getAll().values().forEach(image.deployments::put);
-    CatalogSnapshot snapshot = CatalogSnapshot.of(editor.toState(), List.of(), history, List.of());
+    CatalogSnapshot snapshot =
+        CatalogSnapshot.of(editor.toState(), List.of(), List.of(), history, List.of());
     byte[] bytes =
         MessageCodec.encodeVersioned(
             FORMAT_VERSION,

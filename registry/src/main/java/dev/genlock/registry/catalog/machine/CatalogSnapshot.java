@@ -1,7 +1,9 @@
 package dev.genlock.registry.catalog.machine;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.admin.WriteLedger;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.CatalogUpload;
@@ -34,6 +36,7 @@ record CatalogSnapshot(
     List<StoredManifest> manifests,
     List<RouteHistory> routeHistories,
     List<ReplyCache.Entry> replies,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<WriteLedger.Entry> writes,
     List<HistoryReply.Entry> history,
     List<RecentCommand> recentCommands,
     long purgedErasureEpoch,
@@ -76,6 +79,7 @@ record CatalogSnapshot(
   static CatalogSnapshot of(
       CatalogState state,
       List<ReplyCache.Entry> replies,
+      List<WriteLedger.Entry> writes,
       List<HistoryReply.Entry> history,
       List<RecentCommand> recentCommands) {
     return new CatalogSnapshot(
@@ -91,6 +95,7 @@ record CatalogSnapshot(
         List.copyOf(state.manifests().values()),
         List.copyOf(state.routeHistories().values()),
         replies,
+        writes,
         history,
         recentCommands,
         state.purgedErasureEpoch(),

@@ -7,10 +7,12 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.UpgradeReply;
+import dev.genlock.protocol.admin.WriteLedger;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.DataChangeManager;
@@ -53,6 +55,7 @@ public final class CatalogStateMachine {
   private final BackupDecoder backupDecoder = new BackupDecoder();
   private CatalogState state = CatalogState.EMPTY;
   private ReplyCache replies = new ReplyCache();
+  private WriteLedger writes = new WriteLedger();
   private AuditLog auditLog = new AuditLog();
 
   public CatalogStateMachine(CatalogHost host) {
@@ -133,11 +136,12 @@ public final class CatalogStateMachine {
     CatalogState captured = state;
     List<ReplyCache.Entry> replyEntries = replies.getEntries();
     List<HistoryReply.Entry> history = auditLog.getEntries();
+    List<WriteLedger.Entry> writeEntries = writes.getEntries();
     List<RecentCommand> commands = List.copyOf(recentCommands.values());
     return () ->
         MessageCodec.encodeVersioned(
             CatalogSnapshot.FORMAT_VERSION,
-            CatalogSnapshot.of(captured, replyEntries, history, commands));
+            CatalogSnapshot.of(captured, replyEntries, writeEntries, history, commands));
   }
 
   /** Decodes on any thread. The result replaces the state. */
@@ -149,6 +153,10 @@ public final class CatalogStateMachine {
       state = decoded;
       replies = new ReplyCache();
       snapshot.replies().forEach(replies::add);
+      writes = new WriteLedger();
+      if (snapshot.writes() != null) {
+        snapshot.writes().forEach(writes::addEntry);
+      }
       auditLog = new AuditLog();
       snapshot.history().forEach(auditLog::add);
       recentCommands.clear();
@@ -271,6 +279,7 @@ public final class CatalogStateMachine {
               || request instanceof AdminRequest.BeginRestore
               || request instanceof AdminRequest.FinishRestore
               || request instanceof AdminRequest.ImportErasures
+              || request instanceof AdminRequest.RecordWrite
               || request instanceof AdminRequest.MembershipChange;
       default -> false;
     };
@@ -287,6 +296,12 @@ public final class CatalogStateMachine {
       case AdminRequest.ImportErasures records -> ErasureManager.importErasures(editor, records);
       case AdminRequest.DropErasures drop -> ErasureManager.dropErasures(editor, drop);
       case AdminRequest.OpenWriter open -> WriterManager.openWriter(editor, open);
+      case AdminRequest.RecordWrite write ->
+          new CreatedTimeReply(
+              writes.recordWrite(
+                  write,
+                  editor.getSource(write.source(), write.generation()).id(),
+                  editor.nowMicros));
       case AdminRequest.CollectGarbage _ -> GarbageCollector.collectGarbage(editor, evidence);
       case AdminRequest.Change change -> {
         executeChange(change, editor, evidence);

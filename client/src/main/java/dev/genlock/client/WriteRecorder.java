@@ -1,0 +1,70 @@
+package dev.genlock.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.genlock.client.admin.AdminClient;
+import dev.genlock.client.connection.ClientContext;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.WriteLedger;
+import dev.genlock.protocol.serving.ClientRequest;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/** Gives all attempts of a write that has an idempotency key one created time. Thread-safe. */
+final class WriteRecorder {
+  private final ClientContext context;
+  private final AdminClient admin;
+
+  /** Stands in for the registry's ledger, which a cluster lacks below version 3. */
+  private final WriteLedger localLedger = new WriteLedger();
+
+  WriteRecorder(ClientContext context, AdminClient admin) {
+    this.context = context;
+    this.admin = admin;
+  }
+
+  /**
+   * Returns the created time of the first attempt.
+   *
+   * @param rowBlock the rows, with a default created time that is the same in all attempts
+   */
+  long recordWrite(
+      SourceGeneration source,
+      String idempotencyKey,
+      ClientRequest.WriteKind kind,
+      byte[] rowBlock) {
+    byte[] key = (source.id() + ":" + idempotencyKey).getBytes(UTF_8);
+    AdminRequest.RecordWrite request =
+        new AdminRequest.RecordWrite(
+            source.definition().name(),
+            source.number(),
+            computeHash(key),
+            computeHash(key, new byte[] {(byte) kind.getWireNumber()}, rowBlock),
+            context.clock.reserveCreatedTime());
+    try {
+      if (context.getClusterVersion() >= ClusterVersion.RELEASE_0_3) {
+        return admin.callAdmin(request).createdMicros();
+      }
+      synchronized (localLedger) {
+        return localLedger.recordWrite(request, source.id(), context.loop.getNanoTime() / 1000);
+      }
+    } catch (GenlockException e) {
+      throw e.withContext("idempotency key " + GenlockException.formatValue(idempotencyKey));
+    }
+  }
+
+  private static long computeHash(byte[]... parts) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      Arrays.stream(parts).forEach(digest::update);
+      return ByteBuffer.wrap(digest.digest()).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JVM does not provide SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.genlock.protocol.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class WriteLedgerTest {
+  private static final long MIN_AGE_MICROS = TimeUnit.MICROSECONDS.convert(WriteLedger.MIN_AGE);
+  private static final long MAX_AGE_MICROS = TimeUnit.MICROSECONDS.convert(WriteLedger.MAX_AGE);
+
+  private final WriteLedger ledger = new WriteLedger();
+
+  private long recordWrite(int sourceId, long keyHash, long nowMicros) {
+    return ledger.recordWrite(
+        new AdminRequest.RecordWrite("orders", 1, keyHash, 0, nowMicros), sourceId, nowMicros);
+  }
+
+  @Test
+  void keepsAnEntryUntilItsMaximumAge() {
+    recordWrite(1, 7, 0);
+    recordWrite(1, 8, MAX_AGE_MICROS);
+    assertThat(recordWrite(1, 7, MAX_AGE_MICROS)).isZero();
+
+    recordWrite(1, 9, MAX_AGE_MICROS + 1);
+    assertThat(ledger.getEntries()).extracting(WriteLedger.Entry::keyHash).containsExactly(8L, 9L);
+  }
+
+  @Test
+  void fullLedgerRefusesTheBusySourceInsteadOfForgettingRecentWrites() {
+    for (int key = 0; key < WriteLedger.MAX_ENTRY_COUNT; key++) {
+      recordWrite(1, key, 0);
+    }
+
+    assertThatThrownBy(() -> recordWrite(1, -1, MIN_AGE_MICROS))
+        .hasMessageContaining("_created_time");
+    assertThat(recordWrite(1, 0, MIN_AGE_MICROS)).isZero();
+    assertThat(recordWrite(2, -2, MIN_AGE_MICROS)).isEqualTo(MIN_AGE_MICROS);
+
+    assertThat(recordWrite(1, -1, MIN_AGE_MICROS + 1)).isEqualTo(MIN_AGE_MICROS + 1);
+    assertThat(ledger.getEntries()).hasSize(WriteLedger.MAX_ENTRY_COUNT);
+  }
+}
