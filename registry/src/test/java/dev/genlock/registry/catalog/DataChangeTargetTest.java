@@ -1,0 +1,118 @@
+package dev.genlock.registry.catalog;
+
+import static dev.genlock.core.error.ErrorCode.CONFLICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.protocol.admin.DataChangeReply;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The as-of times that a replace load may have, and the versions that a rollback restores. */
+class DataChangeTargetTest extends DataVersionFixture {
+  private static final String SETTINGS = "initial_load: none, max_lag: never";
+
+  @BeforeEach
+  void applySource() {
+    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+    applyAndBackfill(formatSource(SETTINGS) + formatView("prep", 1, "2h"));
+  }
+
+  @Test
+  @ExpectedToFail("old-snapshot-drops-writes")
+  void loadIsRefusedIfTheWritesSinceItsAsOfTimeLeftWithAnArchive() {
+    Instant asOf = getNow();
+    replace(1, asOf);
+    advanceTime(DAY.multipliedBy(8));
+    apply(formatSource(SETTINGS, "wider"));
+
+    for (int generation = 1; generation <= 2; generation++) {
+      assertRefused(CONFLICT, createReplace(generation, asOf.minusNanos(1000)))
+          .contains("stats@1", "--as-of " + asOf);
+    }
+    replace(2, asOf);
+  }
+
+  @Test
+  void loadMayPrecedeTheServedVersionWhileAnArchiveHoldsTheWrites() {
+    Instant asOf = getNow();
+    replace(1, asOf);
+    advanceTime(DAY.multipliedBy(8));
+    replace(1, getNow());
+
+    replace(1, asOf);
+
+    assertThat(listVersions(1)).containsExactly("3 SERVED", "2 ARCHIVED", "1 ARCHIVED");
+  }
+
+  @Test
+  @ExpectedToFail("snapshot-after-longer-retention-revives-deleted-rows")
+  void loadFailsIfAnEarlierRetentionRemovedTheWritesSinceItsAsOfTime() {
+    apply(formatSource(SETTINGS + ", retention: 3h"));
+    DataChangeReply begunEarlier = stageReplace(1, getNow().minus(DAY));
+    apply(formatSource(SETTINGS + ", retention: 30d"));
+    reportAllShards();
+
+    assertThat(listVersions(1)).containsExactly("0 SERVED");
+    assertThat(fetchChange(begunEarlier).failure().message()).contains("retention");
+    assertRefused(CONFLICT, createReplace(1, getNow().minus(DAY))).contains("retention");
+    replace(1, getNow().minus(HOUR.multipliedBy(3)));
+  }
+
+  @Test
+  @ExpectedToFail("fed-generation-rolled-back-too-far")
+  void rollbackReturnsAFedGenerationToItsOwnEarlierLoad() {
+    apply(formatSource(SETTINGS, "wider"));
+    replace(2, getNow());
+    replace(1, getNow());
+    replace(2, getNow());
+
+    assertThat(rollBackWiderSource(null)).containsExactly(2, 1);
+    assertThat(rollBackWiderSource(3)).containsExactly(3, 3);
+    assertThat(rollBackWiderSource(0)).containsExactly(2, 0);
+    assertThat(rollBackWiderSource(1)).containsExactly(2, 1);
+  }
+
+  @Test
+  @ExpectedToFail("fed-generation-rolled-back-too-far")
+  void rollbackDoesNotReturnAFedGenerationToAVersionThatItsOwnRollbackLeft() {
+    apply(formatSource(SETTINGS, "wider"));
+    replace(2, getNow());
+    rollBackSource(1, null);
+    replace(2, getNow());
+
+    assertThat(rollBackWiderSource(null)).containsExactly(0, 1);
+  }
+
+  @Test
+  @ExpectedToFail("fed-generation-rolled-back-too-far")
+  void rollbackKeepsTheLoadOfAnotherFeeder() {
+    apply(formatSource(SETTINGS, "wider"));
+    apply(formatSource(SETTINGS, "other"));
+    replace(3, getNow());
+    replace(2, getNow());
+
+    assertThat(rollBackWiderSource(null)).containsExactly(1, 0);
+  }
+
+  @Test
+  @ExpectedToFail("known-rollback-leaves-newer-generation")
+  void rollbackLeavesNoGenerationOnTheUndoneLoad() {
+    apply(formatSource(SETTINGS, "wider"));
+    replace(2, getNow());
+    replace(2, getNow());
+
+    rollBackSource(1, null);
+
+    assertThat(getServedNumber(2)).isOne();
+  }
+
+  /** Rolls back stats@2, and returns the versions that stats@1 and stats@2 then serve. */
+  private List<Integer> rollBackWiderSource(Integer to) {
+    rollBackSource(2, to);
+    return List.of(getServedNumber(1), getServedNumber(2));
+  }
+}
