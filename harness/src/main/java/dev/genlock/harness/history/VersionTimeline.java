@@ -95,16 +95,36 @@ final class VersionTimeline {
             : rollback.to();
     for (GenerationName fed : DataChecker.listFedGenerations(rollback.source())) {
       Integer restored = rollback.restoredVersions().get(fed.number());
-      // Version 0 has other rows in each generation, so a fed one may go to a version of its own.
-      boolean exact = fed.equals(rollback.source()) || !Objects.equals(target, 0);
+      Integer expected =
+          target == null ? null : findExpectedNumber(rollback.source(), fed, undoneNumber, target);
       boolean affected =
           fed.equals(rollback.source())
               || (undoneNumber != 0 && getServedNumber(fed) == undoneNumber);
-      if (affected && (restored == null || (exact && !restored.equals(target)))) {
+      if (affected && (restored == null || !restored.equals(expected))) {
         reportViolation(
-            "%s got version %s, expected %s".formatted(fed, restored, target), operation);
+            "%s got version %s, expected %s".formatted(fed, restored, expected), operation);
       }
     }
+  }
+
+  /** Each undone load of {@code source} returns {@code fed} to what that load replaced in it. */
+  private Integer findExpectedNumber(
+      GenerationName source, GenerationName fed, int servedNumber, int target) {
+    int fedNumber = servedNumber;
+    for (int number = servedNumber; number != target; number = getReplacedNumber(source, number)) {
+      if (number == 0) {
+        // An earlier rollback left the target.
+        return target;
+      } else if (fedNumber == number) {
+        fedNumber = getReplacedNumber(fed, number);
+      }
+    }
+    return fedNumber;
+  }
+
+  private int getReplacedNumber(GenerationName source, int number) {
+    SealedVersion version = sealedVersions.get(new VersionId(source, number));
+    return version == null ? 0 : version.replacedNumber;
   }
 
   private void addRollback(Operation operation, Revert rollback) {

@@ -70,9 +70,16 @@ final class ReplaceLoader {
     return replaceRows(view, source, ageMicros, random.nextInt(6) == 0 ? 0.2 : 1, ending);
   }
 
-  /** Loads a snapshot that is older than every written row, so that all of those are served. */
+  /**
+   * Loads a snapshot that is older than every written row, so that all of those are served. With a
+   * retention, it is only as old as the shortest one, because an older snapshot may be refused.
+   */
   CompletableFuture<Void> loadOldSnapshot(DataView view) {
-    long ageMicros = Duration.ofDays(7).toNanos() / 1000;
+    Duration age =
+        view.hasExpiringRows()
+            ? Duration.ofSeconds(view.definition.maxStalenessSeconds())
+            : Duration.ofDays(7);
+    long ageMicros = age.toNanos() / 1000;
     return replaceRows(view, view.getNewestSource(), ageMicros, 1, Ending.SEAL);
   }
 

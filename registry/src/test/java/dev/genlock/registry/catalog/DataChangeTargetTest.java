@@ -22,7 +22,6 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("old-snapshot-drops-writes")
   void loadIsRefusedIfTheWritesSinceItsAsOfTimeLeftWithAnArchive() {
     Instant asOf = getNow();
     replace(1, asOf);
@@ -49,7 +48,6 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("snapshot-after-longer-retention-revives-deleted-rows")
   void loadFailsIfAnEarlierRetentionRemovedTheWritesSinceItsAsOfTime() {
     apply(formatSource(SETTINGS + ", retention: 3h"));
     DataChangeReply begunEarlier = stageReplace(1, getNow().minus(DAY));
@@ -63,7 +61,6 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("fed-generation-rolled-back-too-far")
   void rollbackReturnsAFedGenerationToItsOwnEarlierLoad() {
     apply(formatSource(SETTINGS, "wider"));
     replace(2, getNow());
@@ -77,7 +74,6 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("fed-generation-rolled-back-too-far")
   void rollbackDoesNotReturnAFedGenerationToAVersionThatItsOwnRollbackLeft() {
     apply(formatSource(SETTINGS, "wider"));
     replace(2, getNow());
@@ -88,7 +84,6 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("fed-generation-rolled-back-too-far")
   void rollbackKeepsTheLoadOfAnotherFeeder() {
     apply(formatSource(SETTINGS, "wider"));
     apply(formatSource(SETTINGS, "other"));

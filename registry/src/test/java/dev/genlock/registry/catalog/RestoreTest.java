@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.core.image.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -249,6 +250,23 @@ class RestoreTest extends CatalogFixture {
     assertThat(rolledBack.getStatus().sources().getFirst().gaps())
         .extracting(StatusReply.Gap::reason)
         .containsExactly("a load was undone during the backup");
+  }
+
+  @Test
+  void loadIsRefusedIfItsAsOfTimePrecedesThatOfTheRestoredVersion() {
+    Instant asOf = getNow();
+    if (!target.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      target.host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+    }
+    target.call(
+        new AdminRequest.BeginRestore(
+            "backup", createBegin(0).catalog(), 0, 0, Map.of("stats@1", new AdminRequest.CopiedVersion(2, asOf))));
+    target.completeBackfills();
+    target.call(FINISH);
+
+    target
+        .assertRefused(ErrorCode.CONFLICT, DataVersionFixture.createReplace(1, asOf.minus(HOUR)))
+        .contains("--as-of " + asOf);
   }
 
   private AdminRequest.BeginRestore createBegin(int skippedGenerationCount) {

@@ -99,6 +99,11 @@ public final class DataChangeManager {
     Map<Integer, Long> rowCounts = new HashMap<>();
     List<DataChange.Part> parts = new ArrayList<>();
     for (int fedId : SourceManager.getFedIds(source)) {
+      String missingWrites =
+          DataVersionManager.describeMissingWrites(editor, fedId, Timestamps.toMicros(asOf));
+      if (missingWrites != null) {
+        throw new GenlockException(ErrorCode.CONFLICT, missingWrites);
+      }
       rowCounts.put(fedId, request.rowCount());
       parts.add(
           stageVersion(

@@ -80,17 +80,8 @@ public final class DataSwitcher {
     for (DataChange.Part part : change.parts()) {
       Totals totals = Objects.requireNonNull(reports.totals().get(part.sourceId()));
       DataChangeReply.Generation summary = part.summary();
-      if (load != null
-          && (double) totals.deletedFreshRowCount() / Math.max(1, totals.freshRowCount())
-              > load.maxDeleteFraction()) {
-        String reason =
-            ("it would delete %d of the %d fresh rows of %s, more than the fraction %s;"
-                    + " if that is intended, raise --max-delete-fraction")
-                .formatted(
-                    totals.deletedFreshRowCount(),
-                    totals.freshRowCount(),
-                    summary.source(),
-                    load.maxDeleteFraction());
+      String reason = load == null ? null : findRefusalReason(editor, part, load, totals);
+      if (reason != null) {
         DataChangeManager.failChange(
             editor, reports.source(), change.id(), new Refusal(ErrorCode.CONFLICT, reason));
         return;
@@ -136,6 +127,25 @@ public final class DataSwitcher {
                   : version);
     }
     editor.dataHistories = editor.dataHistories.plus(reports.source(), history);
+  }
+
+  /** Returns why one generation's part of a replace load must not be sealed, or null. */
+  private static @Nullable String findRefusalReason(
+      CatalogEditor editor, DataChange.Part part, DataChange.Load load, Totals totals) {
+    if ((double) totals.deletedFreshRowCount() / Math.max(1, totals.freshRowCount())
+        > load.maxDeleteFraction()) {
+      return ("it would delete %d of the %d fresh rows of %s, more than the fraction %s;"
+              + " if that is intended, raise --max-delete-fraction")
+          .formatted(
+              totals.deletedFreshRowCount(),
+              totals.freshRowCount(),
+              part.summary().source(),
+              load.maxDeleteFraction());
+    }
+    // The retention may have been lengthened since the load began.
+    DataVersion staged =
+        Objects.requireNonNull(editor.getSource(part.sourceId()).findStagedVersion());
+    return DataVersionManager.describeMissingWrites(editor, part.sourceId(), staged.asOfMicros());
   }
 
   private static void finishChange(

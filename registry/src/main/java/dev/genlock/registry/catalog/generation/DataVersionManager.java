@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.generation;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
@@ -106,6 +107,40 @@ public final class DataVersionManager {
                   .withoutVersions(version -> version.sourceId() == sourceId)
                   .withVersion(history.getVersion(sourceId, number).withArchive(null)));
     }
+  }
+
+  /**
+   * Returns why a replace load as of {@code asOfMicros} would lack acknowledged writes that are
+   * dated after that time, or null if the generation still holds them all.
+   */
+  static @Nullable String describeMissingWrites(
+      CatalogEditor editor, int sourceId, long asOfMicros) {
+    if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      return null;
+    }
+    SourceGeneration source = editor.getSource(sourceId);
+    long versionFloorMicros =
+        source.dataVersions().stream()
+            .filter(version -> !version.state().isStaged())
+            .mapToLong(DataVersion::asOfMicros)
+            .min()
+            .orElseThrow();
+    long floorMicros =
+        Math.max(
+            versionFloorMicros,
+            Objects.requireNonNullElse(source.expiredBeforeMicros(), Long.MIN_VALUE));
+    if (asOfMicros >= floorMicros) {
+      return null;
+    }
+    return ("%1$s no longer has the writes and deletes that are dated between the load's as-of time"
+            + " %2$s and %3$s: %4$s; load a snapshot that includes them, with --as-of %3$s or later")
+        .formatted(
+            editor.getSourceName(sourceId),
+            Timestamps.toInstant(asOfMicros),
+            Timestamps.toInstant(floorMicros),
+            floorMicros == versionFloorMicros
+                ? "no served or archived data version is that old"
+                : "an earlier retention removed them");
   }
 
   /** Removes the archived versions of all sources that are past the rollback window. */

@@ -1,5 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
+import java.util.ArrayList;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
@@ -42,19 +44,60 @@ final class RollbackTargets {
     for (int fedId : source.projectionIds()) {
       SourceGeneration fed = editor.getSource(fedId);
       int fedNumber = fed.getServedVersion().number();
-      if (fedNumber == resolveNumber(history, source, fed, servedNumber)) {
-        int fedTarget = resolveNumber(history, source, fed, number);
-        if (fedTarget != fedNumber) {
-          targets.put(fedId, getRestorableVersion(editor, fed, fedTarget));
-        }
+      int fedTarget = fedNumber;
+      if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+        fedTarget = selectFedNumber(history, source, fed, number);
+      } else if (fedNumber == resolveNumber(history, source, fed, servedNumber)) {
+        fedTarget = resolveNumber(history, source, fed, number);
+      }
+      if (fedTarget != fedNumber) {
+        targets.put(fedId, getRestorableVersion(editor, fed, fedTarget));
       }
     }
     return targets;
   }
 
+  /** Returns the version that {@code fed} serves once {@code source} serves {@code number}. */
+  private static int selectFedNumber(
+      DataHistory history, SourceGeneration source, SourceGeneration fed, int number) {
+    int servedNumber = source.getServedVersion().number();
+    int fedNumber = fed.getServedVersion().number();
+    List<Integer> servedAncestry = listAncestry(history, source, servedNumber);
+    if (servedAncestry.contains(number)) {
+      List<Integer> undoneNumbers = servedAncestry.subList(0, servedAncestry.indexOf(number));
+      return fedNumber == servedNumber
+          ? undoLoads(history, fed, fedNumber, undoneNumbers)
+          : fedNumber;
+    }
+    // An earlier rollback left the target. The fed generation follows if it is where that put it.
+    List<Integer> redoneNumbers = listAncestry(history, source, number);
+    redoneNumbers.removeAll(servedAncestry);
+    return fedNumber == servedNumber || fedNumber == undoLoads(history, fed, number, redoneNumbers)
+        ? number
+        : fedNumber;
+  }
+
+  /** Returns {@code number}, the version that its load replaced, and so on down to version 0. */
+  private static List<Integer> listAncestry(
+      DataHistory history, SourceGeneration source, int number) {
+    List<Integer> numbers = new ArrayList<>(List.of(number));
+    while (numbers.getLast() != 0) {
+      numbers.add(history.getVersion(source.id(), numbers.getLast()).replacedNumber());
+    }
+    return numbers;
+  }
+
+  /** Returns the first version in the ancestry of {@code number} that is not in {@code undone}. */
+  private static int undoLoads(
+      DataHistory history, SourceGeneration fed, int number, List<Integer> undone) {
+    List<Integer> numbers = listAncestry(history, fed, number);
+    numbers.removeAll(undone);
+    return numbers.getFirst();
+  }
+
   /**
    * Returns the version of {@code fed} that belongs with version {@code number} of {@code source}.
-   * For version 0, that is what {@code fed} served before the first load of {@code source}.
+   * For version 0, that is what {@code fed} served before the first load of {@code source}. This is the rule below cluster version 3, which overlooks the earlier loads of {@code fed}.
    */
   private static int resolveNumber(
       DataHistory history, SourceGeneration source, SourceGeneration fed, int number) {
