@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import dev.genlock.protocol.admin.AdminRequest;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,6 +104,17 @@ class DataChangeTargetTest extends DataVersionFixture {
     rollBackSource(1, null);
 
     assertThat(getServedNumber(2)).isOne();
+  }
+
+  @Test
+  void garbageCollectionKeepsAGenerationThatARunningLoadFeeds() {
+    apply(formatSource(SETTINGS, "wider"));
+    call(new AdminRequest.RetireView("prep", 1, false));
+    DataChangeReply load = stageReplace(2, getNow());
+
+    call(new AdminRequest.CollectGarbage());
+
+    assertThat(finishChange(load).generations()).hasSize(2);
   }
 
   /** Rolls back stats@2, and returns the versions that stats@1 and stats@2 then serve. */

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -188,6 +189,17 @@ class ErasureTest extends CatalogFixture {
     Erasure malformed = new Erasure(1, 1, 0, "restaurant", new byte[32], new byte[17]);
     target.assertRefused(
         ErrorCode.INVALID_ARGUMENT, new AdminRequest.ImportErasures(List.of(malformed)));
+  }
+
+  @Test
+  @ExpectedToFail("erased-key-returns-after-key-type-change")
+  void erasureOfAStringKeyCoversItsInt64FormAfterATypeChange() {
+    apply("entities: [{name: zone, key: zone_id, type: string}]");
+    call(new AdminRequest.Erase(Map.of("zone", List.of("004711"))));
+    apply("entities: [{name: zone, key: zone_id, type: int64}]");
+
+    assertThat(getNewestRecord().digests())
+        .containsSequence(new ErasureHasher(getNewestRecord().hashKey()).computeDigest("zone", 4711L));
   }
 
   private static AdminRequest.Erase createErase(String... keys) {

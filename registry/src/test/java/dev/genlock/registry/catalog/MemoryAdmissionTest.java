@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.INSUFFICIENT_MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
-class MemoryAdmissionTest extends CatalogFixture {
+class MemoryAdmissionTest extends DataVersionFixture {
   private static final int TEXT_BYTES = 3000;
   private static final String SOURCE =
       formatSource("initial_load: none, max_lag: never")
@@ -219,5 +220,18 @@ class MemoryAdmissionTest extends CatalogFixture {
         ErrorCode.INVALID_ARGUMENT, new AdminRequest.SealLoad("stats", 1, 0, 1, null, null, false));
 
     assertRefused(INSUFFICIENT_MEMORY, new BeginLoad("orders", 1, 200_000, 200_000L * TEXT_BYTES));
+  }
+
+  @Test
+  @ExpectedToFail("rollback-refused-by-bad-row-size")
+  void rollbackIsNotSizedByTheRowsThatItRemoves() {
+    saveRow(1, getNow()).getFirst().rowCount = 400_000;
+    advanceTime(MINUTE);
+    replace(1, getNow());
+    storeRows(400_000, 0);
+
+    rollBackSource(1, null);
+
+    assertThat(getServedNumber(1)).isZero();
   }
 }

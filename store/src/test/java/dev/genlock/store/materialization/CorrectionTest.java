@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -177,5 +178,26 @@ class CorrectionTest {
     shard.overwrite(new Row(1, 990, 1.0));
     shard.push(new Row(1, 1100, -2.0));
     assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  @ExpectedToFail("known-correction-drops-new-rows")
+  void newRowIsServedAfterTheCorrectionOfTwoFutureRows() {
+    shard.push(new Row(1, 1008, -1.0), new Row(1, 1280, -2.0));
+    shard.overwrite(new Row(1, 1000, 1.0));
+    shard.nowSeconds = 1010;
+    shard.push(new Row(1, 1010, 2.0));
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @Test
+  @ExpectedToFail("row-after-correction-beats-newer-snapshot")
+  void snapshotReplacesAnOlderRowThatFollowedTheCorrectionOfAFutureRow() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.overwrite(new Row(1, 1000, 1.0));
+    shard.nowSeconds = 1012;
+    shard.push(new Row(1, 1010, 2.0));
+    shard.replace(1012, new Row(1, 1011, 3.0));
+    assertThat(shard.read(1)).isEqualTo(3.0);
   }
 }

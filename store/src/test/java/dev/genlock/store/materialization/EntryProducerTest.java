@@ -1,5 +1,6 @@
 package dev.genlock.store.materialization;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -407,6 +408,28 @@ class EntryProducerTest {
     assertThat(repetition.supersededRows.isEmpty()).isTrue();
     shard.seal();
     assertThat(IntStream.range(0, 3).mapToObj(shard::read)).containsExactly(0.0, 1.0, 2.0);
+  }
+
+  @Test
+  @ExpectedToFail("known-refused-write-saves-earlier-rows")
+  void writeThatIsRefusedForAnOversizedRowSavesNoRow() {
+    shard.addSource(OTHER_SOURCE_ID, TEXT_SOURCE);
+    shard.addView(
+        OTHER_VIEW_ID,
+        OTHER_SOURCE_ID,
+        IntStream.range(0, 10)
+            .mapToObj(i -> FeatureDefinition.of("t" + i, ValueType.STRING, "text + '" + i + "'"))
+            .toList());
+    RowBlockWriter block = new RowBlockWriter();
+    for (int length : new int[] {500_000, 1_000_000}) {
+      new SourceRowEncoder(TEXT_SOURCE)
+          .appendTo(block, OTHER_SOURCE_ID, Map.of("id", length, "event_time", Instant.EPOCH, "text", "a".repeat(length)), 0);
+    }
+    Result write = shard.submit(Write.Kind.PUSH, 0, block.toByteArray());
+    shard.runUntilIdle();
+
+    assertThat(shard.state.findRows(OTHER_SOURCE_ID).getRowCount())
+        .isEqualTo(write.failure == null ? 2 : 0);
   }
 
   private Result submitText(int length) {

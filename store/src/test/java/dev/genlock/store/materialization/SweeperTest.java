@@ -1,5 +1,8 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.store.state.StateScan;
+import dev.genlock.store.state.ShardState;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -326,5 +329,94 @@ class SweeperTest {
     assertThat(shard.producer.hasExecutedImage()).isFalse();
     shard.runUntilIdle();
     assertThat(IntStream.range(0, 10).mapToObj(shard::read)).containsOnly(1.0);
+  }
+
+  @Test
+  @ExpectedToFail("known-erased-future-row-returns")
+  void replayOfAnErasedFutureRowIsIgnored() {
+    eraseAndReplay(new Row(1, 1120, 1.0), () -> shard.addErasure(1));
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("import-removes-later-rows")
+  void importedErasureKeepsARowThatWasDatedAndWrittenAfterIt() {
+    shard.nowSeconds = 1060;
+    shard.push(new Row(1, 1060, 1.0));
+    // An import gives the record a new epoch, and keeps its time.
+    shard.nowSeconds = 1000;
+    shard.addErasure(1);
+    shard.nowSeconds = 2000;
+    shard.runUntilIdle();
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  @ExpectedToFail("replay-after-drop-hidden-in-archive")
+  void rollbackRestoresARowThatWasReplayedAfterItsErasureWasDropped() {
+    eraseAndReplay(new Row(1, 10, 1.0), this::eraseArchivedRowAndDropErasure);
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  @ExpectedToFail("second-erasure-leaves-row-on-follower")
+  void secondErasureReachesAReplicaThatRestartedAfterTheFirst() {
+    ShardState restarted = shard.createState(true);
+    eraseAndReplay(
+        new Row(1, 10, 1.0),
+        () -> {
+          eraseArchivedRowAndDropErasure();
+          StateScan checkpoint = new StateScan(shard.state, shard.log.size(), 1, true);
+          restarted.restore(checkpoint.getHeader());
+          while (!checkpoint.isFinished()) {
+            restarted.loadChunk(checkpoint.readChunk(1000));
+          }
+          shard.log.clear();
+        });
+    shard.addErasure(1);
+    shard.runUntilIdle();
+
+    shard.log.forEach(restarted::apply);
+    assertThat(ShardFixture.listRows(restarted)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("rollback-drops-rows-after-longer-retention")
+  void rollbackRestoresARowThatWasServedAfterTheRetentionWasLengthened() {
+    shard.push(new Row(1, 800, 1.0));
+    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.replace(950);
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  @ExpectedToFail("rollback-undoes-correction-after-longer-retention")
+  void rollbackRestoresACorrectionBelowTheFloorOfAnEarlierRetention() {
+    shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
+    shard.overwrite(new Row(1, 800, 1.0));
+    shard.replace(950);
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  /** Pushes {@code row} before and after {@code erasure}, with the same created time. */
+  private void eraseAndReplay(Row row, Runnable erasure) {
+    byte[] block = shard.encodeRows(SOURCE_ID, row);
+    shard.submit(Write.Kind.PUSH, 0, block);
+    shard.runUntilIdle();
+    erasure.run();
+    shard.runUntilIdle();
+    shard.submit(Write.Kind.PUSH, 0, block);
+    shard.runUntilIdle();
+  }
+
+  private void eraseArchivedRowAndDropErasure() {
+    shard.replace(20);
+    shard.addErasure(1);
+    shard.runUntilIdle();
+    shard.changeImage(
+        editor -> List.copyOf(editor.erasures.getAll().keySet()).forEach(editor.erasures::remove));
   }
 }
