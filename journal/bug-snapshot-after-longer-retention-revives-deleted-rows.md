@@ -10,7 +10,7 @@ the replay of their deletes was ignored.
 **Fix.** The check of [old-snapshot-drops-writes](bug-old-snapshot-drops-writes.md) includes that floor. It is repeated at the seal, because the
 retention can change during a load.
 
-**Test.** `DataChangeTargetTest.loadFailsIfAnEarlierRetentionRemovedTheWritesSinceItsAsOfTime`. The last load of the simulator's scenario was 7 days
-old; for a source with a retention it is now as old as the shortest one.
+**Test.** `DataChangeTargetTest.loadFailsIfAnEarlierRetentionRemovedTheWritesSinceItsAsOfTime`. The last load of the simulator's scenario is 7 days
+old. If that is refused, the scenario checks the time that the refusal names and loads as of it. `DataChecker` reports a load that was sealed below the floor.
 
 **Cost.** Older rows return only with a snapshot that is complete up to the floor.

@@ -58,6 +58,7 @@ final class DataChecker {
     new VersionTimeline(history, report).listSwitches().forEach(this::addSwitch);
     forEachCall(
         SetRetention.class, (call, change) -> getRetention(change.source()).addChange(call));
+    forEachCall(Replace.class, this::checkAsOfTime);
     forEachCall(
         Lookup.class,
         (operation, lookup) -> lookup.rows().forEach(r -> getModel(r).addLookup(operation, r)));
@@ -94,6 +95,18 @@ final class DataChecker {
         && !operation.hasUnknownOutcome()
         && operation.error() != ErrorCode.CLOCK_SKEW) {
       report.accept(new Violation(Promise.P7, "a READY generation was refused", operation));
+    }
+  }
+
+  /** A snapshot from before an earlier retention's floor would lack the writes that had expired. */
+  private void checkAsOfTime(Operation operation, Replace load) {
+    for (GenerationName fed : listFedGenerations(load.source())) {
+      long floorMicros = getRetention(fed).getLengthenedFloorMicros(operation.invokeNanos());
+      if (operation.succeeded() && load.asOfMicros() < floorMicros) {
+        String message =
+            "it was sealed although %s lacks the writes before %d".formatted(fed, floorMicros);
+        report.accept(new Violation(Promise.DATA_VERSION, message, operation));
+      }
     }
   }
 

@@ -69,6 +69,23 @@ final class RetentionTimeline {
     return floorMicros;
   }
 
+  /**
+   * Returns a time before which writes had expired when a longer retention was acknowledged, up to
+   * {@code timeNanos}.
+   */
+  long getLengthenedFloorMicros(long timeNanos) {
+    long floorMicros = Long.MIN_VALUE;
+    for (int index = 1; index < changes.size(); index++) {
+      long changeMicros = changes.get(index).invokeNanos() / 1000 - errorMicros;
+      long previousFloorMicros = getFloorMicros(index - 1, changeMicros);
+      if (changes.get(index).completeNanos() < timeNanos
+          && getFloorMicros(index, changeMicros) < previousFloorMicros) {
+        floorMicros = Math.max(floorMicros, previousFloorMicros);
+      }
+    }
+    return floorMicros;
+  }
+
   private long getFloorMicros(int changeIndex, long clusterTimeMicros) {
     Long retentionMicros =
         ((DataCall.SetRetention) changes.get(changeIndex).call()).retentionMicros();

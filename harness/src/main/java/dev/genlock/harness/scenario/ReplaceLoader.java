@@ -14,6 +14,7 @@ import dev.genlock.protocol.admin.DataChangeReply.State;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,8 @@ final class ReplaceLoader {
   private static final long MAX_ROW_AGE_MICROS = 3_000_000;
   private static final Duration BLOCK_INTERVAL = Duration.ofMillis(80);
   private static final int BLOCK_COUNT = 3;
+  private static final long CLOCK_ERROR_MICROS = 500_000;
+  private static final Pattern EARLIEST_AS_OF_TIME = Pattern.compile("--as-of (\\S+) or later");
 
   /** What a loader does once it has begun. */
   private enum Ending {
@@ -67,20 +71,42 @@ final class ReplaceLoader {
             : random.nextLong(MAX_SNAPSHOT_AGE_MICROS);
     Ending ending =
         random.nextInt(3) > 0 ? Ending.SEAL : caller.pickElement(List.of(Ending.values()));
-    return replaceRows(view, source, ageMicros, random.nextInt(6) == 0 ? 0.2 : 1, ending);
+    return replaceRows(view, source, ageMicros, random.nextInt(6) == 0 ? 0.2 : 1, ending)
+        .thenAccept(_ -> {});
   }
 
   /**
-   * Loads a snapshot that is older than every written row, so that all of those are served. With a
-   * retention, it is only as old as the shortest one, because an older snapshot may be refused.
+   * Loads a snapshot that is older than every written row, so that all of those are served. If an
+   * earlier retention has removed some, it loads one as of the time that the refusal names.
    */
   CompletableFuture<Void> loadOldSnapshot(DataView view) {
-    Duration age =
-        view.hasExpiringRows()
-            ? Duration.ofSeconds(view.definition.maxStalenessSeconds())
-            : Duration.ofDays(7);
-    long ageMicros = age.toNanos() / 1000;
-    return replaceRows(view, view.getNewestSource(), ageMicros, 1, Ending.SEAL);
+    GenerationName source = view.getNewestSource();
+    return replaceRows(view, source, Duration.ofDays(7).toNanos() / 1000, 1, Ending.SEAL)
+        .thenCompose(
+            refusal ->
+                refusal == null || !EARLIEST_AS_OF_TIME.matcher(refusal.toString()).find()
+                    ? CompletableFuture.completedFuture(null)
+                    : replaceRows(view, source, getMaxAgeMicros(view, refusal), 1, Ending.SEAL))
+        .thenAccept(
+            refusal -> {
+              if (refusal != null) {
+                throw new IllegalStateException("the remedy of a refused load failed", refusal);
+              }
+            });
+  }
+
+  /**
+   * Returns the age that {@code refusal} admits. The view's shortest retention must not exceed it.
+   */
+  private long getMaxAgeMicros(DataView view, Throwable refusal) {
+    String asOf =
+        EARLIEST_AS_OF_TIME.matcher(refusal.toString()).results().toList().getFirst().group(1);
+    long ageMicros = caller.clock().getAsLong() / 1000 - Timestamps.toMicros(Instant.parse(asOf));
+    if (!view.hasExpiringRows()
+        || ageMicros < view.definition.maxStalenessSeconds() * 1_000_000L - CLOCK_ERROR_MICROS) {
+      throw new IllegalStateException("a load was refused although no write has expired", refusal);
+    }
+    return ageMicros - Writer.EVENT_TIME_RESOLUTION_MICROS;
   }
 
   CompletableFuture<Void> rollBack(GenerationName source, @Nullable Integer to) {
@@ -107,7 +133,8 @@ final class ReplaceLoader {
         .thenCompose(outcome -> outcome);
   }
 
-  private CompletableFuture<Void> replaceRows(
+  /** Yields the refusal of the load's beginning, or null. */
+  private CompletableFuture<@Nullable Throwable> replaceRows(
       DataView view, GenerationName source, long ageMicros, double deleteFraction, Ending ending) {
     long beginNanos = caller.clock().getAsLong();
     // The newest row is dated at the as-of time, which written rows can have too.
@@ -147,9 +174,9 @@ final class ReplaceLoader {
                       rows);
               if (refusal != null) {
                 caller.recordCall(beginNanos, load, refusal);
-                return CompletableFuture.<Void>completedFuture(null);
+                return CompletableFuture.completedFuture(refusal);
               }
-              return runLoad(view, load, begun, ending);
+              return runLoad(view, load, begun, ending).<Throwable>thenApply(_ -> null);
             })
         .thenCompose(outcome -> outcome);
   }

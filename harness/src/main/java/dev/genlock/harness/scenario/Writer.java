@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  */
 final class Writer implements Actor {
   private static final int MAX_IN_FLIGHT_COUNT = 32;
-  private static final long EVENT_TIME_RESOLUTION_MICROS = 50_000;
+  static final long EVENT_TIME_RESOLUTION_MICROS = 50_000;
   private static final long MAX_LEAD_MICROS = 12_000_000;
 
   private final Caller caller;

@@ -261,6 +261,16 @@ class DataCheckerTest {
   }
 
   @Test
+  void reportsSnapshotFromBeforeTheFloorOfAnEarlierRetention() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    add(32, 33, new SetRetention(SOURCE, null), null);
+    load(40, 41, 1, 12);
+    assertThat(check()).isEmpty();
+    load(50, 51, 2, 11);
+    assertThat(check()).containsExactly(Promise.DATA_VERSION);
+  }
+
+  @Test
   void reportsSavedRowThatWasPastTheRetention() {
     add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
     push(40, createRow(10), 1);

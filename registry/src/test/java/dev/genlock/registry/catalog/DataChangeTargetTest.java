@@ -1,10 +1,10 @@
 package dev.genlock.registry.catalog;
 
-import dev.genlock.protocol.admin.AdminRequest;
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import java.time.Instant;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -199,7 +199,8 @@ class ErasureTest extends CatalogFixture {
     apply("entities: [{name: zone, key: zone_id, type: int64}]");
 
     assertThat(getNewestRecord().digests())
-        .containsSequence(new ErasureHasher(getNewestRecord().hashKey()).computeDigest("zone", 4711L));
+        .containsSequence(
+            new ErasureHasher(getNewestRecord().hashKey()).computeDigest("zone", 4711L));
   }
 
   private static AdminRequest.Erase createErase(String... keys) {

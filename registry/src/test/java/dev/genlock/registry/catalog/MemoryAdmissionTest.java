@@ -1,6 +1,5 @@
 package dev.genlock.registry.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
 import static dev.genlock.core.error.ErrorCode.INSUFFICIENT_MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import dev.genlock.protocol.control.RowSample;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
 class MemoryAdmissionTest extends DataVersionFixture {

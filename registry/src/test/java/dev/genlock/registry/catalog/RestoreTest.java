@@ -1,10 +1,10 @@
 package dev.genlock.registry.catalog;
 
-import dev.genlock.core.image.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
@@ -260,7 +260,11 @@ class RestoreTest extends CatalogFixture {
     }
     target.call(
         new AdminRequest.BeginRestore(
-            "backup", createBegin(0).catalog(), 0, 0, Map.of("stats@1", new AdminRequest.CopiedVersion(2, asOf))));
+            "backup",
+            createBegin(0).catalog(),
+            0,
+            0,
+            Map.of("stats@1", new AdminRequest.CopiedVersion(2, asOf))));
     target.completeBackfills();
     target.call(FINISH);
 

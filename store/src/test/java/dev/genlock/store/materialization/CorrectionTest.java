@@ -1,6 +1,5 @@
 package dev.genlock.store.materialization;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorrectionTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();

@@ -1,6 +1,5 @@
 package dev.genlock.store.materialization;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static dev.genlock.store.materialization.ShardFixture.VIEW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +30,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryProducerTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -423,7 +423,11 @@ class EntryProducerTest {
     RowBlockWriter block = new RowBlockWriter();
     for (int length : new int[] {500_000, 1_000_000}) {
       new SourceRowEncoder(TEXT_SOURCE)
-          .appendTo(block, OTHER_SOURCE_ID, Map.of("id", length, "event_time", Instant.EPOCH, "text", "a".repeat(length)), 0);
+          .appendTo(
+              block,
+              OTHER_SOURCE_ID,
+              Map.of("id", length, "event_time", Instant.EPOCH, "text", "a".repeat(length)),
+              0);
     }
     Result write = shard.submit(Write.Kind.PUSH, 0, block.toByteArray());
     shard.runUntilIdle();

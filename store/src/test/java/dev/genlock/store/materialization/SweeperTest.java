@@ -1,8 +1,5 @@
 package dev.genlock.store.materialization;
 
-import dev.genlock.store.state.StateScan;
-import dev.genlock.store.state.ShardState;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +11,8 @@ import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.PendingKeys;
+import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.StateScan;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweeperTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();

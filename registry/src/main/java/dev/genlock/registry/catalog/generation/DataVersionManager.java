@@ -1,7 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
-import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;

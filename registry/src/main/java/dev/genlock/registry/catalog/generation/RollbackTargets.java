@@ -1,15 +1,15 @@
 package dev.genlock.registry.catalog.generation;
 
-import java.util.ArrayList;
-import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.Messages;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +97,8 @@ final class RollbackTargets {
 
   /**
    * Returns the version of {@code fed} that belongs with version {@code number} of {@code source}.
-   * For version 0, that is what {@code fed} served before the first load of {@code source}. This is the rule below cluster version 3, which overlooks the earlier loads of {@code fed}.
+   * For version 0, that is what {@code fed} served before the first load of {@code source}. This is
+   * the rule below cluster version 3, which overlooks the earlier loads of {@code fed}.
    */
   private static int resolveNumber(
       DataHistory history, SourceGeneration source, SourceGeneration fed, int number) {
