@@ -106,6 +106,15 @@ public record SourceGeneration(
         : getServedVersion();
   }
 
+  /** Returns the time after which the served and archived versions hold the written rows. */
+  public long getOldestAsOfMicros() {
+    return dataVersions.stream()
+        .filter(version -> !version.state().isStaged())
+        .mapToLong(DataVersion::asOfMicros)
+        .min()
+        .orElseThrow();
+  }
+
   public @Nullable DataVersion findStagedVersion() {
     for (DataVersion version : dataVersions) {
       if (version.state().isStaged()) {

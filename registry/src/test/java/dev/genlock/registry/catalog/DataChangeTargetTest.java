@@ -37,6 +37,22 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
+  void refusalNamesATimeThatEveryFedGenerationAccepts() {
+    apply(formatSource(SETTINGS, "wider"));
+    Instant firstAsOf = getNow();
+    replace(2, firstAsOf);
+    advanceTime(HOUR);
+    Instant secondAsOf = getNow();
+    replace(1, secondAsOf);
+    advanceTime(DAY.multipliedBy(8));
+    apply(formatSource(SETTINGS, "other"));
+
+    assertRefused(CONFLICT, createReplace(2, firstAsOf.minus(DAY)))
+        .contains("--as-of " + secondAsOf);
+    replace(2, secondAsOf);
+  }
+
+  @Test
   void loadMayPrecedeTheServedVersionWhileAnArchiveHoldsTheWrites() {
     Instant asOf = getNow();
     replace(1, asOf);

@@ -95,15 +95,16 @@ public final class DataChangeManager {
     if (!(maxDeleteFraction >= 0 && maxDeleteFraction <= 1)) {
       throw invalidArgument("max_delete_fraction is " + maxDeleteFraction + "; expected 0 to 1");
     }
+    String missingWrites =
+        DataVersionManager.describeMissingWrites(
+            editor, SourceManager.getFedIds(source), Timestamps.toMicros(asOf));
+    if (missingWrites != null) {
+      throw new GenlockException(ErrorCode.CONFLICT, missingWrites);
+    }
     int number = editor.getDataHistory(request.source()).lastNumber() + 1;
     Map<Integer, Long> rowCounts = new HashMap<>();
     List<DataChange.Part> parts = new ArrayList<>();
     for (int fedId : SourceManager.getFedIds(source)) {
-      String missingWrites =
-          DataVersionManager.describeMissingWrites(editor, fedId, Timestamps.toMicros(asOf));
-      if (missingWrites != null) {
-        throw new GenlockException(ErrorCode.CONFLICT, missingWrites);
-      }
       rowCounts.put(fedId, request.rowCount());
       parts.add(
           stageVersion(

@@ -80,7 +80,7 @@ public final class DataSwitcher {
     for (DataChange.Part part : change.parts()) {
       Totals totals = Objects.requireNonNull(reports.totals().get(part.sourceId()));
       DataChangeReply.Generation summary = part.summary();
-      String reason = load == null ? null : findRefusalReason(editor, part, load, totals);
+      String reason = load == null ? null : findRefusalReason(editor, change, part, load, totals);
       if (reason != null) {
         DataChangeManager.failChange(
             editor, reports.source(), change.id(), new Refusal(ErrorCode.CONFLICT, reason));
@@ -131,7 +131,11 @@ public final class DataSwitcher {
 
   /** Returns why one generation's part of a replace load must not be sealed, or null. */
   private static @Nullable String findRefusalReason(
-      CatalogEditor editor, DataChange.Part part, DataChange.Load load, Totals totals) {
+      CatalogEditor editor,
+      DataChange change,
+      DataChange.Part part,
+      DataChange.Load load,
+      Totals totals) {
     if ((double) totals.deletedFreshRowCount() / Math.max(1, totals.freshRowCount())
         > load.maxDeleteFraction()) {
       return ("it would delete %d of the %d fresh rows of %s, more than the fraction %s;"
@@ -145,7 +149,10 @@ public final class DataSwitcher {
     // The retention may have been lengthened since the load began.
     DataVersion staged =
         Objects.requireNonNull(editor.getSource(part.sourceId()).findStagedVersion());
-    return DataVersionManager.describeMissingWrites(editor, part.sourceId(), staged.asOfMicros());
+    return DataVersionManager.describeMissingWrites(
+        editor,
+        change.parts().stream().map(DataChange.Part::sourceId).toList(),
+        staged.asOfMicros());
   }
 
   private static void finishChange(

@@ -13,6 +13,7 @@ import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -111,36 +112,37 @@ public final class DataVersionManager {
 
   /**
    * Returns why a replace load as of {@code asOfMicros} would lack acknowledged writes that are
-   * dated after that time, or null if the generation still holds them all.
+   * dated after that time, or null if the generations {@code sourceIds} still hold them all.
    */
   static @Nullable String describeMissingWrites(
-      CatalogEditor editor, int sourceId, long asOfMicros) {
+      CatalogEditor editor, Collection<Integer> sourceIds, long asOfMicros) {
     if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       return null;
     }
-    SourceGeneration source = editor.getSource(sourceId);
-    long versionFloorMicros =
-        source.dataVersions().stream()
-            .filter(version -> !version.state().isStaged())
-            .mapToLong(DataVersion::asOfMicros)
-            .min()
+    SourceGeneration source =
+        sourceIds.stream()
+            .map(editor::getSource)
+            .max(Comparator.comparingLong(DataVersionManager::computeWriteFloorMicros))
             .orElseThrow();
-    long floorMicros =
-        Math.max(
-            versionFloorMicros,
-            Objects.requireNonNullElse(source.expiredBeforeMicros(), Long.MIN_VALUE));
+    long floorMicros = computeWriteFloorMicros(source);
     if (asOfMicros >= floorMicros) {
       return null;
     }
     return ("%1$s no longer has the writes and deletes that are dated between the load's as-of time"
             + " %2$s and %3$s: %4$s; load a snapshot that includes them, with --as-of %3$s or later")
         .formatted(
-            editor.getSourceName(sourceId),
+            editor.getSourceName(source.id()),
             Timestamps.toInstant(asOfMicros),
             Timestamps.toInstant(floorMicros),
-            floorMicros == versionFloorMicros
+            floorMicros == source.getOldestAsOfMicros()
                 ? "no served or archived data version is that old"
                 : "an earlier retention removed them");
+  }
+
+  private static long computeWriteFloorMicros(SourceGeneration source) {
+    return Math.max(
+        source.getOldestAsOfMicros(),
+        Objects.requireNonNullElse(source.expiredBeforeMicros(), Long.MIN_VALUE));
   }
 
   /** Removes the archived versions of all sources that are past the rollback window. */
