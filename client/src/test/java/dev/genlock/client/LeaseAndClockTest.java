@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,5 +97,24 @@ class LeaseAndClockTest extends ClientFixture {
     cluster.nodes.values().forEach(node -> node.replyDelayMillis = 400);
 
     assertThat(readVector(reader).getStatus(0)).isEqualTo(FeatureStatus.STALE);
+  }
+
+  @Test
+  void pauseDuringAPingDoesNotSetClusterTimeBack() {
+    connect();
+    CompletableFuture<Void> ping = new CompletableFuture<>();
+    cluster.script =
+        body -> {
+          if (body instanceof ClientRequest.Ping) {
+            ping.complete(null);
+          }
+          return null;
+        };
+    awaitResult(ping);
+
+    loop.pauseForMillis(6000);
+    loop.runForMillis(0);
+
+    assertThat(loop.getTrueTimeMicros() - client.getClusterTimeMicros()).isBetween(0L, 1000L);
   }
 }

@@ -68,6 +68,11 @@ final class VirtualLoop implements EventLoop {
     return () -> tasks.remove(task);
   }
 
+  /** Advances the time without running the tasks that become due. */
+  void pauseForMillis(long millis) {
+    elapsedNanos += millis * 1_000_000;
+  }
+
   void runForMillis(long millis) {
     long endNanos = elapsedNanos + millis * 1_000_000;
     while (!tasks.isEmpty() && tasks.first().dueNanos <= endNanos) {
@@ -90,7 +95,7 @@ final class VirtualLoop implements EventLoop {
 
   private void runNextTask() {
     Task task = tasks.pollFirst();
-    elapsedNanos = task.dueNanos;
+    elapsedNanos = Math.max(elapsedNanos, task.dueNanos);
     running = true;
     try {
       task.action.run();

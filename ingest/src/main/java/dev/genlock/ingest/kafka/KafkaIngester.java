@@ -222,7 +222,7 @@ public final class KafkaIngester implements AutoCloseable {
     }
     while (canPoll(deadlineNanos)) {
       if (!reader.isCompacted()) {
-        reader.pollRecords(POLL_TIMEOUT, listener, client.getClusterTimeMicros());
+        reader.pollRecords(POLL_TIMEOUT, listener, client::getClusterTimeMicros);
       } else if (!readCompactedBatch()) {
         return false;
       }
@@ -246,7 +246,7 @@ public final class KafkaIngester implements AutoCloseable {
     do {
       long nanos = batch.isEmpty() ? POLL_TIMEOUT.toNanos() : nextBatchNanos - System.nanoTime();
       reader.pollRecords(
-          Duration.ofNanos(Math.max(0, nanos)), listener, client.getClusterTimeMicros());
+          Duration.ofNanos(Math.max(0, nanos)), listener, client::getClusterTimeMicros);
     } while (!batch.isEmpty() && batch.getByteCount() < MAX_BATCH_BYTES && canPoll(nextBatchNanos));
     if (batch.isEmpty()) {
       return true;

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -173,7 +174,7 @@ final class TopicReader implements AutoCloseable {
     return positionsValid;
   }
 
-  void pollRecords(Duration timeout, Listener listener, long clusterMicros) {
+  void pollRecords(Duration timeout, Listener listener, LongSupplier clusterClock) {
     ConsumerRecords<byte[], byte[]> records;
     try {
       records = consumer.poll(timeout);
@@ -185,6 +186,8 @@ final class TopicReader implements AutoCloseable {
       positionsValid = false;
       return;
     }
+    // A time from before the poll would make records look future-dated after a pause.
+    long clusterMicros = clusterClock.getAsLong();
     for (TopicPartition partition : records.partitions()) {
       PartitionCursor cursor = getCursor(partition);
       for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
