@@ -146,6 +146,17 @@ def test_missing_command_is_explained(manifest, monkeypatch, tmp_path):
         genlock.build_training_set(manifest, entities, {})
 
 
+def test_string_is_one_null_value(manifest, monkeypatch, tmp_path):
+    command = tmp_path / "print-arguments"
+    command.write_text('#!/bin/sh\necho "$@" >&2\nexit 1\n')
+    command.chmod(0o700)
+    monkeypatch.setenv("GENLOCK_COMMAND", str(command))
+    entities = pd.DataFrame({name: [1] for name in manifest.key_names} | {"event_time": [EPOCH]})
+
+    with pytest.raises(genlock.GenlockError, match="--null-value=-999"):
+        genlock.build_training_set(manifest, entities, {}, null_values="-999")
+
+
 def test_command_of_the_checkout_is_the_default(monkeypatch, tmp_path):
     monkeypatch.delenv("GENLOCK_COMMAND")
     monkeypatch.setenv("PATH", str(tmp_path))

@@ -35,7 +35,7 @@ def build_training_set(
     *,
     time_column: str = "event_time",
     created_time_columns: Mapping[str, str] | None = None,
-    null_values: Sequence[str] = (),
+    null_values: str | Sequence[str] = (),
     epoch_unit: Literal["s", "ms", "us", "ns"] | None = None,
     quoting: Literal["standard", "none"] | None = None,
 ) -> pd.DataFrame:
@@ -50,7 +50,7 @@ def build_training_set(
             a directory, a glob, a list of these, or a DataFrame.
         created_time_columns: By source, the column that says when each row was written. Default:
             ``_created_time``, if the history has it.
-        null_values: The CSV cells that mean null, besides an empty one.
+        null_values: The CSV cell or cells that mean null, besides an empty one.
         epoch_unit: The unit of timestamps that are numbers since 1970. Default: refuse them.
         quoting: Whether a double quote encloses a CSV cell. Default: it does, but a quoted cell
             that contains rows is refused.
@@ -84,7 +84,8 @@ def build_training_set(
             arguments += [f"--source={source}={os.fspath(pattern)}" for pattern in patterns]
         for source, column in (created_time_columns or {}).items():
             arguments.append(f"--created-time-column={source}={column}")
-        arguments += [f"--null-value={text}" for text in null_values]
+        null_texts = [null_values] if isinstance(null_values, str) else null_values
+        arguments += [f"--null-value={text}" for text in null_texts]
         arguments += [f"--epoch-unit={epoch_unit}"] if epoch_unit else []
         arguments += [f"--quoting={quoting}"] if quoting else []
         try:

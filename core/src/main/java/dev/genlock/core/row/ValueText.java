@@ -21,9 +21,12 @@ import tools.jackson.core.JacksonException;
 public final class ValueText {
   private static final Pattern THOUSANDS_POINT = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.000");
 
-  /** Spreadsheets write an integer of 12 or more digits with an exponent and 6 digits. */
+  /**
+   * Excel writes an integer of 12 or more digits with an exponent and 6 digits, and LibreOffice one
+   * of 16 or more with 15 digits.
+   */
   private static final Pattern SPREADSHEET_NUMBER =
-      Pattern.compile("-?\\d(\\.\\d{1,5})?E\\+(1[1-9]|[2-9]\\d)");
+      Pattern.compile("-?\\d(([.,]\\d{1,5})?E\\+0?1[1-4]|([.,]\\d{1,14})?E\\+0?(1[5-9]|[2-9]\\d))");
 
   private ValueText() {}
 

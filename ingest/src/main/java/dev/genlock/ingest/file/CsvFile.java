@@ -42,6 +42,12 @@ final class CsvFile implements FilePart {
             "%s, line %d is a row, but the header is below it, on line %d"
                 .formatted(file.path(), index + 1, titleLines.size() + 1));
       }
+      if (index + 1 < titleLines.size()
+          && CsvHeader.namesIdentityFields(titleLines.get(index), matcher, converter.options())) {
+        throw invalidArgument(
+            "%s has two headers, on lines %d and %d; save each part with all columns, or remove the first"
+                .formatted(file.path(), index + 1, titleLines.size() + 1));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.genlock.ingest.file;
 import dev.genlock.core.error.GenlockException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -39,6 +40,18 @@ record CsvHeader(List<String> titleLines, CSVFormat format, List<String> columnN
       }
     }
     return best;
+  }
+
+  /** Returns whether {@code line}, under any separator, names every key and time field. */
+  static boolean namesIdentityFields(String line, FieldMatcher matcher, FileOptions options) {
+    List<String> identityNames =
+        matcher.getFields().stream()
+            .filter(field -> field.kind() == Field.Kind.IDENTITY)
+            .map(Field::name)
+            .toList();
+    return SEPARATORS.stream()
+        .map(separator -> splitRecord(line, createFormat(separator, options)))
+        .anyMatch(cells -> Collections.disjoint(matcher.listMissingFields(cells), identityNames));
   }
 
   /** Returns the cells of the first record of {@code text}, even if its quotes do not match. */

@@ -18,7 +18,8 @@ import java.util.regex.Pattern;
 /**
  * The entry point of this package: the local data files that some patterns name.
  *
- * @param paths each file once, in the order of the patterns, and within a pattern by path
+ * @param paths each file once, in the order of the patterns, and within a pattern by path. A file
+ *     that is a pattern itself has that position.
  */
 public record DataFiles(List<Path> paths, List<String> warnings) {
   private static final int MAX_LISTED_PATH_COUNT = 10;
@@ -41,6 +42,9 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
       try {
         for (Path file : FileFinder.findFiles(pattern, skippedPaths)) {
           tableFormats.checkFile(file);
+          if (file.equals(Path.of(pattern))) {
+            filesByRealPath.remove(file.toRealPath());
+          }
           filesByRealPath.putIfAbsent(file.toRealPath(), file);
         }
       } catch (IOException e) {
@@ -67,7 +71,6 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
     for (Path file : paths) {
       matcher.checkPartitionNames(file);
       TextFile text = new TextFile(file);
-      String start = text.readStart().stripLeading();
       String name = getUncompressedName(file);
       if (isParquet(file)) {
         parts.addAll(new ParquetFile(database, file, matcher, converter).listParts());
@@ -77,7 +80,7 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
           throw invalidArgument(file + " is empty");
         }
       } else if (name.matches(".*\\.(jsonl?|ndjson)")
-          || (!isCsvName(name) && start.startsWith("{"))) {
+          || (!isCsvName(name) && text.readStart().stripLeading().startsWith("{"))) {
         parts.add(new JsonFile(text, matcher, converter));
       } else {
         parts.add(new CsvFile(text, matcher, converter));

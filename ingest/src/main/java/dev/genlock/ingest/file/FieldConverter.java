@@ -60,6 +60,7 @@ record FieldConverter(FileOptions options) {
   private Object convertEpochTimes(ValueType type, Object value) {
     Object parsed = value;
     if (value instanceof String text) {
+      ValueText.checkNotRounded(text);
       parsed = type.isList() ? ValueText.parseList(type, text) : NumberText.parseNumber(text);
     }
     return parsed instanceof Number || parsed instanceof List

@@ -93,7 +93,9 @@ final class ParquetFile {
       scalar =
           "CASE WHEN isfinite(%1$s) THEN "
               + (type.startsWith("TIMESTAMP_NS") ? "epoch_ns" : "epoch_us")
-              + "(%1$s) WHEN %1$s IS NOT NULL THEN "
+              + "(%1$s) WHEN %1$s = '-infinity' THEN "
+              + -INFINITE_TIME
+              + " WHEN %1$s IS NOT NULL THEN "
               + INFINITE_TIME
               + " END";
     } else if (type.startsWith("UUID") || type.startsWith("JSON")) {
@@ -111,10 +113,14 @@ final class ParquetFile {
   private static UnaryOperator<Object> createDecoder(Column column, String type) {
     if (column.isWideDecimal() && type.startsWith("BLOB")) {
       return value -> new BigDecimal(new BigInteger((byte[]) value), column.leaf().getScale());
+    } else if (type.startsWith("TIMESTAMP_NS")) {
+      // DuckDB takes the bounds of this type for infinity, but pandas writes them as real times.
+      return value -> Instant.EPOCH.plusNanos((Long) value);
     } else if (isTemporal(type)) {
-      ChronoUnit unit = type.startsWith("TIMESTAMP_NS") ? ChronoUnit.NANOS : ChronoUnit.MICROS;
       return value ->
-          (Long) value == INFINITE_TIME ? Instant.MAX : Instant.EPOCH.plus((Long) value, unit);
+          Math.abs((Long) value) == INFINITE_TIME
+              ? Instant.MAX
+              : Instant.EPOCH.plus((Long) value, ChronoUnit.MICROS);
     }
     return value -> value;
   }
@@ -167,7 +173,7 @@ final class ParquetFile {
     @Override
     public Collection<String> readRows(RowConsumer consumer) {
       String filter =
-          " WHERE %1$s >= %2$d AND %1$s < %3$d".formatted(ROW_NUMBER_COLUMN, firstRow, endRow);
+          " WHERE %1$s >= %2$s AND %1$s < %3$s".formatted(ROW_NUMBER_COLUMN, firstRow, endRow);
       @Nullable Object[] values = new Object[fields.size()];
       long[] rowNumber = {firstRow};
       runQuery(

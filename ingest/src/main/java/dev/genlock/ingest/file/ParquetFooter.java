@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
@@ -123,6 +124,12 @@ final class ParquetFooter {
           "%s: column %s is a decimal of more than %d digits, which cannot be copied; convert or drop it"
               .formatted(path, formatValue(column.name()), MAX_EXACT_DECIMAL_PRECISION));
     }
+    if (hasUtcNanoseconds(column.leaf()) && hasInfiniteBound(column)) {
+      throw invalidArgument(
+          ("%s: column %s has the least or greatest time in nanoseconds, which cannot be copied;"
+                  + " convert it to microseconds, as with pandas's dt.as_unit(\"us\")")
+              .formatted(path, formatValue(column.name())));
+    }
   }
 
   /**
@@ -138,7 +145,7 @@ final class ParquetFooter {
       if (column.isWideDecimal()) {
         leaf.unsetConverted_type();
         leaf.unsetLogicalType();
-      } else if (hasUtcNanoseconds(leaf) && mayBeNegative(column)) {
+      } else if (hasUtcNanoseconds(leaf) && (mayBeNegative(column) || hasInfiniteBound(column))) {
         leaf.getLogicalType().getTIMESTAMP().setIsAdjustedToUTC(false);
       }
     }
@@ -181,6 +188,22 @@ final class ParquetFooter {
       }
     }
     return false;
+  }
+
+  /** Returns whether the statistics have a value that DuckDB reads as an infinite time. */
+  private boolean hasInfiniteBound(Column column) {
+    return metadata.getRow_groups().stream()
+        .map(group -> group.getColumns().get(column.leafIndex()).getMeta_data().getStatistics())
+        .filter(Objects::nonNull)
+        .flatMap(
+            statistics ->
+                Stream.of(
+                    statistics.getMin_value(),
+                    statistics.getMax_value(),
+                    statistics.getMin(),
+                    statistics.getMax()))
+        .anyMatch(
+            bound -> bound != null && Math.abs(LittleEndian.getLong(bound, 0)) == Long.MAX_VALUE);
   }
 
   private void findDurations(KeyValue entry) {

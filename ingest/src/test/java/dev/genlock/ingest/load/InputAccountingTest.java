@@ -281,10 +281,43 @@ class InputAccountingTest extends LoadFixture {
   }
 
   @Test
+  void epochTimeThatASpreadsheetRoundedIsRefused() {
+    assertThatThrownBy(
+            () -> loadWith(writeText("a.csv", HEADER + "1,1.7676E+12,a\n"), EpochUnit.MS, null))
+        .hasMessageContainingAll("column time", "spreadsheet");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,time\n1,2020-01-01\n", "y;time;id\na;2020-01-01;1\n"})
+  void rowsUnderAnEarlierHeaderAreRefused(String firstPart) {
+    assertRefused(
+        target,
+        writeText("a.csv", firstPart + HEADER + "2,2020-01-01,b\n"),
+        "two headers, on lines 1 and 3");
+  }
+
+  @Test
+  void fileThatIsNamedItselfHasThatPositionAlthoughADirectoryCoversIt() {
+    writeRow("out/b.csv", 1);
+    String correction = writeText("out/a.csv", HEADER + "1,2020-01-01,corrected\n");
+    String outdated = writeText("out/c.csv", HEADER + "1,2020-01-01,outdated\n");
+    loadFiles(target, outdated, directory + "/out", correction);
+    assertThat(listValues()).containsExactly("1=corrected");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.23457E+15", "\"1,23457E+18\"", "1.23456789012346E+018"})
+  void keyThatASpreadsheetRoundedIsRefusedAsAString(String key) {
+    assertRefused(
+        new MemoryLoadTarget(ValueType.STRING, "x:string"),
+        writeText("a.csv", HEADER + key + ",2020-01-01,a\n"),
+        "spreadsheet");
+  }
+
+  @Test
   void keyThatASpreadsheetRoundedIsRefused() {
     String file = writeText("a.csv", HEADER + "1.23457E+15,2020-01-01,a\n");
     assertRefused(target, file, "line 2", "spreadsheet");
-    assertRefused(new MemoryLoadTarget(ValueType.STRING, "x:string"), file, "spreadsheet");
   }
 
   private LoadResult loadWith(String file, EpochUnit epochUnit, Quoting quoting) {

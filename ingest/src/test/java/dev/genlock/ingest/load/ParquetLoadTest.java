@@ -1,14 +1,24 @@
 package dev.genlock.ingest.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.ingest.file.DataFiles;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.DefaultLocale;
 
 class ParquetLoadTest extends LoadFixture {
   private final MemoryLoadTarget target = new MemoryLoadTarget(ValueType.INT64, "n:int64");
@@ -48,6 +58,7 @@ class ParquetLoadTest extends LoadFixture {
   }
 
   @Test
+  @DefaultLocale("ar-SA")
   void readsEachRowOfALargeFileOnce() throws SQLException {
     String file =
         writeParquet(
@@ -91,5 +102,44 @@ class ParquetLoadTest extends LoadFixture {
     byte[] bytes = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(bytes, bytes.length - 10));
     assertRefused(target, file.toString(), "magic bytes");
+  }
+
+  @Test
+  void fileWithGzipPagesMayBeNamedGz() throws IOException, SQLException {
+    Path file = Path.of(writeParquet("SELECT 1 id, DATE '2020-01-01' AS time, 1 n"));
+    Path renamed = Files.move(file, directory.resolve("rows.parquet.gz"));
+    assertThat(loadFiles(target, renamed.toString()).rowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void boundsOfNanosecondsAreLoadedButNotCopiedWithAZone() throws IOException, SQLException {
+    Path file =
+        Path.of(
+            writeParquet(
+                "SELECT 1 id, DATE '2020-01-01' AS time, '-infinity'::TIMESTAMP_NS low, 'infinity'::TIMESTAMP_NS high"));
+    setLastColumnToUtc(file);
+    var typed = new MemoryLoadTarget(ValueType.INT64, "low:timestamp", "high:timestamp");
+
+    loadFiles(typed, file.toString());
+
+    assertThat(typed.formatRows())
+        .containsExactly(
+            "1|2020-01-01T00:00:00Z|1677-09-21T00:12:43.145224Z|2262-04-11T23:47:16.854775Z");
+    assertThatThrownBy(() -> DataFiles.listCopyableColumns(file, List.of("low", "high")))
+        .hasMessageContainingAll("high", "microseconds");
+  }
+
+  /** DuckDB writes no zoned nanoseconds. The flag does not change the footer's length. */
+  private static void setLastColumnToUtc(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int trailerOffset = bytes.length - 8;
+    int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(trailerOffset);
+    FileMetaData metadata =
+        Util.readFileMetaData(new ByteArrayInputStream(bytes, trailerOffset - length, length));
+    metadata.getSchema().getLast().getLogicalType().getTIMESTAMP().setIsAdjustedToUTC(true);
+    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    Util.writeFileMetaData(metadata, footer);
+    System.arraycopy(footer.toByteArray(), 0, bytes, trailerOffset - length, length);
+    Files.write(file, bytes);
   }
 }

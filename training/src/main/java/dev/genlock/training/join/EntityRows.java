@@ -88,6 +88,7 @@ final class EntityRows {
           }
         };
     otherColumns.addAll(files.openRows(database, fields, options).readInOrder(addRow));
+    otherColumns.remove("");
   }
 
   DataFiles getFiles() {

@@ -113,7 +113,7 @@ final class ViewColumns {
   Selection.Column selectStatus(ManifestFeature feature) {
     int column = 2 * featureNames.indexOf(feature.name()) + 1;
     return new Selection.Column(
-        feature + ":status", "%s[%s.c%d + 1]".formatted(STATUS_NAMES, table, column));
+        feature + ":status", "%s[%s.c%s + 1]".formatted(STATUS_NAMES, table, column));
   }
 
   TrainingSetResult.Feature summarize(ManifestFeature feature) {

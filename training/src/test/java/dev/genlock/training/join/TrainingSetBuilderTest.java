@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.DefaultLocale;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrainingSetBuilderTest {
   private static final String DEFINITIONS =
@@ -55,6 +57,7 @@ class TrainingSetBuilderTest {
   private String outputFileName = "output.parquet";
   private String definitions = DEFINITIONS;
   private String history = HISTORY;
+  private String historyPattern = "history.csv";
 
   @Test
   void eachEntityRowGetsWhatWasVisibleAtItsTime() throws Exception {
@@ -277,6 +280,53 @@ class TrainingSetBuilderTest {
     }
   }
 
+  @Test
+  @DefaultLocale("ar-SA")
+  void digitsOfTheLocaleDoNotMatter() throws Exception {
+    build("entities.csv", "id,event_time\n1,2020-01-01 10:00\n");
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(60, PRESENT)");
+  }
+
+  @Test
+  @ExpectedToFail("replace-deletions-not-in-training")
+  void keyThatALaterSnapshotLacksIsNotFound() throws Exception {
+    // The request has no way yet to state that these files are snapshots.
+    writeHistories("1,2020-01-01 10:00,60,", "2,2020-01-01 10:10,60,");
+
+    build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n");
+
+    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(NULL, NOT_FOUND)");
+  }
+
+  /** A store orders such rows of two loads by their bytes, so file order cannot tell the winner. */
+  @Test
+  @ExpectedToFail("tie-between-loads-differs")
+  void differentRowsOfTwoFilesWithEqualTimesAreReported() throws Exception {
+    writeHistories(
+        "1,2020-01-01 10:00,60,2020-01-01 10:05", "1,2020-01-01 10:00,30,2020-01-01 10:05");
+
+    assertThat(build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n").warnings())
+        .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("edited-manifest-accepted")
+  void manifestWithAnEditedRetentionIsRefused() throws Exception {
+    definitions = DEFINITIONS.replace("max_lag: never,", "max_lag: never, retention: 30d,");
+    Path file = directory.resolve("manifest.json");
+    createManifest().write(file);
+    Files.writeString(file, Files.readString(file).replace("\"30d\"", "\"1d\""));
+
+    assertThatThrownBy(() -> Manifest.read(file)).hasMessageContaining("cannot be edited");
+  }
+
+  private void writeHistories(String firstRow, String secondRow) throws IOException {
+    String header = "id,event_time,seconds,_created_time\n";
+    history = header + firstRow;
+    Files.writeString(directory.resolve("history2.csv"), header + secondRow);
+    historyPattern = "history*.csv";
+  }
+
   private Path writeLabel(String fileName, String expression) {
     Path file = directory.resolve(fileName);
     try (DuckDatabase database = new DuckDatabase()) {
@@ -307,14 +357,15 @@ class TrainingSetBuilderTest {
   }
 
   private TrainingSetRequest createRequest(Path entityPattern) throws IOException {
-    Path historyFile = Files.writeString(directory.resolve("history.csv"), history);
+    Files.writeString(directory.resolve("history.csv"), history);
     return new TrainingSetRequest(
         createManifest(),
         entityPattern.toString(),
         "event_time",
         Map.of(
             new GenerationName("stats", 1),
-            new TrainingSetRequest.History(List.of(historyFile.toString()), null)),
+            new TrainingSetRequest.History(
+                List.of(directory.resolve(historyPattern).toString()), null)),
         FileOptions.DEFAULT,
         directory.resolve(outputFileName),
         directory.resolve("output.json"));
