@@ -3,6 +3,7 @@ package dev.genlock.cli;
 import static dev.genlock.cli.TestCluster.formatRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -41,9 +42,40 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code server --role ingest} as a process: its options, log, metrics and exit code. */
 class IngestRoleEndToEndTest extends KafkaFixture {
+  @Test
+  @ExpectedToFail("compressed-backlog-exhausts-ingest-heap")
+  void compressedBacklogThatExceedsTheHeapIsRead() throws Exception {
+    createTopic(1, Map.of());
+    int recordCount = 1200;
+    String padding = ", \"padding\": \"" + "a".repeat(900_000) + "\"}";
+    try (KafkaProducer<String, String> compressing =
+        broker.createProducer(Map.of("compression.type", "zstd"))) {
+      for (int key = 0; key < recordCount; key++) {
+        compressing.send(new ProducerRecord<>(topic, formatRow(key, now, 1).replace("}", padding)));
+      }
+    }
+    Process process =
+        startServer(
+            cluster.getProcesses(),
+            Map.of(),
+            directory.resolve("backlog.log"),
+            "--kafka-servers=" + broker.getAddress(),
+            "--metrics-port=" + TestBroker.findFreePort());
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .failFast(() -> !process.isAlive())
+          .until(() -> sumPositions(getSourceStatus()) == recordCount);
+      assertThat(readValue(recordCount - 1)).isEqualTo(1.0);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
   @Test
   void serverRoleReportsUndecodableRecordsAndExitsWhenItIsReplaced() throws Exception {
     createTopic(1, Map.of());

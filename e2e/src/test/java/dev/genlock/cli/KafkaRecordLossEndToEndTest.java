@@ -44,6 +44,36 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
         .containsExactly(FeatureStatus.NOT_FOUND, 20.0, FeatureStatus.NOT_FOUND);
   }
 
+  /** The push stands for the row of a later offset, which only another node can save. */
+  @Test
+  @ExpectedToFail("added-column-replay-deletes-live-rows")
+  void deleteAfterARestartKeepsALaterRowOfItsMillisecond() throws Exception {
+    createTopic(1, Map.of());
+    sendRecord(now, 1, formatRow(1, now.plusNanos(300_000), 10));
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(1);
+    }
+    sendRecord(now, 2, null);
+    cluster.runForJson("push", topic + "_stats@1", formatRow(2, now.plusNanos(400_000), 20));
+
+    startIngester(null);
+
+    waitUntilCaughtUp(2);
+    assertThat(readValue(2)).isEqualTo(20.0);
+  }
+
+  @Test
+  @ExpectedToFail("rejection-text-stops-ingest")
+  void rejectionWithALongOrIllFormedCauseIsCheckpointed() {
+    WriterSession session =
+        client.openSession(client.openWriter(topic + "_stats", 1, null), "kafka");
+    for (String reason : List.of("\uD83D", "a" + "\uD83D\uDE00".repeat(5000))) {
+      session.recordRejected(reason);
+      session.checkpoint(Map.of("0", 1L), null);
+    }
+    assertThat(getSourceStatus().at("/writers/0/rejected_record_count").asLong()).isEqualTo(2);
+  }
+
   @Test
   void deleteThatCompactionRemovedAfterTheCheckpointIsAGap() throws Exception {
     createTopic(
@@ -157,9 +187,10 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   @ExpectedToFail("known-compaction-enabled-after-crash")
   void laterOffsetWinsIfCompactionIsEnabledAfterACrash() throws Exception {
     createTopic(1, Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
-    try (KafkaIngester _ = startIngester(null)) {
-      waitUntilCaughtUp(0);
-    }
+    KafkaIngester crashed = startIngester(null);
+    waitUntilCaughtUp(0);
+    client.openSession(client.openWriter(topic + "_stats", 1, null), "kafka");
+    waitUntil(() -> assertThat(crashed.getTermination()).isCompletedExceptionally());
     sendRecord(now.minusSeconds(10), 1, formatRow(1, now, 1));
     cluster.runForJson(
         "push",
@@ -168,14 +199,7 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
             .replace("}", ", \"_created_time\": \"" + now.minusSeconds(10) + "\"}"));
     sendRecord(now.minusSeconds(20), 1, formatRow(1, now, 2));
     sendRecord(now, 2, formatRow(2, now, 0));
-    AlterConfigOp compaction =
-        new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
-    admin
-        .incrementalAlterConfigs(
-            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(compaction)))
-        .all()
-        .get();
-    waitUntilCompactedBefore(1);
+    enableCompaction();
 
     startIngester(null);
 
@@ -184,6 +208,35 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
         .satisfiesAnyOf(
             value -> assertThat(value).isEqualTo(2.0),
             _ -> assertThat(getSourceStatus().path("gaps")).isNotEmpty());
+  }
+
+  @Test
+  void compactionThatIsEnabledAfterACleanStopIsNoGap() throws Exception {
+    createTopic(1, Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    try (KafkaIngester _ = startIngester(null)) {
+      waitUntilCaughtUp(0);
+    }
+    sendRecord(now.minusSeconds(10), 1, formatRow(1, now, 1));
+    sendRecord(now.minusSeconds(20), 1, formatRow(1, now, 2));
+    sendRecord(now, 2, formatRow(2, now, 0));
+    enableCompaction();
+
+    startIngester(null);
+
+    waitUntilCaughtUp(3);
+    assertThat(readValue(1)).isEqualTo(2.0);
+    assertPromotable();
+  }
+
+  private void enableCompaction() throws Exception {
+    AlterConfigOp compaction =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(compaction)))
+        .all()
+        .get();
+    waitUntilCompactedBefore(1);
   }
 
   private void assertGap() {
