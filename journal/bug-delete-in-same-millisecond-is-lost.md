@@ -11,6 +11,8 @@ takes the row's event time, and wins by its later offset. If such a row may have
 millisecond's last microsecond, and so do the rows that follow it in that millisecond. The checkpoint holds the greatest such event time, and a
 resumed node reads the last 1,000 offsets again to learn of recent deletes. A topic with whole milliseconds is not affected.
 
+The fallback to the last microsecond deleted live rows, and [was replaced](bug-added-column-replay-deletes-live-rows.md) by a lookup in the store.
+
 **Test.** `DeleteOrderTrackerTest`, `KafkaRecordLossEndToEndTest.offsetOrdersADeleteWithinItsMillisecondAcrossARestartAndRemovedRecords`.
 
 **Cost.** A map operation for each row, which was not measured. In the fallback, a row's event time rises by under 1 ms. One case is left, and is new:

@@ -38,7 +38,7 @@ Three rules make it exact:
 Without the saved base, the new test fails for the same and for another writer. Both earlier reproductions now pass against a real broker: the Kafka Streams count has 0 of 200 keys wrong, and the compacted
 topic serves its last value after a `kill -9`. A backlog of a million JSON records took 88,000 and 107,000 rows/s from a compacted topic, against 93,000 and 126,000 in the same rounds without compaction, on a busy machine.
 
-The price is on compacted topics only: up to 100 ms of batching, and no ingestion without the registry. Compaction that is turned on between a crash and the restart is not covered.
+The price is on compacted topics only: up to 100 ms of batching, and no ingestion without the registry. Compaction that is turned on between a crash and the restart gives a gap ([bug](bug-known-compaction-enabled-after-crash.md)).
 
 ## Checkpoints
 

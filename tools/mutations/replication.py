@@ -380,7 +380,7 @@ MUTATIONS = [
         [("StalenessCheck", "nowNanos / 1000 + call.clusterTimeOffsetMicros", "wallMicros")],
     ),
     Mutation(
-        "scan-decided-wait", [("ClientService", "&& !replica.isCurrentPrimary()", "&& false")]
+        "scan-decided-wait", [("ClientService", "if (!replica.isCurrentPrimary())", "if (false)")]
     ),
     Mutation(
         "checkpoint-order",

@@ -3,6 +3,7 @@ package dev.genlock.client;
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
+import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
@@ -144,10 +145,14 @@ public final class WriterSession implements AutoCloseable {
     startPositions = Map.copyOf(positions);
   }
 
-  /** Reports an undecodable record with the next checkpoint. */
+  /** Reports an undecodable record with the next checkpoint. A long reason is truncated. */
   public synchronized void recordRejected(String reason) {
     rejectedRecordCount++;
-    lastRejection = reason;
+    // The registry refuses a longer text or a lone surrogate, and so every later checkpoint.
+    lastRejection =
+        reason
+            .substring(0, Math.min(reason.length(), Names.MAX_TEXT_LENGTH))
+            .replaceAll("\\p{Cs}", " ");
   }
 
   /** Waits for {@link #checkpointAsync}. */

@@ -42,12 +42,10 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code server --role ingest} as a process: its options, log, metrics and exit code. */
 class IngestRoleEndToEndTest extends KafkaFixture {
   @Test
-  @ExpectedToFail("compressed-backlog-exhausts-ingest-heap")
   void compressedBacklogThatExceedsTheHeapIsRead() throws Exception {
     createTopic(1, Map.of());
     int recordCount = 1200;

@@ -18,7 +18,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that each record of a real broker is served, or that its loss is a gap. */
 class KafkaRecordLossEndToEndTest extends KafkaFixture {
@@ -46,7 +45,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
   /** The push stands for the row of a later offset, which only another node can save. */
   @Test
-  @ExpectedToFail("added-column-replay-deletes-live-rows")
   void deleteAfterARestartKeepsALaterRowOfItsMillisecond() throws Exception {
     createTopic(1, Map.of());
     sendRecord(now, 1, formatRow(1, now.plusNanos(300_000), 10));
@@ -63,7 +61,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("rejection-text-stops-ingest")
   void rejectionWithALongOrIllFormedCauseIsCheckpointed() {
     WriterSession session =
         client.openSession(client.openWriter(topic + "_stats", 1, null), "kafka");
@@ -184,7 +181,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
   /** The push stands for the row that an ingester saved before it crashed without a checkpoint. */
   @Test
-  @ExpectedToFail("known-compaction-enabled-after-crash")
   void laterOffsetWinsIfCompactionIsEnabledAfterACrash() throws Exception {
     createTopic(1, Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
     KafkaIngester crashed = startIngester(null);

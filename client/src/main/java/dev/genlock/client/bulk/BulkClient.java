@@ -2,11 +2,13 @@ package dev.genlock.client.bulk;
 
 import dev.genlock.client.WriteResult;
 import dev.genlock.client.connection.ClientContext;
+import dev.genlock.client.connection.NodeLink;
 import dev.genlock.client.topology.RequestRetrier;
 import dev.genlock.client.topology.Topology;
 import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.serving.ClientReply;
@@ -83,14 +85,30 @@ public final class BulkClient {
         () ->
             retrier.send(
                 ErrorCode.UNAVAILABLE,
-                () -> {
-                  Topology.ShardMap shards = topology.getShardMap(view.keyspaceId());
-                  return shards.isKnown() ? topology.findPrimaryLink(shards.getShard(hash)) : null;
-                },
+                () -> findPrimaryLink(view.keyspaceId(), hash),
                 () ->
                     new ClientRequest.ReadInputs(
                         topology.getShardMap(view.keyspaceId()).getShard(hash).id, view.id(), key),
                 reply -> RequestRetrier.expectReply(reply, ClientReply.Inputs.class)));
+  }
+
+  /** Returns the times of the row of {@code key}. Below cluster version 3, they are absent. */
+  public CompletableFuture<ClientReply.StoredTimes> readStoredTimesAsync(
+      SourceGeneration source, byte[] key) {
+    if (context.getExpectedClusterId() == null) {
+      return CompletableFuture.completedFuture(ClientReply.StoredTimes.ABSENT);
+    }
+    long hash = KeyHash.compute(key, 0, key.length);
+    return retrier.send(
+        ErrorCode.UNAVAILABLE,
+        () -> findPrimaryLink(source.keyspaceId(), hash),
+        () -> new ClientRequest.ReadStoredTimes(source.id(), key),
+        reply -> RequestRetrier.expectReply(reply, ClientReply.StoredTimes.class));
+  }
+
+  private @Nullable NodeLink findPrimaryLink(int keyspaceId, long keyHash) {
+    Topology.ShardMap shards = topology.getShardMap(keyspaceId);
+    return shards.isKnown() ? topology.findPrimaryLink(shards.getShard(keyHash)) : null;
   }
 
   /** Like {@link #scan}, with {@code consumer} on the loop. */

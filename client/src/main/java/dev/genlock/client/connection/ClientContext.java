@@ -33,7 +33,7 @@ public final class ClientContext {
   private volatile int clusterVersion;
   private volatile @Nullable GenlockException clusterRefusal;
   private volatile boolean closed;
-  private @Nullable String expectedClusterId;
+  private volatile @Nullable String expectedClusterId;
 
   public ClientContext(EventLoop loop, ClientOptions options) {
     this.loop = loop;
@@ -74,8 +74,8 @@ public final class ClientContext {
     return clusterRefusal;
   }
 
-  /** Returns the cluster id that each new connection states, or null. Loop only. */
-  @Nullable String getExpectedClusterId() {
+  /** Returns the cluster id that each new connection states, or null below version 3. */
+  public @Nullable String getExpectedClusterId() {
     return expectedClusterId;
   }
 

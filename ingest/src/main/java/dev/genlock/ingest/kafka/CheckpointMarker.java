@@ -19,7 +19,9 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     /** The greatest event time of the rows before the offset that is no whole millisecond. */
     MAX_EVENT_TIME(2),
     /** The leader epoch of the last record before the offset. */
-    LEADER_EPOCH(3);
+    LEADER_EPOCH(3),
+    /** Rows after the checkpoint may be saved before their bases, as without compaction. */
+    UNSAVED_BASES(4);
 
     private final int number;
 

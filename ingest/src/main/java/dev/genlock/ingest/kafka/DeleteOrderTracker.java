@@ -9,9 +9,9 @@ import java.util.SequencedMap;
  * Orders a record without a value, whose timestamp has only milliseconds, by offset among the rows
  * of its key within that millisecond. Not thread-safe.
  *
- * <p>The delete takes the event time of the row before it. If that row may have been evicted, it
- * takes the millisecond's last microsecond, and so do the rows that follow it in that millisecond.
- * See journal/bug-delete-in-same-millisecond-is-lost.md.
+ * <p>The delete takes the event time of an earlier row, which this tracker or else the store has.
+ * It never takes a later time, so no replay removes a row that follows it. See
+ * journal/bug-added-column-replay-deletes-live-rows.md.
  */
 final class DeleteOrderTracker {
   private static final long MICROS_PER_MILLI = 1000;
@@ -22,47 +22,42 @@ final class DeleteOrderTracker {
 
   record RowTimes(long eventMicros, long createdMicros) {}
 
-  private record Entry(RowTimes times, boolean isRoundedUp) {}
-
-  private final SequencedMap<ByteBuffer, Entry> newestRows = new LinkedHashMap<>();
+  private final SequencedMap<ByteBuffer, RowTimes> newestRows = new LinkedHashMap<>();
   private long byteCount;
   private long maxEventMicros;
   private long maxEvictedMicros = Long.MIN_VALUE;
 
   /** Returns the times with which a delete of {@code key} is saved. */
   RowTimes orderDelete(byte[] key, RowTimes times) {
-    long startMicros = times.eventMicros();
-    long endMicros = roundUp(startMicros);
-    Entry newest = newestRows.get(ByteBuffer.wrap(key));
-    if (newest == null || newest.times().eventMicros() < startMicros) {
-      if (startMicros > maxEvictedMicros) {
-        return times;
-      }
-      RowTimes rounded = new RowTimes(endMicros, times.createdMicros());
-      putEntry(key, new Entry(rounded, true));
-      return rounded;
-    }
-    RowTimes row = newest.times();
-    return row.eventMicros() > endMicros
+    RowTimes row = newestRows.get(ByteBuffer.wrap(key));
+    return row == null || !isInRestOfMillisecond(row, times)
         ? times
         : new RowTimes(
             row.eventMicros(),
-            Math.max(times.createdMicros(), Math.min(row.createdMicros(), endMicros)));
+            Math.max(
+                times.createdMicros(),
+                Math.min(row.createdMicros(), roundUp(times.eventMicros()))));
   }
 
-  /** Returns the times with which a row is saved. {@code hasCreatedTime} means its own field. */
-  RowTimes orderRow(byte[] key, RowTimes times, boolean hasCreatedTime) {
-    Entry newest = newestRows.get(ByteBuffer.wrap(key));
-    long newestMicros = newest == null ? Long.MIN_VALUE : newest.times().eventMicros();
-    if (newest != null && newest.isRoundedUp() && newestMicros == roundUp(times.eventMicros())) {
-      RowTimes rounded = new RowTimes(newestMicros, times.createdMicros());
-      putEntry(key, new Entry(rounded, true));
-      return rounded;
+  /** Returns whether a row that this tracker lacks may supersede a delete of its millisecond. */
+  boolean mayFollowEvictedRow(RowTimes delete) {
+    return delete.eventMicros() < maxEvictedMicros;
+  }
+
+  /** Returns whether {@code stored} precedes {@code delete}, but wins by its microseconds. */
+  static boolean survivesLaterDelete(RowTimes stored, RowTimes delete) {
+    return isInRestOfMillisecond(stored, delete)
+        && stored.eventMicros() > delete.eventMicros()
+        && stored.createdMicros() < delete.createdMicros();
+  }
+
+  /** {@code hasCreatedTime} means the row's own field. */
+  void observeRow(byte[] key, RowTimes times, boolean hasCreatedTime) {
+    RowTimes newest = newestRows.get(ByteBuffer.wrap(key));
+    if ((newest == null || times.eventMicros() >= newest.eventMicros())
+        && (hasCreatedTime || hasMicros(times.eventMicros()))) {
+      putRow(key, times);
     }
-    if (times.eventMicros() >= newestMicros && (hasCreatedTime || hasMicros(times.eventMicros()))) {
-      putEntry(key, new Entry(times, false));
-    }
-    return times;
   }
 
   /** Notes that rows up to {@code eventMicros} may be saved, although this tracker lacks them. */
@@ -77,18 +72,23 @@ final class DeleteOrderTracker {
     return Math.max(maxEventMicros, maxEvictedMicros);
   }
 
-  private void putEntry(byte[] key, Entry entry) {
-    if (hasMicros(entry.times().eventMicros())) {
-      maxEventMicros = Math.max(maxEventMicros, entry.times().eventMicros());
+  private void putRow(byte[] key, RowTimes times) {
+    if (hasMicros(times.eventMicros())) {
+      maxEventMicros = Math.max(maxEventMicros, times.eventMicros());
     }
-    if (newestRows.putLast(ByteBuffer.wrap(key), entry) == null) {
+    if (newestRows.putLast(ByteBuffer.wrap(key), times) == null) {
       byteCount += key.length + ENTRY_BYTES;
     }
     while (byteCount > MAX_BYTES) {
-      Map.Entry<ByteBuffer, Entry> eldest = newestRows.pollFirstEntry();
+      Map.Entry<ByteBuffer, RowTimes> eldest = newestRows.pollFirstEntry();
       byteCount -= eldest.getKey().capacity() + ENTRY_BYTES;
-      markEvicted(eldest.getValue().times().eventMicros());
+      markEvicted(eldest.getValue().eventMicros());
     }
+  }
+
+  private static boolean isInRestOfMillisecond(RowTimes row, RowTimes delete) {
+    return row.eventMicros() >= delete.eventMicros()
+        && row.eventMicros() <= roundUp(delete.eventMicros());
   }
 
   private static boolean hasMicros(long timeMicros) {

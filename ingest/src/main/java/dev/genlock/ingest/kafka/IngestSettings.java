@@ -83,7 +83,8 @@ public record IngestSettings(
 
   Map<String, Object> createConsumerProperties() {
     Map<String, Object> properties = new HashMap<>();
-    properties.put("max.poll.records", "5000");
+    // The limits of a fetch count compressed bytes, so only this bounds the heap that a poll takes.
+    properties.put("max.poll.records", "16");
     properties.putAll(kafkaProperties);
     properties.putAll(REQUIRED_PROPERTIES);
     // Positions are kept in Genlock, so the consumer needs no group and no permission for one.

@@ -2,6 +2,7 @@ package dev.genlock.ingest.kafka;
 
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.SourceWriter;
+import dev.genlock.client.WriteResult;
 import dev.genlock.client.WriterSession;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -65,6 +67,8 @@ public final class KafkaIngester implements AutoCloseable {
   private final @Nullable SchemaRegistryClient schemaRegistry;
   private final WriterSession session;
   private final RecordDecoder decoder;
+  private final DeleteResolver deleteResolver;
+  private final UncheckpointedOffsets uncheckpointedOffsets;
   private final WatermarkTracker watermarks;
   private final long intervalNanos;
   private final DeleteOrderTracker deleteOrder = new DeleteOrderTracker();
@@ -113,6 +117,16 @@ public final class KafkaIngester implements AutoCloseable {
         deleteOrder.markEvicted(marker.value());
       }
     }
+    deleteResolver = new DeleteResolver(client.getBulkClient(), writer.getSource(), decoder);
+    uncheckpointedOffsets =
+        new UncheckpointedOffsets(
+            CheckpointMarker.decodeMarkers(
+                    session.getResumeCreatedTimeBases(), CheckpointMarker.Kind.UNSAVED_BASES)
+                .stream()
+                .anyMatch(
+                    marker ->
+                        session.getResumePositions().getOrDefault(marker.partition(), -1L)
+                            == marker.offset()));
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -184,6 +198,10 @@ public final class KafkaIngester implements AutoCloseable {
         LOG.info("Reading {}", settings);
         while (!stopping) {
           sampleEndOffsets();
+          if (savedPositions.isEmpty()) {
+            // The marker of unsaved bases must precede the first rows.
+            saveProgress();
+          }
           if (copyRecords()) {
             saveProgress();
           }
@@ -202,6 +220,7 @@ public final class KafkaIngester implements AutoCloseable {
     try {
       Map<String, Long> endOffsets = reader.refreshPartitions(listener, clusterMicros);
       watermarks.addSample(clusterMicros, endOffsets);
+      uncheckpointedOffsets.observeEndOffsets(endOffsets);
       Map<String, Long> positions = reader.getPositions();
       lagOffsetCount =
           endOffsets.entrySet().stream()
@@ -222,13 +241,21 @@ public final class KafkaIngester implements AutoCloseable {
     }
     while (canPoll(deadlineNanos)) {
       if (!reader.isCompacted()) {
-        reader.pollRecords(POLL_TIMEOUT, listener, client::getClusterTimeMicros);
+        readAvailableRecords(deadlineNanos);
       } else if (!readCompactedBatch()) {
         return false;
       }
       submitBatch();
     }
     return true;
+  }
+
+  /** Fills a block with the records that the consumer has fetched, a few in each poll. */
+  private void readAvailableRecords(long deadlineNanos) {
+    boolean hasRecords = reader.pollRecords(POLL_TIMEOUT, listener, client::getClusterTimeMicros);
+    while (hasRecords && batch.getByteCount() < RowBatch.BLOCK_BYTES && canPoll(deadlineNanos)) {
+      hasRecords = reader.pollRecords(Duration.ZERO, listener, client::getClusterTimeMicros);
+    }
   }
 
   private boolean canPoll(long deadlineNanos) {
@@ -264,23 +291,35 @@ public final class KafkaIngester implements AutoCloseable {
   }
 
   private void submitBatch() {
+    List<RowBatch.UnorderedDelete> deletes = batch.getUnorderedDeletes();
     savedRows.increment(batch.getSupersededRowCount());
     supersededRows.increment(batch.getSupersededRowCount());
-    for (RowBatch.Block block : batch.encodeBlocks()) {
+    writeBatch(
+        result -> {
+          savedRows.increment((double) result.rowCount());
+          supersededRows.increment((double) result.supersededRowCount());
+        });
+    if (!deletes.isEmpty()) {
+      waitForWrites();
+      deleteResolver.appendLostDeletes(batch, deletes, () -> stopping);
+      writeBatch(_ -> {});
+    }
+  }
+
+  private void writeBatch(Consumer<WriteResult> onWritten) {
+    for (byte[] block : batch.encodeBlocks()) {
       if (pendingWrites.size() == MAX_PENDING_BLOCK_COUNT) {
         pendingWrites.removeFirst().join();
       }
-      int rowCount = block.rowCount();
-      pendingWrites.add(
-          session
-              .writeBlockAsync(block.bytes())
-              .thenAccept(
-                  result -> {
-                    savedRows.increment(rowCount);
-                    supersededRows.increment((double) result.supersededRowCount());
-                  }));
+      pendingWrites.add(session.writeBlockAsync(block).thenAccept(onWritten));
     }
     batch.clear();
+  }
+
+  private void waitForWrites() {
+    while (!pendingWrites.isEmpty()) {
+      pendingWrites.removeFirst().join();
+    }
   }
 
   /** A checkpoint that moves only the watermark is the heartbeat of an idle topic. */
@@ -289,7 +328,7 @@ public final class KafkaIngester implements AutoCloseable {
     Instant watermark = watermarks.computeWatermark(positions);
     if (watermark != null
         && !positions.isEmpty()
-        && !(positions.equals(savedPositions) && watermark.equals(savedWatermark))) {
+        && (stopping || !positions.equals(savedPositions) || !watermark.equals(savedWatermark))) {
       tryCheckpoint(captureCheckpoint(), watermark);
     }
   }
@@ -298,7 +337,7 @@ public final class KafkaIngester implements AutoCloseable {
     Map<String, Long> positions = reader.getPositions();
     Set<CreatedTimeBase> bases = new LinkedHashSet<>(reader.getCreatedTimeBases());
     reader.getMarkers().forEach(marker -> bases.add(marker.encodeBase()));
-    // The value holds for the whole topic, so any one partition can have it.
+    // These markers hold for the whole topic, so any one partition can have them.
     Map.Entry<String, Long> position = positions.entrySet().iterator().next();
     bases.add(
         new CheckpointMarker(
@@ -307,15 +346,20 @@ public final class KafkaIngester implements AutoCloseable {
                 position.getValue(),
                 deleteOrder.getMaxEventMicros())
             .encodeBase());
+    if ((!reader.isCompacted() && !stopping)
+        || uncheckpointedOffsets.containsAnyOffset(positions)) {
+      bases.add(
+          new CheckpointMarker(
+                  CheckpointMarker.Kind.UNSAVED_BASES, position.getKey(), position.getValue(), 0)
+              .encodeBase());
+    }
     return new Checkpoint(positions, reader.getStartPositions(), bases);
   }
 
   /** Waits for the earlier writes. Returns false if the registry did not answer. */
   private boolean tryCheckpoint(Checkpoint checkpoint, Instant watermark) {
     Map<String, Long> positions = checkpoint.positions();
-    while (!pendingWrites.isEmpty()) {
-      pendingWrites.removeFirst().join();
-    }
+    waitForWrites();
     for (SkippedOffsets.Range range : skippedOffsets.drainRanges(positions)) {
       listener.onLoss(range.partition(), range.fromOffset(), range.toOffset(), range.cause());
     }
@@ -480,6 +524,14 @@ public final class KafkaIngester implements AutoCloseable {
     /** Compaction keeps a delete for {@code deleteRetention} after it removes the key's rows. */
     @Override
     public void onMissingOffsets(PartitionCursor cursor, long toOffset, Duration deleteRetention) {
+      if (uncheckpointedOffsets.containsOffset(cursor.getName(), cursor.getNextOffset())) {
+        compactedOffsets.addRange(
+            cursor.getName(),
+            cursor.getNextOffset(),
+            toOffset,
+            "compaction was enabled after a crash, and may have removed the order of saved rows");
+        return;
+      }
       long expiredMicros =
           client.getClusterTimeMicros() - TimeUnit.MICROSECONDS.convert(deleteRetention);
       long fromOffset = cursor.getDeleteCheckOffset(expiredMicros);

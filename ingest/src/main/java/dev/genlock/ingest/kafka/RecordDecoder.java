@@ -138,6 +138,19 @@ final class RecordDecoder {
     byte[] key = encoder.encodeKey(fields);
     int length = encodeRow(key, record, fields, createdMicros, clusterMicros);
     batch.addRow(key, encoder.getOutput(), length);
+    if (record.value() == null && deleteOrder.mayFollowEvictedRow(getEncodedTimes())) {
+      batch.addUnorderedDelete(new RowBatch.UnorderedDelete(key, fields, getEncodedTimes()));
+    }
+  }
+
+  /** Appends {@code delete} again, at the time of a stored row that it failed to supersede. */
+  void reorderDelete(RowBatch batch, RowBatch.UnorderedDelete delete, RowTimes stored) {
+    if (DeleteOrderTracker.survivesLaterDelete(stored, delete.times())) {
+      int length =
+          encodeDelete(
+              delete.fields(), new RowTimes(stored.eventMicros(), delete.times().createdMicros()));
+      batch.addRow(delete.key(), encoder.getOutput(), length);
+    }
   }
 
   /** Like {@link #appendRow} for a row that an earlier process saved, which later ones follow. */
@@ -167,22 +180,25 @@ final class RecordDecoder {
       }
     }
     int length = encoder.encodeRow(fields, createdMicros);
-    RowTimes stated =
-        new RowTimes(
-            RowHeader.getEventTimeMicros(encoder.getOutput(), 0),
-            RowHeader.getCreatedTimeMicros(encoder.getOutput(), 0));
+    RowTimes stated = getEncodedTimes();
     checkTime("field " + source.definition().timestampField(), stated.eventMicros(), clusterMicros);
     checkTime("created time", stated.createdMicros(), clusterMicros);
-    RowTimes ordered =
-        record.value() == null
-            ? deleteOrder.orderDelete(key, stated)
-            : deleteOrder.orderRow(
-                key, stated, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
-    if (ordered.equals(stated)) {
-      return length;
+    if (record.value() == null) {
+      return encodeDelete(fields, deleteOrder.orderDelete(key, stated));
     }
-    fields.put(source.definition().timestampField(), Timestamps.toInstant(ordered.eventMicros()));
-    return encoder.encodeRow(fields, ordered.createdMicros());
+    deleteOrder.observeRow(key, stated, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
+    return length;
+  }
+
+  private int encodeDelete(Map<String, @Nullable Object> fields, RowTimes times) {
+    fields.put(source.definition().timestampField(), Timestamps.toInstant(times.eventMicros()));
+    return encoder.encodeRow(fields, times.createdMicros());
+  }
+
+  private RowTimes getEncodedTimes() {
+    return new RowTimes(
+        RowHeader.getEventTimeMicros(encoder.getOutput(), 0),
+        RowHeader.getCreatedTimeMicros(encoder.getOutput(), 0));
   }
 
   /** Returns the latest event time or created time that a record may have. */

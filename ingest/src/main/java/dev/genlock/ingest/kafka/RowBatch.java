@@ -8,24 +8,27 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that were read and not written yet. Among rows with equal key and event time it keeps
  * only the one that wins, so a crash cannot leave an earlier one saved without it.
  */
 final class RowBatch {
-  private static final int BLOCK_BYTES = 1 << 20;
+  static final int BLOCK_BYTES = 1 << 20;
 
   /** Approximates the heap that the map takes for each row. */
   private static final int ENTRY_BYTES = 160;
 
   private record Identity(ByteBuffer key, long eventTimeMicros) {}
 
-  /** A row block, and its number of rows. */
+  /** A delete of this batch whose order among the rows of its millisecond only the store knows. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Block(byte[] bytes, int rowCount) {}
+  record UnorderedDelete(
+      byte[] key, Map<String, @Nullable Object> fields, DeleteOrderTracker.RowTimes times) {}
 
   private final int sourceId;
+  private final List<UnorderedDelete> unorderedDeletes = new ArrayList<>();
   private final Map<Identity, byte[]> rows = new LinkedHashMap<>();
   private int supersededRowCount;
   private long byteCount;
@@ -48,6 +51,15 @@ final class RowBatch {
     byteCount += key.length + length + ENTRY_BYTES;
   }
 
+  void addUnorderedDelete(UnorderedDelete delete) {
+    unorderedDeletes.add(delete);
+    byteCount += 2 * ENTRY_BYTES;
+  }
+
+  List<UnorderedDelete> getUnorderedDeletes() {
+    return List.copyOf(unorderedDeletes);
+  }
+
   boolean isEmpty() {
     return rows.isEmpty();
   }
@@ -61,15 +73,15 @@ final class RowBatch {
     return supersededRowCount;
   }
 
-  List<Block> encodeBlocks() {
-    List<Block> blocks = new ArrayList<>();
+  List<byte[]> encodeBlocks() {
+    List<byte[]> blocks = new ArrayList<>();
     RowBlockWriter block = new RowBlockWriter();
     for (var entries = rows.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<Identity, byte[]> entry = entries.next();
       byte[] key = entry.getKey().key().array();
       block.append(sourceId, key, 0, key.length, entry.getValue(), 0, entry.getValue().length);
       if (block.size() >= BLOCK_BYTES || !entries.hasNext()) {
-        blocks.add(new Block(block.toByteArray(), block.getRowCount()));
+        blocks.add(block.toByteArray());
         block.clear();
       }
     }
@@ -78,6 +90,7 @@ final class RowBatch {
 
   void clear() {
     rows.clear();
+    unorderedDeletes.clear();
     supersededRowCount = 0;
     byteCount = 0;
   }

@@ -174,7 +174,8 @@ final class TopicReader implements AutoCloseable {
     return positionsValid;
   }
 
-  void pollRecords(Duration timeout, Listener listener, LongSupplier clusterClock) {
+  /** Returns whether the poll had records. */
+  boolean pollRecords(Duration timeout, Listener listener, LongSupplier clusterClock) {
     ConsumerRecords<byte[], byte[]> records;
     try {
       records = consumer.poll(timeout);
@@ -184,7 +185,7 @@ final class TopicReader implements AutoCloseable {
       }
       outOfRangeOffsets.putAll(error.offsetOutOfRangePartitions());
       positionsValid = false;
-      return;
+      return false;
     }
     // A time from before the poll would make records look future-dated after a pause.
     long clusterMicros = clusterClock.getAsLong();
@@ -221,6 +222,7 @@ final class TopicReader implements AutoCloseable {
                 advanceCursor(getCursor(partition), next.offset(), listener);
               }
             });
+    return !records.isEmpty();
   }
 
   private void advanceCursor(PartitionCursor cursor, long offset, Listener listener) {

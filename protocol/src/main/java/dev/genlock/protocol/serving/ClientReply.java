@@ -94,6 +94,11 @@ public record ClientReply(long requestId, Body body) {
   public record Inputs(byte @Nullable [] row, List<List<Integer>> columnsByFeature)
       implements Body {}
 
+  /** The times of a key's source row or tombstone. Both are {@code Long.MIN_VALUE} without one. */
+  public record StoredTimes(long eventMicros, long createdMicros) implements Body {
+    public static final StoredTimes ABSENT = new StoredTimes(Long.MIN_VALUE, Long.MIN_VALUE);
+  }
+
   /** The registry's encoded reply. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Admin(byte[] reply) implements Body {}

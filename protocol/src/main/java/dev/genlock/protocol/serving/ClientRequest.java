@@ -150,6 +150,13 @@ public record ClientRequest(long requestId, Body body) {
   @SuppressWarnings("ArrayRecordComponent")
   public record ReadInputs(int shardId, int viewId, byte[] key) implements Body {}
 
+  /**
+   * Asks the primary of the key's shard for {@link ClientReply.StoredTimes}. Nodes accept it from
+   * cluster version 3 on.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record ReadStoredTimes(int sourceId, byte[] key) implements Body {}
+
   /** Reports the reads since the last report. Answered by {@link ClientReply.Done}. */
   public record ReportReads(List<RouteReads> routes) implements Body {
     public static final int MAX_COUNT = 16;

@@ -42,6 +42,8 @@ final class AccessRules {
       case ClientRequest.Write write -> checkRows(principal, write.rows(), image);
       // A load that replaces a source's rows scans them.
       case ClientRequest.Scan scan -> checkSourceTable(principal, scan.tableId(), image);
+      case ClientRequest.ReadStoredTimes read ->
+          checkSourceTable(principal, read.sourceId(), image);
       case ClientRequest.ResolveSource source ->
           principal.checkDescribeSource(source.name(), source.number());
       case ClientRequest.ReadInputs _ -> principal.checkAdmin();

@@ -9,6 +9,7 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.serving.ClientReply;
@@ -31,11 +32,13 @@ import dev.genlock.transform.ViewTransform;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The client port of a store node. It publishes the serving view and dispatches requests. */
 public final class ClientService {
@@ -248,6 +251,7 @@ public final class ClientService {
           reply.accept(new ClientReply.View(findView(image, resolve), image.epoch()));
       case ClientRequest.Scan scan -> reply.accept(readPage(scan));
       case ClientRequest.ReadInputs read -> reply.accept(readInputs(read, image));
+      case ClientRequest.ReadStoredTimes read -> reply.accept(readStoredTimes(read, image));
       case ClientRequest.ReportReads report -> {
         readReports.addReports(client.principal, report, image, loop.getNanoTime());
         reply.accept(new ClientReply.Done());
@@ -306,22 +310,57 @@ public final class ClientService {
       throw new GenlockException(
           ErrorCode.UNAVAILABLE, "the node has not compiled view " + read.viewId());
     }
-    ShardTable table = state.findTable(generation.sourceId());
-    byte[] key = read.key();
-    byte[] row = null;
-    if (table != null && key.length <= Table.MAX_KEY_LENGTH) {
-      long hash = KeyHash.compute(key, 0, key.length);
-      int length = table.getRows().copyRow(hash, key, 0, key.length, new byte[0], 0);
-      if (length >= 0) {
-        row = new byte[length];
-        table.getRows().copyRow(hash, key, 0, key.length, row, 0);
-      }
-    }
     return new ClientReply.Inputs(
-        row,
+        findRow(state, generation.sourceId(), read.key()),
         IntStream.range(0, generation.definition().features().size())
             .mapToObj(transform::listSourceColumns)
             .toList());
+  }
+
+  private ClientReply.StoredTimes readStoredTimes(
+      ClientRequest.ReadStoredTimes read, ClusterImage image) {
+    SourceGeneration source = image.sources().get(read.sourceId());
+    if (source == null) {
+      throw new GenlockException(
+          ErrorCode.NOT_FOUND,
+          "the source generation with table id "
+              + read.sourceId()
+              + " is retired or does not exist");
+    }
+    int shardId =
+        Objects.requireNonNull(image.keyspaces().get(source.keyspaceId()))
+            .getShardId(KeyHash.compute(read.key(), 0, read.key().length));
+    byte[] row = findRow(getCurrentPrimary(shardId).getState(), source.id(), read.key());
+    return row == null
+        ? ClientReply.StoredTimes.ABSENT
+        : new ClientReply.StoredTimes(
+            RowHeader.getEventTimeMicros(row, 0), RowHeader.getCreatedTimeMicros(row, 0));
+  }
+
+  private static byte @Nullable [] findRow(ShardState state, int tableId, byte[] key) {
+    ShardTable table = state.findTable(tableId);
+    if (table == null || key.length > Table.MAX_KEY_LENGTH) {
+      return null;
+    }
+    long hash = KeyHash.compute(key, 0, key.length);
+    int length = table.getRows().copyRow(hash, key, 0, key.length, new byte[0], 0);
+    if (length < 0) {
+      return null;
+    }
+    byte[] row = new byte[length];
+    table.getRows().copyRow(hash, key, 0, key.length, row, 0);
+    return row;
+  }
+
+  /** Returns this node's replica if it leads the shard and has every acknowledged write. */
+  private ShardReplica getCurrentPrimary(int shardId) {
+    ShardReplica replica = getLeadingReplica(shardId);
+    if (!replica.isCurrentPrimary()) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "the primary of shard " + shardId + " has yet to apply a decided entry");
+    }
+    return replica;
   }
 
   private ShardReplica getLeadingReplica(int shardId) {
@@ -336,12 +375,10 @@ public final class ClientService {
   }
 
   private ClientReply.ScanPage readPage(ClientRequest.Scan scan) {
-    ShardReplica replica = getLeadingReplica(scan.shardId());
-    if (scan.cursor() == null && !replica.isCurrentPrimary()) {
-      throw new GenlockException(
-          ErrorCode.UNAVAILABLE,
-          "the primary of shard " + scan.shardId() + " has yet to apply a decided entry");
-    }
+    ShardReplica replica =
+        scan.cursor() == null
+            ? getCurrentPrimary(scan.shardId())
+            : getLeadingReplica(scan.shardId());
     ShardState state = replica.getState();
     if (state.findView(scan.tableId()) != null) {
       throw GenlockException.invalidArgument(
