@@ -6,7 +6,7 @@
 
 **Cause.** The client took the time of a ping's reply from before the pause as current. The ingester also read the time before its poll.
 
-**Fix.** A reply that took longer than the timeout is ignored, and the ping is repeated. The ingester reads the time after the poll.
+**Fix.** `ClientClock` keeps bounds that a late reply cannot move back, except by the drift of 1% (`delayed-ping-reply-loses-later-write`). The ingester reads the time after the poll.
 
 **Test.** `LeaseAndClockTest.pauseDuringAPingDoesNotSetClusterTimeBack`.
 

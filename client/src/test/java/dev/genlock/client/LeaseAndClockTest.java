@@ -115,6 +115,7 @@ class LeaseAndClockTest extends ClientFixture {
     loop.pauseForMillis(6000);
     loop.runForMillis(0);
 
-    assertThat(loop.getTrueTimeMicros() - client.getClusterTimeMicros()).isBetween(0L, 1000L);
+    // The lower bound allows for a drift of 1% since the previous reply, 6.5 s ago.
+    assertThat(loop.getTrueTimeMicros() - client.getClusterTimeMicros()).isBetween(0L, 66_000L);
   }
 }
