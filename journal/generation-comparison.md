@@ -1,5 +1,7 @@
 # Comparing source generations
 
+From cluster version 3 on, a [complete comparison](complete-comparison.md) replaces the sample.
+
 ## Problem
 
 A producer moved from `q@1` to `q@2`, and the rollback onto `q@1` was refused because its newest row was older. One tombstone for an unrelated key

@@ -304,7 +304,7 @@ MUTATIONS = [
     ),
     Mutation(
         "missed-row-gate",
-        [("SuccessorMonitor", "comparison.missedMicros() != SourceProgress.NONE", "false")],
+        [("ComparisonManager", "difference.newestMicros()", "NONE")],
     ),
     Mutation("lagging-source-gate", [("Gates", "checkContinuity(view, refusals);", "")]),
     Mutation(

@@ -56,7 +56,10 @@ public record NodeStatus(
           withLists(
                   Batches.takeBatch(shardQueue, shard -> 1, MAX_PART_WEIGHT),
                   Batches.takeBatch(
-                      sourceQueue, source -> 1 + source.activity.size(), MAX_PART_WEIGHT),
+                      sourceQueue,
+                      source ->
+                          1 + source.activity.size() + source.getDifferences().differences().size(),
+                      MAX_PART_WEIGHT),
                   Batches.takeBatch(viewQueue, view -> 1, MAX_PART_WEIGHT),
                   Batches.takeBatch(routeQueue, RouteUse::computeWeight, MAX_PART_WEIGHT))
               .withSample(parts.isEmpty() ? sample : null));
@@ -134,6 +137,7 @@ public record NodeStatus(
    * @param comparison with the newer generations, or null if none was made
    * @param directWriteMicros the last write of any kind that named this generation; null if there
    *     was none since cluster version 3
+   * @param differences replaces {@code comparison} from cluster version 3 on
    */
   public record Source(
       int sourceId,
@@ -142,13 +146,18 @@ public record NodeStatus(
       long newestEventTimeMicros,
       List<Interval> activity,
       SourceComparison.@Nullable Result comparison,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long directWriteMicros,
+      @JsonInclude(JsonInclude.Include.NON_NULL)
+          GenerationComparison.@Nullable Result differences) {
     public static Source createEmpty(int sourceId) {
-      return createEmpty(sourceId, null);
+      return createEmpty(sourceId, null, null);
     }
 
-    public static Source createEmpty(int sourceId, SourceComparison.@Nullable Result comparison) {
-      return new Source(sourceId, 0, 0, Long.MIN_VALUE, List.of(), comparison, null);
+    public static Source createEmpty(
+        int sourceId,
+        SourceComparison.@Nullable Result comparison,
+        GenerationComparison.@Nullable Result differences) {
+      return new Source(sourceId, 0, 0, Long.MIN_VALUE, List.of(), comparison, null, differences);
     }
 
     /** Adds the report of other shards. */
@@ -165,7 +174,12 @@ public record NodeStatus(
           Stream.of(directWriteMicros, other.directWriteMicros)
               .filter(Objects::nonNull)
               .max(Long::compare)
-              .orElse(null));
+              .orElse(null),
+          other.differences == null ? differences : other.differences.merge(getDifferences()));
+    }
+
+    public GenerationComparison.Result getDifferences() {
+      return differences == null ? GenerationComparison.Result.EMPTY : differences;
     }
 
     public SourceComparison.Result getComparison() {

@@ -90,6 +90,7 @@ public sealed interface RegistryMessage {
    *     client has them open, or null for all
    * @param openDeployments the further deployments whose open routes are reported, or null for all
    * @param comparisons the source generations to compare in each shard that the node leads
+   * @param generations replaces {@code comparisons} from cluster version 3 on
    * @param recoveredShardId the shard for which to send a {@link ReplicaReport}; null below cluster
    *     version 3
    */
@@ -102,22 +103,26 @@ public sealed interface RegistryMessage {
       @Nullable List<String> lastReadDeployments,
       @Nullable List<String> openDeployments,
       List<SourceComparison> comparisons,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<GenerationComparison> generations,
       RowSample.@Nullable Request sample,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recoveredShardId)
       implements RegistryMessage {
     /** Asks only for the replicas. */
     public static final StatusRequest SHARDS_ONLY =
         new StatusRequest(
-            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null, null);
+            0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null, null,
+            null);
 
     public static StatusRequest forSample(RowSample.Request sample) {
       return new StatusRequest(
-          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), sample, null);
+          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null, sample,
+          null);
     }
 
     public static StatusRequest forRecovery(int shardId) {
       return new StatusRequest(
-          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null, shardId);
+          0, List.of(), List.of(), false, false, List.of(), List.of(), List.of(), null, null,
+          shardId);
     }
 
     public StatusRequest withRequestId(long newRequestId) {
@@ -130,6 +135,7 @@ public sealed interface RegistryMessage {
           lastReadDeployments,
           openDeployments,
           comparisons,
+          generations,
           sample,
           recoveredShardId);
     }

@@ -160,7 +160,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("data-rollback-forgets-missed-rows")
   void lagBehindARetiredGenerationReturnsWithARollbackOfSeveralVersions() {
     applySource(SETTINGS);
     loadEvery40Minutes(2);

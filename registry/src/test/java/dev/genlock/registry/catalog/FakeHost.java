@@ -8,6 +8,7 @@ import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.admin.NodesReply;
+import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -51,6 +52,7 @@ final class FakeHost implements CatalogHost {
   final ReplicatedCatalog catalog = new ReplicatedCatalog(this);
   final Map<Integer, SourceRows> sourceRows = new HashMap<>();
   final Map<Integer, SourceComparison.Result> comparisonResults = new HashMap<>();
+  final Map<Integer, GenerationComparison.Result> differences = new HashMap<>();
   final Map<String, Long> reshardReservedBytes = new HashMap<>();
   final Map<Integer, Long> freshRowCounts = new HashMap<>();
   final List<NodeStatus.RouteUse> routeUses = new ArrayList<>();
@@ -293,7 +295,8 @@ final class FakeHost implements CatalogHost {
               rows.newestEventMicros,
               lastIntervals,
               compareSources(id, request),
-              rows.directWriteMicros));
+              rows.directWriteMicros,
+              compareGenerations(id, request)));
     }
     for (int id : Objects.requireNonNullElse(request.viewIds(), image.views().keySet())) {
       long rowCount =
@@ -308,6 +311,32 @@ final class FakeHost implements CatalogHost {
         views,
         request.includeRoutes() ? routeUses : List.of(),
         purgedEpoch);
+  }
+
+  /**
+   * Like {@link #compareSources}. A result that a test sets replaces the differences that it has.
+   */
+  private GenerationComparison.Result compareGenerations(
+      int sourceId, RegistryMessage.StatusRequest request) {
+    if (request.generations() == null) {
+      return null;
+    }
+    long newestMicros = sourceRows.getOrDefault(sourceId, new SourceRows()).newestEventMicros;
+    GenerationComparison.Result set =
+        differences.getOrDefault(sourceId, GenerationComparison.Result.EMPTY);
+    return GenerationComparison.Result.of(
+        request.generations().stream()
+            .filter(comparison -> comparison.sourceId() == sourceId)
+            .flatMap(comparison -> comparison.otherIds().stream())
+            .map(
+                id ->
+                    set.differences().stream()
+                        .filter(difference -> difference.otherId() == id)
+                        .findFirst()
+                        .orElse(
+                            new GenerationComparison.Difference(
+                                id, Long.MAX_VALUE, Long.MIN_VALUE, newestMicros, true))),
+        set.inFlightSinceMicros());
   }
 
   /** Unless a test sets a result, every row has the same key and none is confirmed as missed. */

@@ -1,17 +1,19 @@
 package dev.genlock.registry.catalog;
 
 import static dev.genlock.core.error.ErrorCode.GENERATION_NOT_MAINTAINED;
+import static dev.genlock.core.error.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest.RetireSource;
 import dev.genlock.protocol.admin.RolloutReply;
+import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.SourceComparison;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Continuity after a producer moves to a newer source generation. */
 class ProducerMoveContinuityTest extends ContinuityFixture {
@@ -52,6 +54,27 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
         findSource(1).id(),
         new SourceComparison.Result(
             missedMicros, findSource(2).id(), unconfirmedSinceMicros, matchedMicros, undecided));
+    reportDifference(2, missedMicros, unconfirmedSinceMicros, matchedMicros, true);
+  }
+
+  private void reportDifference(
+      int otherGeneration,
+      long missedMicros,
+      long inFlightSinceMicros,
+      long matchedMicros,
+      boolean complete) {
+    long oldestMicros = missedMicros == Long.MIN_VALUE ? Long.MAX_VALUE : missedMicros;
+    host.differences.put(
+        findSource(1).id(),
+        new GenerationComparison.Result(
+            List.of(
+                new GenerationComparison.Difference(
+                    findSource(otherGeneration).id(),
+                    oldestMicros,
+                    missedMicros,
+                    matchedMicros,
+                    complete)),
+            inFlightSinceMicros));
   }
 
   @Test
@@ -64,7 +87,8 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  void lagOutlastsTheRemovalOfTheMissedRows() {
+  void cleanSampleDoesNotEndALagBelowClusterVersion3() {
+    host.resetImage(ClusterVersion.INITIAL);
     moveProducer("never");
     assertNotMaintained("lagging");
 
@@ -78,7 +102,8 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  void keyThatOnlyTheOlderGenerationDeletedKeepsTheGateClosed() {
+  void keyThatOnlyTheOlderGenerationDeletedKeepsTheGateClosedBelowClusterVersion3() {
+    host.resetImage(ClusterVersion.INITIAL);
     long missedMicros = moveProducer("never");
     assertNotMaintained("lagging");
     push(1);
@@ -135,9 +160,9 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
 
     getStatus();
 
-    assertThat(host.lastStatusRequest.comparisons())
-        .filteredOn(comparison -> comparison.olderId() == findSource(1).id())
-        .extracting(SourceComparison::historyMicros)
+    assertThat(host.lastStatusRequest.generations())
+        .filteredOn(comparison -> comparison.sourceId() != findSource(1).id())
+        .extracting(GenerationComparison::historyMicros)
         .containsExactly(Long.MIN_VALUE, newestMicros);
   }
 
@@ -216,7 +241,6 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("producer-moves-to-older-generation")
   void generationLagsOnceItsProducerReturnsToAnOlderOne() {
     moveProducer("never");
     apply(formatSource("initial_load: none, max_lag: never"));
@@ -226,7 +250,6 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("reapplied-narrow-source-is-not-fed")
   void narrowDefinitionThatIsAppliedAgainIsFedOrLags() {
     addColumns();
     addColumns("added");
@@ -240,7 +263,6 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("retired-middle-generation-forgotten")
   void rowsMissedFromARetiredGenerationOutlastTheReplayOfALaterOne() {
     moveProducer("never");
     apply(formatSource("initial_load: none, max_lag: never, revision: v3"));
@@ -254,7 +276,6 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("expiry-of-missed-rows-ends-lag")
   void rowInBothGenerationsDoesNotReplaceMissedRowsThatHaveExpired() {
     moveProducer("never");
     apply(formatSource("initial_load: none, max_lag: never, revision: v2, retention: 1h"));
@@ -267,7 +288,6 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("generation-comparisons-block-rollback")
   void oneStatusRequestDoesNotCompareEveryPairOfGenerations() {
     int generationCount = 50;
     for (int number = 1; number <= generationCount; number++) {
@@ -276,18 +296,92 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
 
     getStatus();
 
-    assertThat(host.lastStatusRequest.comparisons().size())
-        .isLessThan(generationCount * (generationCount - 1) / 2);
+    assertThat(host.lastStatusRequest.comparisons()).isEmpty();
+    assertThat(host.lastStatusRequest.generations()).hasSize(generationCount);
   }
 
   private void reportMatchAtCurrentTime(int newerGeneration) {
-    host.comparisonResults.put(
-        findSource(1).id(),
-        new SourceComparison.Result(
-            Long.MIN_VALUE,
-            findSource(newerGeneration).id(),
-            Long.MAX_VALUE,
-            host.getClusterTimeMicros(),
-            false));
+    reportDifference(
+        newerGeneration, Long.MIN_VALUE, Long.MAX_VALUE, host.getClusterTimeMicros(), true);
+  }
+
+  private void reportIncompleteScan() {
+    reportDifference(2, Long.MIN_VALUE, Long.MAX_VALUE, host.getClusterTimeMicros(), false);
+  }
+
+  @Test
+  void onlyACompleteComparisonEndsALag() {
+    moveProducer("never");
+    assertNotMaintained("lagging");
+    push(1);
+
+    reportIncompleteScan();
+    assertNotMaintained("lagging", "write them to it");
+
+    reportMatchAtCurrentTime(2);
+    assertCanRollBack();
+  }
+
+  @Test
+  void lagBehindARetiredGenerationBecomesAGap() {
+    moveProducer("never");
+    call(new RetireSource("stats", 2, false));
+    assertNotMaintained("lagging");
+
+    push(1);
+    assertNotMaintained("gap", "newer generation 2");
+  }
+
+  @Test
+  void rollbackWaitsForTheScanAndIsUnavailableIfThatLastsTooLong() {
+    moveProducer("never");
+    push(1);
+    reportIncompleteScan();
+    assertRefused(UNAVAILABLE, createRollback("eta")).contains("still being compared");
+
+    PendingReply<RolloutReply> reply = send(createRollback("eta"), AdminOptions.DEFAULT);
+    host.loop.runForMillis(10_000);
+    reportMatchAtCurrentTime(2);
+    assertThat(reply.await().deployments().getFirst().activeManifest()).isEqualTo(oldManifest);
+  }
+
+  @Test
+  void retirementDuringTheScanNeedsForceAndCountsAllRowsAsMissed() {
+    moveProducer("never");
+    push(1);
+    reportIncompleteScan();
+    assertRefused(UNAVAILABLE, new RetireSource("stats", 2, false)).contains("being compared");
+
+    call(new RetireSource("stats", 2, true));
+
+    assertNotMaintained("newer generation 2");
+  }
+
+  @Test
+  void firstPromotionDoesNotNeedTheLatestRowsOfAnOlderGeneration() {
+    moveProducer("never");
+    applyAndBackfill(formatView("prep", 2, "never"));
+    repeatEveryMinute(2, () -> push(1));
+
+    promote("eta", createManifest("prep@3:time"));
+
+    assertThat(getStatus().sources().getLast().lagging()).isFalse();
+    repeatEveryMinute(1, () -> push(1));
+    assertThat(getStatus().sources().getLast().lagging()).isTrue();
+  }
+
+  @Test
+  void generationWithAnAddedColumnNeedsTheRowsOfTheFedOneOnlyAfterARevert() {
+    deploy("10m", "never");
+    addColumns("added");
+    applyAndBackfill(formatView("prep", 2, "never"));
+    push(2);
+    promote("eta", createManifest("prep@3:time"));
+    repeatEveryMinute(2, () -> push(1));
+    assertThat(getStatus().sources().getLast().lagging()).isFalse();
+
+    addColumns();
+
+    assertThat(getStatus().sources().getLast().lagging()).isTrue();
   }
 }

@@ -2,11 +2,8 @@ package dev.genlock.store.node;
 
 import static dev.genlock.protocol.control.SourceComparison.isAhead;
 
-import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
-import dev.genlock.core.row.RowHeader;
-import dev.genlock.core.row.RowTrailer;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
@@ -19,10 +16,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares two generations of a source key by key in one shard, over successive status requests.
+ * From cluster version 3 on, {@link TableComparison} replaces it.
  *
  * <p>Each request checks the next page of the newer generation, the keys of both generations'
  * newest rows, and the keys that were missed before. A producer that writes both generations has
@@ -38,23 +35,6 @@ final class ShardComparison {
    * @param inherited whether the first sample found it, so that an earlier primary may have too
    */
   private record MissedRow(StoredRow row, long foundMicros, boolean inherited) {}
-
-  /** The header of a key's row. An absent row is deleted, and has no event time. */
-  private record StoredRow(long eventMicros, boolean deleted, boolean corrected) {
-    static final StoredRow ABSENT = new StoredRow(NONE, true, false);
-
-    static StoredRow of(byte[] row, int length) {
-      return new StoredRow(
-          RowTrailer.getOrderMicros(row, 0, length),
-          RowHeader.isTombstone(row, 0),
-          RowTrailer.getBarrierMicros(row, 0, length) >= RowHeader.getEventTimeMicros(row, 0));
-    }
-
-    /** Deletes and corrections come from operators too, so they prove nothing of the producer. */
-    boolean isProduced() {
-      return !deleted && !corrected;
-    }
-  }
 
   private final Map<ByteBuffer, MissedRow> missedRows = new LinkedHashMap<>();
   private long cursor;
@@ -78,15 +58,15 @@ final class ShardComparison {
       keys.add(ByteBuffer.wrap(older.getNewestKey()));
     }
     addNextKeys(newer.getRows(), sampledRows, keys);
-    RowFinder finder = new RowFinder();
+    StoredRow.Finder finder = new StoredRow.Finder();
     boolean undecided = false;
     for (ByteBuffer key : keys) {
-      StoredRow olderRow = finder.findRow(older, key.array());
-      StoredRow newerRow = finder.findRow(newer, key.array());
+      StoredRow olderRow = finder.findRow(state.findRows(request.olderId()), key.array());
+      StoredRow newerRow = finder.findRow(newer.getRows(), key.array());
       compareRows(key, olderRow, newerRow, request, nowMicros);
       undecided |=
           !olderRow.isProduced()
-              && olderRow.eventMicros != NONE
+              && olderRow.eventMicros() != NONE
               && isRequired(olderRow, newerRow, request);
     }
     hasSampled = true;
@@ -94,7 +74,7 @@ final class ShardComparison {
     long unconfirmedSinceMicros = Long.MAX_VALUE;
     for (MissedRow missed : missedRows.values()) {
       if (isAhead(nowMicros, missed.foundMicros)) {
-        missedMicros = Math.max(missedMicros, missed.row.eventMicros);
+        missedMicros = Math.max(missedMicros, missed.row.eventMicros());
       } else {
         unconfirmedSinceMicros =
             Math.min(unconfirmedSinceMicros, missed.inherited ? 0 : missed.foundMicros);
@@ -123,10 +103,10 @@ final class ShardComparison {
     MissedRow missed = missedRows.get(key);
     if (missed != null) {
       boolean received =
-          !isAhead(missed.row.eventMicros, older.eventMicros)
-              && (older.isProduced() || (older.deleted && missed.row.deleted));
+          !isAhead(missed.row.eventMicros(), older.eventMicros())
+              && (older.isProduced() || (older.deleted() && missed.row.deleted()));
       if (received) {
-        matchedMicros = Math.max(matchedMicros, older.eventMicros);
+        matchedMicros = Math.max(matchedMicros, older.eventMicros());
       } else if (isRequired(older, newer, request)) {
         if (isAhead(nowMicros, missed.foundMicros)) {
           missedRows.put(key, new MissedRow(newer, missed.foundMicros, missed.inherited));
@@ -135,20 +115,20 @@ final class ShardComparison {
       }
       missedRows.remove(key);
     }
-    if (older.isProduced() && newer.eventMicros != NONE) {
-      matchedMicros = Math.max(matchedMicros, older.eventMicros);
+    if (older.isProduced() && newer.eventMicros() != NONE) {
+      matchedMicros = Math.max(matchedMicros, older.eventMicros());
     }
-    if (isRequired(older, newer, request) && isAhead(newer.eventMicros, older.eventMicros)) {
+    if (isRequired(older, newer, request) && isAhead(newer.eventMicros(), older.eventMicros())) {
       addMissedRow(key, new MissedRow(newer, nowMicros, !hasSampled));
     }
   }
 
   /** Returns whether the older generation must receive the newer one's row. */
   private static boolean isRequired(StoredRow older, StoredRow newer, SourceComparison request) {
-    return !(older.deleted && newer.deleted)
-        && !(older.corrected && newer.corrected)
-        && newer.eventMicros > request.replacedMicros()
-        && (older.eventMicros != NONE || newer.eventMicros > request.historyMicros());
+    return !(older.deleted() && newer.deleted())
+        && !(older.corrected() && newer.corrected())
+        && newer.eventMicros() > request.replacedMicros()
+        && (older.eventMicros() != NONE || newer.eventMicros() > request.historyMicros());
   }
 
   /**
@@ -160,32 +140,14 @@ final class ShardComparison {
       List<Map.Entry<ByteBuffer, MissedRow>> confirmed =
           missedRows.entrySet().stream()
               .filter(entry -> isAhead(missed.foundMicros, entry.getValue().foundMicros))
-              .sorted(Comparator.comparingLong(entry -> entry.getValue().row.eventMicros))
+              .sorted(Comparator.comparingLong(entry -> entry.getValue().row.eventMicros()))
               .toList();
       if (confirmed.size() < 2
-          || confirmed.getLast().getValue().row.eventMicros >= missed.row.eventMicros) {
+          || confirmed.getLast().getValue().row.eventMicros() >= missed.row.eventMicros()) {
         return;
       }
       missedRows.remove(confirmed.getFirst().getKey());
     }
     missedRows.put(key, missed);
-  }
-
-  /** Looks up rows, with one buffer for all. */
-  private static final class RowFinder {
-    private byte[] row = new byte[256];
-
-    StoredRow findRow(@Nullable ShardTable table, byte[] key) {
-      if (table == null) {
-        return StoredRow.ABSENT;
-      }
-      long keyHash = KeyHash.compute(key, 0, key.length);
-      int length = table.getRows().copyRow(keyHash, key, 0, key.length, row, 0);
-      if (length > row.length) {
-        row = new byte[2 * length];
-        return findRow(table, key);
-      }
-      return length < 0 ? StoredRow.ABSENT : StoredRow.of(row, length);
-    }
   }
 }

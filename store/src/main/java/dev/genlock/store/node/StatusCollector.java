@@ -4,6 +4,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.control.SourceComparison;
@@ -41,8 +42,10 @@ final class StatusCollector {
   NodeStatus collect(
       ReplicaSet replicas,
       Map<Integer, SourceComparison.Result> comparisons,
+      Map<Integer, GenerationComparison.Result> differences,
       List<NodeStatus.RouteUse> routes) {
-    comparisons.forEach((id, result) -> addSource(NodeStatus.Source.createEmpty(id, result)));
+    comparisons.forEach((id, result) -> addSource(NodeStatus.Source.createEmpty(id, result, null)));
+    differences.forEach((id, result) -> addSource(NodeStatus.Source.createEmpty(id, null, result)));
     for (ShardReplica replica : replicas.getAll()) {
       ShardState state = replica.getState();
 
@@ -108,7 +111,8 @@ final class StatusCollector {
             table.getNewestEventTimeMicros(),
             List.copyOf(table.getActivity()),
             null,
-            table.getDirectWriteMicros()));
+            table.getDirectWriteMicros(),
+            null));
   }
 
   private void addSource(NodeStatus.Source report) {

@@ -66,6 +66,7 @@ public final class StoreNode {
   private final ClientService clients;
   private final BackfillReportQueue backfillReports = new BackfillReportQueue();
   private final SourceComparator sourceComparator;
+  private final GenerationComparator generationComparator;
   private final EpochAcknowledger acknowledger;
 
   private Runnable onImage = () -> {};
@@ -155,6 +156,7 @@ public final class StoreNode {
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());
     slowness = new SlownessReporter(host.loop, session, replicas, links);
     sourceComparator = new SourceComparator(session, replicas);
+    generationComparator = new GenerationComparator(host.loop, session, replicas);
     acknowledger = new EpochAcknowledger(session);
     clients =
         new ClientService(
@@ -364,7 +366,11 @@ public final class StoreNode {
                 request.includeRoutes() ? clients.listRouteUse(request) : List.of();
             callback.accept(
                 new StatusCollector(session.getImage(), request, sampler)
-                    .collect(replicas, comparisons, routes)
+                    .collect(
+                        replicas,
+                        comparisons,
+                        generationComparator.compareGenerations(request),
+                        routes)
                     .withSample(
                         SourceSampler.takeSample(session.getImage(), replicas, request.sample())));
           });

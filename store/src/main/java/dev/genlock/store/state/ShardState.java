@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class ShardState {
   private final LongAdder readKeyCount = new LongAdder();
   private final IntObjectMap<ShardTable> tablesById = new IntObjectHashMap<>();
   private volatile PendingKeys pendingKeys = PendingKeys.NONE;
+  private @Nullable Consumer<LogEntry> entryListener;
   private long pendingKeysEpoch;
   private boolean keepsArchives;
   private long erasedEpoch;
@@ -198,6 +200,14 @@ public final class ShardState {
         case DROP_COLUMN -> dropColumn(getOrCreateSource(command.tableId()), command.value());
       }
     }
+    if (entryListener != null) {
+      entryListener.accept(entry);
+    }
+  }
+
+  /** Sets the listener that receives each entry after it is applied. */
+  public void setEntryListener(@Nullable Consumer<LogEntry> listener) {
+    entryListener = listener;
   }
 
   /** The records that held the column were larger, so no later row would reuse their space. */

@@ -8,6 +8,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,12 +58,32 @@ public record Continuity(
                       ? "it has no rows"
                       : "it has not received them"));
     }
+    describeMissedRows(lags);
     return lags;
+  }
+
+  /** Describes the generation with the newest missed row. */
+  private void describeMissedRows(List<String> lags) {
+    progress.getComparisonState().missedRows().stream()
+        .filter(missed -> !missed.resumed())
+        .max(Comparator.comparingLong(MissedRows::newestEventMicros))
+        .ifPresent(
+            missed ->
+                lags.add(
+                    "source %s is lagging: %s%s; write them to it, or load a later snapshot with --mode replace"
+                        .formatted(
+                            getName(),
+                            missed.describeRows(source.number(), missed.newestEventMicros()),
+                            progress.newestEventMicros() == NONE ? ", and it has no rows" : "")));
   }
 
   /** Returns the newest gaps that no snapshot has ended, ordered by their ends. */
   public List<Gap> getGaps() {
     List<Gap> gaps = progress.getGaps(source.getMaxLagMicros());
+    progress.getComparisonState().missedRows().stream()
+        .filter(MissedRows::resumed)
+        .forEach(missed -> gaps.add(missed.toGap(source.number())));
+    gaps.sort(Comparator.comparingLong(Gap::endMicros));
     return gaps.subList(Math.max(0, gaps.size() - MAX_GAP_COUNT), gaps.size());
   }
 

@@ -10,19 +10,25 @@ import java.util.List;
  * @param pushMicros the last progress by a push, to this generation or one that feeds it
  * @param directWriteMicros the last write of any kind that named this generation
  */
-public record Deliveries(List<InputState> inputs, long pushMicros, long directWriteMicros) {
-  public static final Deliveries EMPTY = new Deliveries(List.of(), NONE, NONE);
+public record Deliveries(
+    List<InputState> inputs, long pushMicros, long directWriteMicros, ComparisonState comparison) {
+  public static final Deliveries EMPTY =
+      new Deliveries(List.of(), NONE, NONE, ComparisonState.EMPTY);
 
   Deliveries withInputs(List<InputState> newInputs) {
-    return new Deliveries(newInputs, pushMicros, directWriteMicros);
+    return new Deliveries(newInputs, pushMicros, directWriteMicros, comparison);
   }
 
   Deliveries withPush(long timeMicros) {
-    return new Deliveries(inputs, Math.max(pushMicros, timeMicros), directWriteMicros);
+    return new Deliveries(inputs, Math.max(pushMicros, timeMicros), directWriteMicros, comparison);
   }
 
   Deliveries withDirectWrite(long timeMicros) {
-    return new Deliveries(inputs, pushMicros, Math.max(directWriteMicros, timeMicros));
+    return new Deliveries(inputs, pushMicros, Math.max(directWriteMicros, timeMicros), comparison);
+  }
+
+  Deliveries withComparison(ComparisonState newComparison) {
+    return new Deliveries(inputs, pushMicros, directWriteMicros, newComparison);
   }
 
   /** Returns whether all streamed rows after a time came from partitions that are still read. */

@@ -38,7 +38,8 @@ public final class InputMigration {
     return new Deliveries(
         List.copyOf(migration.inputs.values()),
         wasPushed ? progress.streamMicros() : NONE,
-        progress.getLastProgressMicros());
+        progress.getLastProgressMicros(),
+        ComparisonState.EMPTY);
   }
 
   private void addWriter(int generation, WriterState writer) {

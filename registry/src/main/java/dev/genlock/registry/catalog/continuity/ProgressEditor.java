@@ -135,6 +135,14 @@ public final class ProgressEditor {
     deliveries = Objects.requireNonNull(deliveries).withInputs(editor.toInputs());
   }
 
+  /** Changes the records of missed rows, from version 3 on. It converts that of older versions. */
+  public void editComparison(Consumer<ComparisonEditor> edit) {
+    ComparisonEditor editor = new ComparisonEditor(this, nowMicros);
+    successor = null;
+    edit.accept(editor);
+    deliveries = Objects.requireNonNull(deliveries).withComparison(editor.toState());
+  }
+
   /**
    * Records the newest event time on the shards. It counts as proven only if there was progress
    * since the last report; otherwise it comes from a load that is not sealed yet.
@@ -183,8 +191,7 @@ public final class ProgressEditor {
     boolean lacksRows =
         switch (relation) {
           case SAME_KEYS -> comparison.missedMicros() != NONE || comparison.undecided();
-          case OTHER_KEYS ->
-              isAhead(streamMicros, successor.sinceMicros()) && !hasPositions(snapshotMicros);
+          case OTHER_KEYS -> hasStreamedWithoutPositions(successor.sinceMicros());
           case RETIRED -> true;
         };
     if (lacksRows) {
@@ -194,25 +201,32 @@ public final class ProgressEditor {
     }
   }
 
-  /**
-   * Ends the lag behind a newer generation if the newest row has caught up. A long lag that
-   * heartbeats or late rows hid from {@code covered} becomes a gap, unless positions vouch for the
-   * period.
-   */
+  boolean hasStreamedWithoutPositions(long sinceMicros) {
+    return isAhead(streamMicros, sinceMicros) && !hasPositions(snapshotMicros);
+  }
+
+  /** Ends the lag behind a newer generation if the newest row has caught up. */
   public void endCaughtUpLag() {
     if (successor == null || isAhead(successor.newestEventMicros(), newestEventMicros)) {
       return;
     }
-    long sinceMicros = successor.sinceMicros();
+    recordHiddenLag(successor.number(), successor.sinceMicros());
+    successor = null;
+  }
+
+  /**
+   * A long lag behind another generation that heartbeats or late rows hid from {@code covered}
+   * becomes a gap, unless positions vouch for the period.
+   */
+  void recordHiddenLag(int otherGeneration, long sinceMicros) {
     boolean hidden = !covered.isEmpty() && covered.getLast().startMicros() <= sinceMicros;
     if (hidden && !hasPositions(sinceMicros) && isLate(sinceMicros, streamMicros)) {
       addGap(
           new Gap(
               sinceMicros,
               streamMicros,
-              "its producer wrote to generation " + successor.number() + " instead"));
+              "its producer wrote to generation " + otherGeneration + " instead"));
     }
-    successor = null;
   }
 
   /**
@@ -229,7 +243,7 @@ public final class ProgressEditor {
     // An initial load that follows a stream is judged like a later one, so that it hides no outage.
     boolean first =
         covered.isEmpty() || (!complete && (deliveries == null || streamMicros == NONE));
-    if (load.full() && successor != null) {
+    if (load.full() && (successor != null || deliveries != null)) {
       replacedMicros = Math.max(replacedMicros, asOfMicros != NONE ? asOfMicros : eventMicros);
     }
     boolean advanced;
@@ -380,7 +394,9 @@ public final class ProgressEditor {
   }
 
   private void endReplacedLag() {
-    if (successor != null && successor.newestEventMicros() <= replacedMicros) {
+    if (deliveries == null
+        && successor != null
+        && successor.newestEventMicros() <= replacedMicros) {
       successor = null;
     }
   }

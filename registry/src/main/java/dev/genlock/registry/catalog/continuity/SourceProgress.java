@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param observedProgressMicros the last progress when the shards last reported
  * @param provenEventTime the newest event time that came with progress; a load must exceed it
  * @param lastAsOf the newest stated snapshot time; a load that states one must exceed it
- * @param successor set while a newer generation holds rows that this one lacks
+ * @param successor set while a newer generation holds rows that this one lacks; below cluster
+ *     version 3 only
  * @param replacedMicros the event time up to which a replace load has decided the rows
  * @param historyMicros the event time up to which this generation's initial load may hold keys that
  *     the older generations never had
@@ -112,6 +113,15 @@ public record SourceProgress(
     }
     gaps.sort(Comparator.comparingLong(Gap::endMicros));
     return gaps;
+  }
+
+  /** Release 0.1.0 saved no such time, so the snapshot of the generation's load stands in. */
+  public long computeHistoryMicros() {
+    return historyMicros == 0 ? snapshotMicros : historyMicros;
+  }
+
+  public ComparisonState getComparisonState() {
+    return deliveries == null ? ComparisonState.EMPTY : deliveries.comparison();
   }
 
   List<InputState> listInputs() {

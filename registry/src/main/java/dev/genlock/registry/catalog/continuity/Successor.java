@@ -4,7 +4,8 @@ import dev.genlock.core.row.Timestamps;
 
 /**
  * The record that a newer generation of a source has rows that this one lacks. It outlasts those
- * rows, which may expire, be erased or be retired.
+ * rows, which may expire, be erased or be retired. From cluster version 3 on, {@link MissedRows}
+ * replaces it.
  *
  * @param newestEventMicros the event time of the newest missed row
  * @param sinceMicros when the first missed row was recorded

@@ -423,7 +423,8 @@ public final class Coordinator {
           true,
           true,
           List.of(),
-          AccessPolicy.findDeploymentNames(request));
+          AccessPolicy.findDeploymentNames(request),
+          plan.getTargetSourceIds());
     } catch (GenlockException e) {
       // The state machine refuses it too, unless its idempotency key has a reply already.
       return new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(), null);

@@ -37,6 +37,9 @@ final class ShardMonitor {
   private static final long RETRY_INTERVAL_NANOS = 200_000_000L;
   private static final long RETRY_TIMEOUT_NANOS = 2_000_000_000L;
 
+  /** Half of a client's default timeout. The scans go on, so a retry waits for less. */
+  private static final long SCAN_TIMEOUT_MICROS = 15_000_000;
+
   private final Leader leader;
   private final MemoryLedger ledger;
 
@@ -72,11 +75,13 @@ final class ShardMonitor {
 
   /**
    * Asks again until each row that a source generation lacks in {@code first} has arrived or is
-   * confirmed as missed. Rows that are found later do not prolong the wait.
+   * confirmed as missed. Rows that are found later do not prolong the wait. It also waits for the
+   * scans that compare generations, but at most for {@link #SCAN_TIMEOUT_MICROS}.
    */
   CompletableFuture<Evidence> awaitRowsInFlight(ShardSurvey.Scope scope, Evidence first) {
     long cutoffMicros = leader.host.getClusterTimeMicros() + RETRY_INTERVAL_NANOS / 1000;
-    return first.hasRowsInFlight(Long.MAX_VALUE)
+    Evidence targets = scope.retainTargets(first);
+    return targets.hasRowsInFlight(Long.MAX_VALUE) || targets.hasIncompleteComparisons()
         ? awaitRowsInFlight(scope, cutoffMicros)
         : CompletableFuture.completedFuture(first);
   }
@@ -87,9 +92,15 @@ final class ShardMonitor {
         .thenCompose(_ -> surveyWithRetries(scope))
         .thenCompose(
             next ->
-                next.hasRowsInFlight(cutoffMicros)
+                isUndecided(scope.retainTargets(next), cutoffMicros)
                     ? awaitRowsInFlight(scope, cutoffMicros)
                     : CompletableFuture.completedFuture(next));
+  }
+
+  private static boolean isUndecided(Evidence evidence, long cutoffMicros) {
+    return evidence.hasRowsInFlight(cutoffMicros)
+        || (evidence.hasIncompleteComparisons()
+            && evidence.gatheredMicros() - cutoffMicros < SCAN_TIMEOUT_MICROS);
   }
 
   private CompletableFuture<Boolean> awaitRetryInterval() {

@@ -10,6 +10,7 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.registry.catalog.generation.SuccessorMonitor;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class ShardSurvey {
    * @param viewIds null for all
    * @param lastReadDeployments see {@link RegistryMessage.StatusRequest}
    * @param openDeployments see {@link RegistryMessage.StatusRequest}
+   * @param targetSourceIds those whose comparisons a command waits for, or null for all
    */
   record Scope(
       @Nullable List<Integer> sourceIds,
@@ -47,7 +49,29 @@ final class ShardSurvey {
       boolean sampleCoverage,
       boolean includeRoutes,
       @Nullable List<String> lastReadDeployments,
-      @Nullable List<String> openDeployments) {
+      @Nullable List<String> openDeployments,
+      @Nullable List<Integer> targetSourceIds) {
+    Scope(
+        @Nullable List<Integer> sourceIds,
+        @Nullable List<Integer> viewIds,
+        boolean sampleCoverage,
+        boolean includeRoutes,
+        @Nullable List<String> lastReadDeployments,
+        @Nullable List<String> openDeployments) {
+      this(
+          sourceIds,
+          viewIds,
+          sampleCoverage,
+          includeRoutes,
+          lastReadDeployments,
+          openDeployments,
+          null);
+    }
+
+    Evidence retainTargets(Evidence evidence) {
+      return targetSourceIds == null ? evidence : evidence.retainSources(targetSourceIds);
+    }
+
     static Scope ofSources(@Nullable List<Integer> sourceIds) {
       return new Scope(sourceIds, List.of(), false, false, List.of(), List.of());
     }
@@ -116,6 +140,7 @@ final class ShardSurvey {
             retainKnownNames(scope.lastReadDeployments(), image),
             retainKnownNames(scope.openDeployments(), image),
             SuccessorMonitor.listComparisons(leader.createEditor(), sources),
+            ComparisonManager.listComparisons(leader.createEditor(), sources),
             null,
             null);
     for (String nodeId : pendingNodes) {

@@ -22,6 +22,7 @@ import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.rollout.Gates;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
@@ -72,7 +73,8 @@ final class StatusReporter {
     Set<Integer> viewIds = new TreeSet<>(selectIds(editor.views, request.views()));
     viewIds.forEach(viewId -> sourceIds.add(editor.views.get(viewId).sourceId()));
     for (int sourceId : List.copyOf(sourceIds)) {
-      editor.getSuccessors(editor.getSource(sourceId)).forEach(s -> sourceIds.add(s.id()));
+      ComparisonManager.listNeededGenerations(editor, editor.getSource(sourceId))
+          .forEach(s -> sourceIds.add(s.id()));
     }
     for (String name : deployments) {
       try {

@@ -10,6 +10,7 @@ import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.LoadProofs;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataChange;
 import dev.genlock.registry.catalog.state.DataHistory;
@@ -159,6 +160,10 @@ public final class DataSwitcher {
       CatalogEditor editor, DataChange change, String sourceName, Evidence evidence) {
     for (DataChange.Part part : change.parts()) {
       updateProgress(editor, editor.getSource(part.sourceId()), change.load(), evidence);
+      if (change.load() != null) {
+        ComparisonManager.recordReplace(
+            editor, editor.getSource(part.sourceId()), part.summary().deletedRowCount());
+      }
       int number = part.summary().version();
       long epoch = editor.image.getNextEpoch();
       DataChangeManager.editVersions(

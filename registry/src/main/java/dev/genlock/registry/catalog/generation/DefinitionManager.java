@@ -21,6 +21,7 @@ import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.GenerationRecord;
 import dev.genlock.registry.catalog.state.Messages;
@@ -31,6 +32,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -130,6 +132,9 @@ public final class DefinitionManager {
       putSource(source, existingId != null);
     }
     editor.sources = editor.sources.withCurrent(source.id());
+    if (!Objects.equals(previousId, source.id())) {
+      ComparisonManager.recordApply(editor, source);
+    }
     return new DefinitionsReply.Source(
         name,
         source.number(),

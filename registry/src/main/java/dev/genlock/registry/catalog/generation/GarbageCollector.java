@@ -7,6 +7,7 @@ import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -64,6 +65,10 @@ public final class GarbageCollector {
         reasons.add("its shards did not all answer");
       } else if (isRecentlyWritten(editor, sourceId)) {
         reasons.add("it was written within the rollback window");
+      } else if (!ComparisonManager.listUndecidedTargets(
+              editor, editor.getSource(sourceId), evidence)
+          .isEmpty()) {
+        reasons.add("it is still being compared with the other generations");
       }
       if (describeGeneration(editor.sources, sourceId, reasons, generations)) {
         GenerationManager.removeSource(editor, sourceId);

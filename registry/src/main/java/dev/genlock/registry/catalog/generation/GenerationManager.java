@@ -9,6 +9,7 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -129,6 +130,15 @@ public final class GenerationManager {
     }
     // Older generations must learn of the rows that they lack before those rows are dropped.
     SourceManager.requireObserved(editor, evidence, name.name());
+    SourceGeneration source = editor.getSource(sourceId);
+    if (!request.force()
+        && !ComparisonManager.listUndecidedTargets(editor, source, evidence).isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "source %s is still being compared with its other generations; retry, or use force, which makes them lag"
+              .formatted(name));
+    }
+    ComparisonManager.recordForcedRetirement(editor, source, evidence);
     removeSourceWithViews(editor, sourceId);
     recordChange(editor, "retire source", name.toString(), request.force());
     if (!viewIds.isEmpty()) {

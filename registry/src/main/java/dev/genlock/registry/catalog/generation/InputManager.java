@@ -9,6 +9,7 @@ import dev.genlock.registry.catalog.continuity.InputMigration;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterId;
 import dev.genlock.registry.catalog.continuity.WriterState;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,6 +30,8 @@ public final class InputManager {
             Deliveries deliveries =
                 InputMigration.createDeliveries(progress, collectWrittenProgress(editor, id));
             editor.editProgress(id, converted -> converted.setDeliveries(deliveries));
+            // Earlier versions did not record whether a deployment has been routed to it.
+            ComparisonManager.requireOlderRows(editor, id);
           }
         });
   }

@@ -8,11 +8,15 @@ import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.Successor;
+import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Detects that a producer has left a source generation for a newer one that does not feed it. */
+/**
+ * Detects that a producer has left a source generation for a newer one that does not feed it. From
+ * cluster version 3 on, {@link ComparisonManager} does.
+ */
 public final class SuccessorMonitor {
   private SuccessorMonitor() {}
 
@@ -20,6 +24,9 @@ public final class SuccessorMonitor {
   public static List<SourceComparison> listComparisons(
       CatalogEditor editor, List<SourceGeneration> sources) {
     List<SourceComparison> comparisons = new ArrayList<>();
+    if (ComparisonManager.isEnabled(editor)) {
+      return comparisons;
+    }
     for (SourceGeneration older : sources) {
       for (SourceGeneration newer : listSeparateSuccessors(editor, older)) {
         if (newer.keyspaceId() == older.keyspaceId()) {
@@ -30,17 +37,11 @@ public final class SuccessorMonitor {
                   Math.max(
                       editor.getProgress(older.id()).replacedMicros(),
                       older.getRetentionFloorMicros(editor.nowMicros)),
-                  getHistoryMicros(editor, newer)));
+                  editor.getProgress(newer.id()).computeHistoryMicros()));
         }
       }
     }
     return comparisons;
-  }
-
-  /** Release 0.1.0 saved no such time, so the snapshot of the generation's load stands in. */
-  private static long getHistoryMicros(CatalogEditor editor, SourceGeneration source) {
-    SourceProgress progress = editor.getProgress(source.id());
-    return progress.historyMicros() == 0 ? progress.snapshotMicros() : progress.historyMicros();
   }
 
   /** Returns {@link SourceProgress#historyMicros} for a generation that is being created. */
@@ -56,6 +57,10 @@ public final class SuccessorMonitor {
 
   /** Starts, continues or ends the lag of the generation that {@code report} describes. */
   static void compareWithSuccessors(CatalogEditor editor, NodeStatus.Source report) {
+    if (ComparisonManager.isEnabled(editor)) {
+      ComparisonManager.recordReport(editor, report);
+      return;
+    }
     SourceGeneration source = editor.getSource(report.sourceId());
     SourceComparison.Result comparison = report.getComparison();
     editor.editProgress(

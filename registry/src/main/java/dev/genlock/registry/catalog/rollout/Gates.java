@@ -16,11 +16,9 @@ import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class Gates {
   private final CatalogEditor editor;
   private final Evidence evidence;
-  private final Set<Integer> observedSourceIds = new HashSet<>();
+  private final Map<Integer, NodeStatus.Source> sourceReports = new HashMap<>();
   private final Map<Integer, NodeStatus.View> viewReports = new HashMap<>();
   private final Map<Integer, List<Refusal>> refusalsByViewId = new HashMap<>();
 
   public Gates(CatalogEditor editor, Evidence evidence) {
     this.editor = editor;
     this.evidence = evidence;
-    evidence.sources().forEach(source -> observedSourceIds.add(source.sourceId()));
+    evidence.sources().forEach(source -> sourceReports.put(source.sourceId(), source));
     evidence.views().forEach(view -> viewReports.put(view.viewId(), view));
   }
 
@@ -104,15 +102,14 @@ public final class Gates {
   }
 
   private void checkContinuity(ViewGeneration view, List<Refusal> refusals) {
-    List<SourceGeneration> sources = new ArrayList<>(List.of(editor.getSource(view.sourceId())));
-    sources.addAll(editor.getSuccessors(sources.getFirst()));
-    for (SourceGeneration source : sources) {
-      if (!observedSourceIds.contains(source.id())) {
+    SourceGeneration target = editor.getSource(view.sourceId());
+    for (SourceGeneration source : ComparisonManager.listNeededGenerations(editor, target)) {
+      if (!sourceReports.containsKey(source.id())) {
         refusals.add(createUnavailable(editor.getSourceName(source.id())));
         return;
       }
     }
-    DataVersion staged = sources.getFirst().findStagedVersion();
+    DataVersion staged = target.findStagedVersion();
     if (staged != null && staged.state() == DataVersion.State.SWITCHING) {
       // Some shards may serve a version that the recorded progress does not describe yet.
       String reason = " is switching to data version " + staged.number() + "; retry";
@@ -121,7 +118,7 @@ public final class Gates {
       return;
     }
     if (!editor.hasRelease1Rules) {
-      checkFirstRows(view, sources.getFirst(), refusals);
+      checkFirstRows(view, target, refusals);
     }
     Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
     List<String> problems = new ArrayList<>(continuity.describeLags());
@@ -134,6 +131,18 @@ public final class Gates {
           new Refusal(
               ErrorCode.GENERATION_NOT_MAINTAINED,
               editor.getViewName(view.id()) + " is not maintained: " + problem));
+    }
+    List<Integer> uncomparedIds =
+        ComparisonManager.listUncomparedIds(
+            editor, Objects.requireNonNull(sourceReports.get(target.id())));
+    if (problems.isEmpty() && !uncomparedIds.isEmpty()) {
+      refusals.add(
+          new Refusal(
+              ErrorCode.UNAVAILABLE,
+              "the rows of source %s are still being compared with those of %s; retry"
+                  .formatted(
+                      editor.getSourceName(target.id()),
+                      editor.getSourceName(uncomparedIds.getFirst()))));
     }
   }
 

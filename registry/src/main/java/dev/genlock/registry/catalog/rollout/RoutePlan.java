@@ -48,16 +48,25 @@ public final class RoutePlan {
     return changes.stream().map(Change::deployment).toList();
   }
 
-  /** Returns the source generations whose progress the gates need. */
-  public List<Integer> getNeededSourceIds() {
+  /** Returns the source generations of the view generations that are newly routed to. */
+  public List<Integer> getTargetSourceIds() {
     Set<Integer> ids = new TreeSet<>();
     requirements.forEach(
         (viewId, requirement) -> {
           ViewGeneration view = editor.image.views.find(viewId);
-          if (view != null && requirement.newlyRouted && ids.add(view.sourceId())) {
-            editor.getSuccessors(editor.getSource(view.sourceId())).forEach(s -> ids.add(s.id()));
+          if (view != null && requirement.newlyRouted) {
+            ids.add(view.sourceId());
           }
         });
+    return List.copyOf(ids);
+  }
+
+  /** Returns the source generations whose progress the gates need. */
+  public List<Integer> getNeededSourceIds() {
+    Set<Integer> ids = new TreeSet<>();
+    for (int targetId : getTargetSourceIds()) {
+      editor.getGenerations(editor.getSource(targetId)).forEach(source -> ids.add(source.id()));
+    }
     return List.copyOf(ids);
   }
 

@@ -239,6 +239,13 @@ public final class CatalogEditor {
     progress = progress.plus(sourceId, editor.toProgress());
   }
 
+  /** Returns the unretired generations of the same source, the oldest first. */
+  public List<SourceGeneration> getGenerations(SourceGeneration source) {
+    return sources.getUnretiredIds(source.definition().name()).stream()
+        .map(this::getSource)
+        .toList();
+  }
+
   /** Returns the unretired generations of the same source that are newer, the oldest first. */
   public List<SourceGeneration> getSuccessors(SourceGeneration source) {
     return sources.getUnretiredIds(source.definition().name()).stream()

@@ -43,11 +43,19 @@ public record Evidence(
    */
   public boolean hasRowsInFlight(long timeMicros) {
     return sources.stream()
-        .map(NodeStatus.Source::getComparison)
         .anyMatch(
-            comparison ->
-                comparison.missedMicros() == Long.MIN_VALUE
-                    && comparison.unconfirmedSinceMicros() < timeMicros);
+            source ->
+                (source.getComparison().missedMicros() == Long.MIN_VALUE
+                        && source.getComparison().unconfirmedSinceMicros() < timeMicros)
+                    || (!source.getDifferences().hasMissedRows()
+                        && source.getDifferences().inFlightSinceMicros() < timeMicros));
+  }
+
+  /** Returns whether a generation that has no confirmed missed row is not fully compared. */
+  public boolean hasIncompleteComparisons() {
+    return sources.stream()
+        .map(NodeStatus.Source::getDifferences)
+        .anyMatch(result -> !result.hasMissedRows() && !result.isComplete());
   }
 
   public Evidence retainSources(List<Integer> sourceIds) {

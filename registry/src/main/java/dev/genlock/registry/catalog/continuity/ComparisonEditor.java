@@ -1,0 +1,149 @@
+package dev.genlock.registry.catalog.continuity;
+
+import static dev.genlock.protocol.control.SourceComparison.isAhead;
+
+import dev.genlock.protocol.control.GenerationComparison.Difference;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Owns the rules that start and end the {@link MissedRows} of one source generation. */
+public final class ComparisonEditor {
+  private final ProgressEditor progress;
+  private final SourceProgress before;
+  private final long nowMicros;
+  private final SortedMap<Integer, MissedRows> missedRows = new TreeMap<>();
+  private long olderFloorMicros;
+  private long firstDeletionMicros;
+
+  ComparisonEditor(ProgressEditor progress, long nowMicros) {
+    this.progress = progress;
+    this.nowMicros = nowMicros;
+    before = progress.toProgress();
+    ComparisonState state = before.getComparisonState();
+    state.missedRows().forEach(this::putRecord);
+    olderFloorMicros = state.olderFloorMicros();
+    firstDeletionMicros = state.firstDeletionMicros();
+    Successor old = before.successor();
+    if (old != null && !missedRows.containsKey(old.number())) {
+      long eventMicros = old.newestEventMicros();
+      putRecord(
+          new MissedRows(
+              old.number(),
+              eventMicros,
+              eventMicros,
+              old.sinceMicros(),
+              old.observedMicros(),
+              old.resumed()));
+    }
+  }
+
+  ComparisonState toState() {
+    return new ComparisonState(
+        List.copyOf(missedRows.values()), olderFloorMicros, firstDeletionMicros);
+  }
+
+  /** From now on, the rows of older generations that are dated after {@code floorMicros} count. */
+  public void requireOlderRows(long floorMicros) {
+    olderFloorMicros = Math.min(olderFloorMicros, floorMicros);
+  }
+
+  /** Records a replace load that lacks keys which other generations may hold. */
+  public void recordDeletion(long asOfMicros) {
+    firstDeletionMicros = Math.min(firstDeletionMicros, asOfMicros);
+  }
+
+  /** Records that {@code generation} holds rows between two event times that this one lacks. */
+  public void recordMissedRows(int generation, long oldestMicros, long newestMicros) {
+    if (newestMicros <= before.replacedMicros()) {
+      return;
+    }
+    MissedRows known = missedRows.get(generation);
+    long fromMicros = Math.max(oldestMicros, before.replacedMicros() + 1);
+    if (known != null) {
+      fromMicros = Math.min(fromMicros, known.oldestEventMicros());
+    }
+    if (known != null && newestMicros <= known.newestEventMicros()) {
+      putRecord(known.withOldestEvent(fromMicros));
+    } else {
+      long sinceMicros = known == null ? nowMicros : known.sinceMicros();
+      putRecord(
+          new MissedRows(generation, fromMicros, newestMicros, sinceMicros, nowMicros, false));
+    }
+  }
+
+  /**
+   * Ends a record if the shards have compared every row that preceded it, and none is missed.
+   *
+   * @param hasAllRows whether the other generation still holds all the missed rows
+   */
+  public void checkSameKeys(
+      MissedRows missed, Difference difference, long inFlightSinceMicros, boolean hasAllRows) {
+    if (inFlightSinceMicros <= missed.observedMicros()) {
+      return;
+    }
+    if (!difference.hasMissedRows() && hasAllRows) {
+      if (difference.complete()) {
+        endRecord(missed);
+      }
+    } else if (!isAhead(missed.newestEventMicros(), difference.matchedMicros())) {
+      putRecord(missed.withResumed());
+    }
+  }
+
+  /** Judges a record by the newest row. Rows that a stream delivers late leave a gap. */
+  public void checkOtherKeys(MissedRows missed) {
+    if (!isAhead(missed.newestEventMicros(), before.newestEventMicros())) {
+      if (progress.hasStreamedWithoutPositions(missed.sinceMicros())) {
+        putRecord(missed.withResumed());
+      } else {
+        endRecord(missed);
+      }
+    }
+  }
+
+  /** Nothing can show any more that the rows of a retired generation have arrived. */
+  public void checkRetired(MissedRows missed) {
+    if (!isAhead(missed.newestEventMicros(), before.newestEventMicros())) {
+      putRecord(missed.withResumed());
+    }
+  }
+
+  /** Drops the records whose rows would have expired in this generation too. */
+  public void removeExpiredRecords(long floorMicros) {
+    missedRows.values().removeIf(missed -> missed.newestEventMicros() < floorMicros);
+  }
+
+  /**
+   * Turns the missed rows that a replace load has decided into a gap. The load's snapshot hides
+   * that gap, so it returns with any data version that is older than those rows.
+   */
+  public void endReplacedRecords(int ownGeneration) {
+    long replacedMicros = before.replacedMicros();
+    for (MissedRows missed : List.copyOf(missedRows.values())) {
+      if (missed.oldestEventMicros() > replacedMicros) {
+        continue;
+      }
+      long endMicros = Math.min(missed.newestEventMicros(), before.snapshotMicros());
+      progress.addGap(
+          new Gap(
+              Math.min(missed.oldestEventMicros(), endMicros),
+              endMicros,
+              missed.describeRows(ownGeneration, endMicros)));
+      if (missed.newestEventMicros() <= replacedMicros) {
+        missedRows.remove(missed.generation());
+      } else {
+        putRecord(missed.withOldestEvent(replacedMicros + 1));
+      }
+    }
+  }
+
+  private void endRecord(MissedRows missed) {
+    progress.recordHiddenLag(missed.generation(), missed.sinceMicros());
+    missedRows.remove(missed.generation());
+  }
+
+  private void putRecord(MissedRows missed) {
+    missedRows.put(missed.generation(), missed);
+  }
+}

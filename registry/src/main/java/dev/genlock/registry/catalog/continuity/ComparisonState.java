@@ -1,0 +1,26 @@
+package dev.genlock.registry.catalog.continuity;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a source generation relates to those that do not feed it.
+ *
+ * @param missedRows at most one record for each other generation
+ * @param olderFloorMicros the event time after which it needs the rows of older generations too;
+ *     {@link #NEVER} until a deployment can return to it
+ * @param firstDeletionMicros the earliest as-of time of a replace load that lacked keys which other
+ *     generations may hold, or {@link #NEVER}
+ */
+public record ComparisonState(
+    List<MissedRows> missedRows, long olderFloorMicros, long firstDeletionMicros) {
+  public static final long NEVER = Long.MAX_VALUE;
+  static final ComparisonState EMPTY = new ComparisonState(List.of(), NEVER, NEVER);
+
+  public @Nullable MissedRows findMissedRows(int generation) {
+    return missedRows.stream()
+        .filter(missed -> missed.generation() == generation)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.genlock.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.genlock.client.ReplaceLoad;
+import dev.genlock.client.SourceWriter;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A deployment has moved from stats@1 to stats@2, which does not feed it, and rolls back. */
+class GenerationComparisonTest extends SourceClusterFixture {
+  private static final String DEFINITIONS =
+      """
+      entities: [{name: customer, key: id, type: int64}]
+      sources:
+        - {name: stats, entities: [customer], timestamp_field: time, initial_load: none,
+           max_lag: never, columns: [{name: count, type: TYPE}]}
+      views:
+        - {name: counts, source: stats, max_staleness: never, features: [{name: count, type: TYPE}]}
+      """;
+  private static final AdminRequest.Rollback ROLLBACK =
+      new AdminRequest.Rollback(List.of("eta"), null, null, false);
+
+  private SourceWriter oldWriter;
+  private SourceWriter newWriter;
+  private Instant startTime;
+
+  @BeforeEach
+  void applyGenerations() {
+    startCluster(3);
+    startTime = getNow().minusSeconds(3600);
+    oldWriter = applyGeneration(1, "int64");
+    newWriter = applyGeneration(2, "float64");
+  }
+
+  private SourceWriter applyGeneration(int number, String type) {
+    callAdmin(
+        new AdminRequest.Apply(
+            List.of(new AdminRequest.DefinitionFile("b.yaml", DEFINITIONS.replace("TYPE", type)))));
+    runForMillis(3000);
+    return awaitResult(client.openWriterAsync("stats", number, null));
+  }
+
+  private void promoteBothGenerations() {
+    for (String feature : List.of("counts@1:count", "counts@2:count")) {
+      String id = callAdmin(new AdminRequest.CreateManifest(List.of(feature), true)).id();
+      callAdmin(new AdminRequest.PromoteDeployments(Map.of("eta", id), 0.0));
+    }
+  }
+
+  private static List<Map<String, Object>> createCounts(int firstKey, int keyCount, Instant time) {
+    return IntStream.range(firstKey, firstKey + keyCount)
+        .mapToObj(key -> Map.<String, Object>of("id", key, "time", time, "count", 1))
+        .toList();
+  }
+
+  private void writeBothGenerations(List<Map<String, Object>> rows) {
+    awaitResult(newWriter.writeAsync(rows));
+    awaitResult(oldWriter.writeAsync(rows));
+  }
+
+  private void loadSnapshot(int number, int keyCount, Instant asOf) {
+    ReplaceLoad load =
+        awaitResult(
+            client
+                .getDataVersionClient()
+                .beginReplaceAsync(
+                    number == 1 ? oldWriter : newWriter,
+                    new AdminRequest.BeginReplace(
+                        "stats", number, asOf, startTime, keyCount, 0, null, List.of()),
+                    AdminOptions.DEFAULT));
+    awaitResult(load.writeAsync(createCounts(0, keyCount, startTime)));
+    awaitResult(load.sealAsync());
+  }
+
+  private void assertRollbackIsRefused() {
+    assertThatThrownBy(() -> callAdmin(ROLLBACK)).hasMessageContaining("rows that it missed");
+  }
+
+  @Test
+  void rollbackIsRefusedUntilTheTargetHasTheDeletesOfAReplaceLoad() {
+    loadSnapshot(1, 100, startTime);
+    loadSnapshot(2, 100, startTime);
+    promoteBothGenerations();
+
+    Instant asOf = getNow();
+    loadSnapshot(2, 60, asOf);
+    assertRollbackIsRefused();
+
+    loadSnapshot(1, 60, asOf);
+    callAdmin(ROLLBACK);
+  }
+
+  @Test
+  void laterSnapshotWithTheSameKeysAsTheTargetDoesNotCloseItsGate() {
+    loadSnapshot(1, 100, startTime);
+    loadSnapshot(2, 100, startTime);
+    promoteBothGenerations();
+
+    loadSnapshot(1, 60, getNow().minusSeconds(600));
+    loadSnapshot(2, 60, getNow());
+
+    callAdmin(ROLLBACK);
+  }
+
+  @Test
+  void oneMissedRowOfALargeSourceRefusesTheRollbackAcrossAReshardUntilItArrives() {
+    writeBothGenerations(createCounts(0, 30_000, startTime));
+    promoteBothGenerations();
+    List<Map<String, Object>> missedRows = createCounts(17, 1, getNow().minusSeconds(1));
+    awaitResult(newWriter.writeAsync(missedRows));
+    writeBothGenerations(createCounts(100, 50, getNow()));
+    assertRollbackIsRefused();
+
+    callAdmin(new AdminRequest.ReshardKeyspace(1, 2));
+    runUntil(() -> cluster.getImage().keyspaces().get(1).reshard() == null);
+    assertRollbackIsRefused();
+
+    awaitResult(oldWriter.writeAsync(missedRows));
+    callAdmin(ROLLBACK);
+  }
+
+  @Test
+  void generationThatItsProducerHasLeftForAnOlderOneIsRefused() {
+    writeBothGenerations(createCounts(0, 10, startTime));
+    promoteBothGenerations();
+    callAdmin(ROLLBACK);
+
+    awaitResult(oldWriter.writeAsync(createCounts(0, 1, getNow())));
+    writeBothGenerations(createCounts(1, 1, getNow()));
+
+    String id = callAdmin(new AdminRequest.CreateManifest(List.of("counts@2:count"), true)).id();
+    assertThatThrownBy(() -> callAdmin(new AdminRequest.PromoteDeployments(Map.of("eta", id), 0.0)))
+        .hasMessageContaining("the older generation 1 holds rows that it missed");
+  }
+}
