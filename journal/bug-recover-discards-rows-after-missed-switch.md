@@ -6,10 +6,12 @@
 
 **Cause.** `TableReconciler` assumed that only a new shard of a reshard misses a switch, and switched to an empty table without a merge.
 
-**Fix.** If the switch precedes the roster's `forcedRecoveryEpoch`, the primary first copies the written rows to the staged table (`MissedMerge`). The unswitched table is the durable record of the work, so a new primary repeats it. The shard refuses reads and holds writes until it has switched. The loaded rows exist nowhere; the command names each source that lacks them.
+**Fix.** If the switch precedes the roster's `forcedRecoveryEpoch`, the primary first copies the served rows to the staged table (`MissedMerge`), so the shard loses the load as it loses any write. After a missed rollback it omits the undone load's rows. The unswitched table is the durable record of the work, so a new primary repeats it. The shard refuses reads and holds writes until it has switched. The loaded rows exist nowhere; the command names each source that lacks them.
 
 **Test.** `MissedSwitchRecoveryTest`, for one missed load, and for two of which the first was half loaded.
 
-**Cost.** The shard holds the written rows twice until the switch, without a check of table memory.
+**Cost.** The shard holds the rows twice until the switch, without a check of table memory.
 
-**Not covered.** After a missed rollback, or a load with an earlier as-of time, rows in the replica's archives are not merged; the warning names the source. If the replica's version has expired from the catalog as well, its as-of time is unknown, and its loaded rows that are dated after the new as-of time are kept.
+**Failed attempt.** Copying only the written rows left keys `NOT_FOUND` that both snapshots have, and the case script still failed.
+
+**Not covered.** After a missed rollback, or a load with an earlier as-of time, rows in the replica's archives are not merged; the warning names the source. If the replica's version has expired from the catalog as well, its as-of time is unknown, and an undone load's rows are kept.

@@ -11,10 +11,15 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
   @Test
   void recoveredReplicaKeepsTheRowsThatAreNewerThanAMissedSnapshot() {
     startCluster(3);
+    replaceRows();
     getStore(3).getHost().stopProcess(false);
     runForMillis(5000);
     replaceRows();
     assertRecoveryKeepsWrittenRows();
+    FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
+    assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).isPresent(0))
+        .as("a key of both snapshots")
+        .isTrue();
   }
 
   @Test

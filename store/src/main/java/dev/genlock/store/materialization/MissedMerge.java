@@ -11,9 +11,10 @@ import dev.genlock.store.state.TableIds;
 import dev.genlock.store.state.VersionScan;
 
 /**
- * Copies the written rows of a served table to the staged one, in a shard that a forced recovery
- * has taken back to before a switch. Its {@link VersionMerge} was lost with the other replicas. The
- * shard takes no other rows meanwhile, and a new primary starts again.
+ * Copies the rows of a served table to the staged one, in a shard that a forced recovery has taken
+ * back to before a switch. The staged version's rows were lost with the other replicas, so the
+ * shard keeps its older ones, as for any lost write. It takes no other rows meanwhile, and a new
+ * primary starts again.
  */
 final class MissedMerge {
   private final ShardState state;
@@ -25,14 +26,21 @@ final class MissedMerge {
     this.state = state;
     scan = new VersionScan(state, source.getId(), table.getVersionId());
     stagedTableId = TableIds.toStaged(source.getId());
+    long servedMicros = findAsOfMicros(source, table.getVersionId());
+    // A switch to an earlier time undoes a load, whose rows would pass for written ones.
     afterMicros =
-        source.generation().dataVersions().stream()
-            .filter(
-                version ->
-                    version.tableId() == table.getVersionId()
-                        || version.tableId() == table.getStagedVersionId())
-            .mapToLong(DataVersion::asOfMicros)
-            .reduce(Long.MIN_VALUE, Math::max);
+        servedMicros > findAsOfMicros(source, table.getStagedVersionId())
+            ? servedMicros
+            : Long.MIN_VALUE;
+  }
+
+  /** Returns {@code Long.MIN_VALUE} for a version that has expired. */
+  private static long findAsOfMicros(IndexedSource source, int versionId) {
+    return source.generation().dataVersions().stream()
+        .filter(version -> version.tableId() == versionId)
+        .mapToLong(DataVersion::asOfMicros)
+        .findFirst()
+        .orElse(Long.MIN_VALUE);
   }
 
   boolean isFinished() {

@@ -46,7 +46,7 @@ public final class ShardRecoveryManager {
         String name = editor.getSourceName(source.id());
         if (survivor.report().outdatedSourceIds().contains(source.id())) {
           losses.add(
-              "the replica missed a replace load or rollback of %s, so the shard lacks that data version's rows and keeps only later writes"
+              "the replica missed a replace load or rollback of %s, so the shard lacks that data version's rows, and may serve older ones"
                   .formatted(name));
         }
         if (!survivor.report().hasDisk() && removeArchivedVersions(editor, source)) {
