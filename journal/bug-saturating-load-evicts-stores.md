@@ -1,7 +1,13 @@
-# A load on a saturated link evicts healthy store nodes (open)
+# A load that repeated its writes flooded the links
 
-**Found by** the simulator's tests. In `SaturatedLinkTest.loadThatOutlastsTheWriteTimeoutSavesEveryRow` the load completes, but two store nodes are evicted. It passes at 845e52aa, and fails at faedbbfc.
+**Found by** the simulator's `SaturatedLinkTest`.
 
-**Cause.** Not established. The commits in between change the registry and the gate.
+**How it showed.** Two healthy store nodes were evicted, in 24 of 24 seeds. In the trace, one node sent 1 MB within a second on a link of 500 kB/s, right after a second in which the load had repeated timed-out writes.
 
-**State.** They stay, because they stop the loss of generations. The test keeps its workload and seed, and is marked as expected to fail. Its later assertions, on reads and saved rows, do not run until this is fixed.
+**Cause.** The limit of entries doubles while entries fill it and the link is idle, but "filled" counted the input. Since every acknowledgement needs a commit, and repeated rows make nearly empty entries, a run of repeats lasted for many intervals. It raised the limit on an idle link, and the next new rows used all of it.
+
+**Fix.** Written rows that do not enter the entry no longer count as filling it (`EntryProducer.getOmittedWriteBytes`).
+
+**Test.** `SaturatedLinkTest.loadThatOutlastsTheWriteTimeoutSavesEveryRow`, unchanged. It passes in 24 of 24 seeds.
+
+**Cost.** A pure replay does not raise the limit, so it runs at the size that the last new rows reached, at first a sixteenth of the largest. Scans of background work still count by their input.

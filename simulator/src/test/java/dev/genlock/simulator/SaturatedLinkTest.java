@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Four store nodes that each send 500 kB/s, and rows of 1 kB. The links carry about 1,750 reads a
@@ -138,7 +137,6 @@ class SaturatedLinkTest {
   }
 
   @Test
-  @ExpectedToFail("saturating-load-evicts-stores")
   void loadThatOutlastsTheWriteTimeoutSavesEveryRow() {
     CompletableFuture<Void> load = writer.writeAsync(createRows(9000), WriteKind.LOAD);
 

@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Planned changes wait for acknowledgements, and for leases only without them. On virtual time. */
 class WriteStallTest {
@@ -81,7 +80,6 @@ class WriteStallTest {
   }
 
   @Test
-  @ExpectedToFail("reshard-stalls-write")
   void reshardDoesNotWaitForTheFenceTime() {
     reshardEveryKeyspace();
 

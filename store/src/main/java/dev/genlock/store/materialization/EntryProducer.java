@@ -33,6 +33,7 @@ final class EntryProducer {
   private boolean tablesMatchImage;
   private boolean canCompute;
   private boolean completesBackfill;
+  private int omittedWriteBytes;
 
   EntryProducer(ShardContext shard, int keyspaceId, long forcedRecoveryEpoch) {
     this.forcedRecoveryEpoch = forcedRecoveryEpoch;
@@ -79,14 +80,24 @@ final class EntryProducer {
    */
   int produceEntry(BatchLimits limits, ShardRole role, long clusterTimeMicros) {
     node.entry.begin();
+    omittedWriteBytes = 0;
     boolean takesWrites = tablesMatchImage || reconcileTables(role, limits);
     if (!takesWrites || !canCompute) {
       return 0;
     }
     long nowMicros = Math.max(clusterTimeMicros, state.getTimeMicros());
-    return (tablesMatchImage ? addBackgroundRows(limits, nowMicros) : 0)
-        + waiting.addRows(
+    int backgroundBytes = tablesMatchImage ? addBackgroundRows(limits, nowMicros) : 0;
+    int backgroundRowBytes = node.entry.getRowBytes();
+    int writeBytes =
+        waiting.addRows(
             limits, (write, rows) -> node.merger.addRows(state, write, rows, nowMicros), appended);
+    omittedWriteBytes = Math.max(0, writeBytes - (node.entry.getRowBytes() - backgroundRowBytes));
+    return backgroundBytes + writeBytes;
+  }
+
+  /** Returns the bytes of the last entry's writes that it lacks, such as those of repeated rows. */
+  int getOmittedWriteBytes() {
+    return omittedWriteBytes;
   }
 
   /**

@@ -370,7 +370,9 @@ public final class Materializer {
             writer.appendEntry(
                 entryBudget.getLimits().scaleWrites(node.entryScale),
                 session.getClusterTimeMicros());
-        entryBudget.recordEntry(entryBytes / node.entryScale);
+        // Rows that are not sent show nothing about the capacity of the link.
+        entryBudget.recordEntry(
+            (entryBytes - writer.producer.getOmittedWriteBytes()) / node.entryScale);
         inputBytes += entryBytes;
         entryCount++;
         writer.nextRoundNanos = rounds.getNextRoundNanos();

@@ -77,6 +77,15 @@ public final class ReshardParticipant {
 
   /** The sender repeats an import that is not acknowledged. */
   public void handleImport(Roster.Reader sender, Import message) {
+    if (session.getImage().epoch() >= message.epoch()) {
+      importRows(sender, message);
+    } else {
+      // A sealed keyspace's writes would otherwise wait for the sender's retry.
+      session.runAfterRenewal(message.epoch(), _ -> importRows(sender, message));
+    }
+  }
+
+  private void importRows(Roster.Reader sender, Import message) {
     ShardWriter writer = materializer.findWriter(message.shardId());
     // With an older image, the writer would take an unknown source for a retired one.
     if (writer != null && session.getImage().epoch() >= message.epoch()) {
