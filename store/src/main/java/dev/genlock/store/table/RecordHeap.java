@@ -22,6 +22,10 @@ final class RecordHeap {
   private static final int MAX_BLOCK_ORDER = 14;
 
   private static final int MAX_EXACT_SIZE = 256;
+
+  /** A class has a surplus once its free records are this fraction of the heap. */
+  private static final int SURPLUS_DIVISOR = 64;
+
   private static final long[] EMPTY = {};
   private static final long[][] NO_STACKS = {};
 
@@ -52,6 +56,24 @@ final class RecordHeap {
   long allocateRecord(int size) {
     int roundedSize = roundSize(size);
     liveBytes += roundedSize;
+    long record = takeFreeRecord(roundedSize);
+    if (record != 0) {
+      return record;
+    }
+    if (endOffset - nextOffset < roundedSize) {
+      record = splitSurplusRecord(roundedSize);
+      if (record != 0) {
+        return record;
+      }
+      addBlock(roundedSize);
+    }
+    record = nextOffset;
+    nextOffset += roundedSize;
+    return record;
+  }
+
+  /** Returns 0 if the size class has no free record. */
+  private long takeFreeRecord(int roundedSize) {
     int sizeClass = getSizeClass(roundedSize);
     long[] stack = sizeClass < freeStacksByClass.length ? freeStacksByClass[sizeClass] : null;
     if (stack != null && stack[COUNT_INDEX] > 0) {
@@ -64,12 +86,29 @@ final class RecordHeap {
       freeBytes -= roundedSize;
       return record;
     }
-    if (endOffset - nextOffset < roundedSize) {
-      addBlock(roundedSize);
+    return 0;
+  }
+
+  /**
+   * Cuts a record from a larger class whose free records pile up, so that shorter overwrites need
+   * no new block. Returns 0 if there is none. The few free records of other classes will be reused.
+   */
+  private long splitSurplusRecord(int roundedSize) {
+    for (int sizeClass = getSizeClass(roundedSize) + 1;
+        sizeClass < freeStacksByClass.length;
+        sizeClass++) {
+      long[] stack = freeStacksByClass[sizeClass];
+      int size = getClassSize(sizeClass);
+      if (stack != null
+          && (stack[OVERFLOW_INDEX] != 0
+              || stack[COUNT_INDEX] * size > blockBytes / SURPLUS_DIVISOR)) {
+        long record = takeFreeRecord(size);
+        int remainder = size - roundedSize;
+        freeRecord(record + roundedSize, remainder & -getSizeStep(remainder));
+        return record;
+      }
     }
-    long record = nextOffset;
-    nextOffset += roundedSize;
-    return record;
+    return 0;
   }
 
   /** Hands an unpublished record to deferred reclamation. */
@@ -142,8 +181,19 @@ final class RecordHeap {
   }
 
   static int roundSize(int size) {
-    int step = size <= MAX_EXACT_SIZE ? 8 : Integer.highestOneBit(size) >> 4;
+    int step = getSizeStep(size);
     return (size + step - 1) & -step;
+  }
+
+  private static int getSizeStep(int size) {
+    return size <= MAX_EXACT_SIZE ? 8 : Integer.highestOneBit(size) >> 4;
+  }
+
+  /** The inverse of {@link #getSizeClass}. */
+  private static int getClassSize(int sizeClass) {
+    return sizeClass <= MAX_EXACT_SIZE >> 3
+        ? sizeClass << 3
+        : (16 + sizeClass % 16) << (sizeClass / 16 + 2);
   }
 
   private static int getSizeClass(int roundedSize) {

@@ -82,7 +82,6 @@ class MemoryGuardTest {
 
   /** The guard admits them on a full node. */
   @Test
-  @ExpectedToFail("known-table-memory-exceeded")
   void shorterOverwritesTakeNoMemory() {
     RowTable table = shard.memory.createTable(1);
     long fullBytes = writeRowsAndMeasurePeak(table, 900);
