@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.simulator.machine.SimulatedHost;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The healthy majority must serve, and repair itself, while one fault lasts. */
 class LastingFaultTest extends SourceClusterFixture {
   @Test
-  @ExpectedToFail("cold-recovery-unreachable-member")
   void coldRecoveryExcludesAnUnreachableMember() {
     startCluster(3);
     cluster.storeServers.forEach(store -> store.crash(false, 1_000_000_000));
@@ -24,7 +26,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("leader-cut-from-stores")
   void registryLeaderThatNoStoreReachesIsReplaced() {
     startCluster(3);
     SimulatedHost leader = cluster.consensus.findLeaderHost();
@@ -35,7 +36,89 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("grown-registry-depends-on-first-voter")
+  void registryLeaderWhoseDiskHangsIsReplaced() {
+    startCluster(3);
+    cluster.consensus.hangDisk(cluster.consensus.findLeaderHost());
+    runForMillis(4000);
+    assertWritesSucceedWithin(1000);
+  }
+
+  @Test
+  void stoppedStoresCauseNoElection() {
+    startCluster(3);
+    long electionCount = scheduler.getCounters().get("consensus.election");
+    cluster.storeServers.forEach(store -> store.getHost().stopProcess(true));
+    runForMillis(30_000);
+    assertThat(scheduler.getCounters()).containsEntry("consensus.election", electionCount);
+  }
+
+  /** The ways in which a node that reaches the registry can be lost to its peers. */
+  enum PeerCut {
+    BOTH_DIRECTIONS,
+    INBOUND,
+    OUTBOUND,
+    PEER_PORT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void majorityServesAfterARestartWithAnUnreachableMember(PeerCut cut) {
+    startCluster(3);
+    cluster.storeServers.forEach(store -> store.crash(false, 1_000_000_000));
+    cutFromPeers(getStore(3), cut);
+    runForMillis(20_000);
+    assertWritesSucceedWithin(1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void secondUnreachableNodeIsReplacedAtOnce(PeerCut cut) {
+    startCluster(5);
+    cutFromPeers(getStore(5), cut);
+    writeForSeconds(15);
+    cutFromPeers(getStore(4), cut);
+    writeForSeconds(20);
+    assertWritesSucceedWithin(1000);
+    writeForSeconds(30);
+    assertFullyReplicatedWithout("store-4");
+    assertFullyReplicatedWithout("store-5");
+  }
+
+  @Test
+  void unreachableNodeReturnsWhenItsLinksDo() {
+    startCluster(3);
+    for (int number = 2; number <= 3; number++) {
+      cluster.network.cut(getStore(1).getHost(), getStore(number).getHost(), 20_000_000_000L, true);
+    }
+    writeForSeconds(15);
+    assertThat(callAdmin(new AdminRequest.GetNodes()).storeNodes().getFirst().problem())
+        .contains("cannot reach");
+    writeForSeconds(10);
+    assertThat(cluster.getImage().rosters().values())
+        .allMatch(roster -> roster.durable().size() == 3);
+  }
+
+  private void cutFromPeers(SimulatedStoreServer store, PeerCut cut) {
+    SimulatedHost host = store.getHost();
+    for (SimulatedStoreServer peer : cluster.storeServers) {
+      switch (cut) {
+        case BOTH_DIRECTIONS -> cutLink(host, peer.getHost());
+        case INBOUND -> cluster.network.cut(peer.getHost(), host, CUT_NANOS, false);
+        case OUTBOUND -> cluster.network.cut(host, peer.getHost(), CUT_NANOS, false);
+        case PEER_PORT ->
+            cluster.network.blockPort(cluster.getImage().nodes().get(host.getName()).peerAddress());
+      }
+    }
+  }
+
+  private void writeForSeconds(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      var _ = writeAllKeys();
+      runForMillis(1000);
+    }
+  }
+
+  @Test
   void storesFindVotersThatWereAddedAfterTheirStart() {
     startCluster(3, 1L << 32, 1);
     SimulatedHost first = cluster.registryServers.getFirst().getHost();
@@ -51,7 +134,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("unreachable-node-never-replaced")
   void nodeThatNoPeerReachesLosesItsReplicas() {
     startCluster(5);
     cutFromPeers(getStore(1));
@@ -65,7 +147,6 @@ class LastingFaultTest extends SourceClusterFixture {
 
   /** A node with a full disk and an archive restarts in the same way. */
   @Test
-  @ExpectedToFail("crash-looping-store-is-never-replaced, full-disk-with-archive-loops")
   void nodeThatStopsAfterEachRegistrationLosesItsReplicas() {
     startCluster(4);
     for (int start = 0; start < 20; start++) {
@@ -94,7 +175,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("reshard-seal-loop")
   void reshardOverACutLinkDoesNotSealRepeatedly() {
     startCluster(6);
     List<String> peerIds =
@@ -139,7 +219,6 @@ class LastingFaultTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("joiner-pins-log")
   void slowJoinerDoesNotPinThePrimarysLog() {
     startCluster(3);
     getStore(3).getHost().stopProcess(false);

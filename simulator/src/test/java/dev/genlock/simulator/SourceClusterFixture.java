@@ -24,7 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 /** A simulated cluster of any size with one source and its view, for scripted faults. */
 abstract class SourceClusterFixture {
   static final int KEY_COUNT = 100;
-  private static final long CUT_NANOS = TimeUnit.HOURS.toNanos(1);
+  static final long CUT_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final String DEFINITIONS =
       """
       entities: [{name: customer, key: id, type: int64}]

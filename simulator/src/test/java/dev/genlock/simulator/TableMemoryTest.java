@@ -31,7 +31,6 @@ class TableMemoryTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("restarted-node-keeps-memory-report")
   void restartedNodeIsNotJudgedByTheMemoryOfItsPreviousProcess() {
     startCluster(3, LIMIT_BYTES, 3);
     getStore(1).fillMemory(1, TimeUnit.SECONDS.toNanos(3));

@@ -38,7 +38,8 @@ public sealed interface NodeMessage {
    * it arrived. Several may be outstanding.
    *
    * @param knownEpoch the epoch of the newest image that the node has received
-   * @param stalls the nodes whose missing acknowledgements have stalled this primary's commits
+   * @param stalls the nodes whose missing acknowledgements have stalled this primary's commits, and
+   *     those that it waits for and cannot reach
    * @param completedBackfills committed on shards that this node leads, for generations that its
    *     image shows as BACKFILLING; repeated about once a second until the image changes
    * @param urgent whether a client's request waits for the grant

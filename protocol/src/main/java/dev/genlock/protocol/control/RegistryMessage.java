@@ -76,6 +76,12 @@ public sealed interface RegistryMessage {
   /** The answer to {@link NodeMessage.CapabilitiesQuery}. */
   record CapabilitiesReport(NodeCapabilities capabilities) implements RegistryMessage {}
 
+  /**
+   * The addresses at which to look for a later leader. From cluster version 3 on, the leader sends
+   * it on each connection, and again when they change.
+   */
+  record Voters(List<Address> addresses) implements RegistryMessage {}
+
   /** A hint to renew at once. */
   record EpochNotice(long epoch) implements RegistryMessage {}
 

@@ -26,6 +26,9 @@ public interface ConsensusLog {
     return null;
   }
 
+  /** Makes this follower a candidate although the leader sends heartbeats, and returns at once. */
+  default void startElection() {}
+
   /** Returns the voters that stay behind the leader. A follower knows this only of itself. */
   default List<Address> listLaggingVoters() {
     return List.of();

@@ -46,10 +46,12 @@ public final class FailureDetector {
   private final StallReportTracker stalls = new StallReportTracker();
   private final SlowNodeTracker slowNodes = new SlowNodeTracker();
   private final Map<String, Long> returnNanosByNodeId = new HashMap<>();
+  private final Map<String, Long> failedNanosByNodeId = new HashMap<>();
   private final CongestionMonitor congestion = new CongestionMonitor();
   private final Set<String> withdrawnSuspectIds = new HashSet<>();
   private boolean congested;
   private long nowNanos;
+  private long evaluatedNanos;
   private long correlatedFailureEndNanos;
   private long failureDueNanos = NEVER;
 
@@ -82,6 +84,10 @@ public final class FailureDetector {
 
   /** Returns why a node that reaches the registry is slow or excluded, or null. */
   public @Nullable String describeProblem(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    if (observation != null && observation.isUnreachable) {
+      return "it cannot reach the peer ports of " + stalls.listSuspects(nodeId);
+    }
     String slowness = slowNodes.describeProblem(nodeId, nowNanos);
     return slowness != null ? slowness : stalls.describeExclusion(nodeId, nowNanos);
   }
@@ -102,10 +108,35 @@ public final class FailureDetector {
     getObservation(node).hasSuccessor = true;
   }
 
-  /** Returns how long this leader has seen {@code node} as failed, or 0 if it is live. */
+  /**
+   * Returns for how long this leader has seen {@code node} as failed since it last held all its
+   * replicas, or 0 if it is live.
+   */
   public long getFailedDurationNanos(NodeInfo node) {
-    long failedNanos = getObservation(node).failedNanos;
-    return node.live() || failedNanos == NEVER ? 0 : nowNanos - failedNanos;
+    return node.live() ? 0 : failedNanosByNodeId.getOrDefault(node.id(), 0L);
+  }
+
+  /** A process that fails again before it has rejoined does not postpone its replacement. */
+  private void updateFailedDurations(ClusterImage image) {
+    failedNanosByNodeId
+        .keySet()
+        .removeIf(id -> !image.nodes().containsKey(id) || hasRejoined(image, id));
+    for (NodeInfo node : image.nodes().values()) {
+      if (!node.live() && getObservation(node).failedNanos != NEVER) {
+        failedNanosByNodeId.merge(node.id(), nowNanos - evaluatedNanos, Long::sum);
+      }
+    }
+    evaluatedNanos = nowNanos;
+  }
+
+  private static boolean hasRejoined(ClusterImage image, String nodeId) {
+    NodeInfo node = Objects.requireNonNull(image.nodes().get(nodeId));
+    return node.live()
+        && image.rosters().values().stream()
+            .allMatch(
+                roster ->
+                    !roster.target().voters().contains(nodeId)
+                        || roster.hasReader(nodeId, node.incarnation()));
   }
 
   /** Compares the observations with {@code image}. A verdict recurs until the image reflects it. */
@@ -115,14 +146,17 @@ public final class FailureDetector {
         .values()
         .removeIf(nanos -> nowNanos - nanos > FailureTimeouts.RETURN_HISTORY_NANOS);
     updateCongestion(image);
+    updateFailedDurations(image);
     List<NodeInfo> returningNodes = new ArrayList<>();
     List<NodeInfo> silentNodes = new ArrayList<>();
     Set<String> responsiveIds = new HashSet<>();
     boolean hasMissedOneHeartbeat = false;
     for (NodeInfo node : image.nodes().values()) {
       Observation observation = getObservation(node);
+      observation.isUnreachable = false;
       if (node.live()) {
         observation.failedNanos = NEVER;
+        observation.wasExcluded = false;
         if (hasMissedTwoHeartbeats(observation)) {
           silentNodes.add(node);
         } else {
@@ -132,10 +166,16 @@ public final class FailureDetector {
         }
       } else if (observation.failedNanos == NEVER) {
         observation.failedNanos = nowNanos;
+      } else if (stalls.findExclusionReason(node.id(), nowNanos) != null) {
+        observation.wasExcluded = true;
       } else if (!hasMissedTwoHeartbeats(observation)
-          && observation.lastHeartbeatNanos >= observation.failedNanos
-          && stalls.findExclusionReason(node.id(), nowNanos) == null) {
-        returningNodes.add(node);
+          && observation.lastHeartbeatNanos >= observation.failedNanos) {
+        // The reports of a node that was only silent date from before its return.
+        observation.isUnreachable =
+            observation.wasExcluded && stalls.isUnreachable(node.id(), image);
+        if (!observation.isUnreachable) {
+          returningNodes.add(node);
+        }
       }
     }
     if (silentNodes.size() > 1 && 2 * silentNodes.size() > responsiveIds.size()) {
@@ -262,6 +302,8 @@ public final class FailureDetector {
     long failedNanos = NEVER;
     boolean stopped;
     boolean hasSuccessor;
+    boolean wasExcluded;
+    boolean isUnreachable;
 
     Observation(long incarnation, long startNanos) {
       this.incarnation = incarnation;

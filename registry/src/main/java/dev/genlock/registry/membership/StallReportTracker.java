@@ -1,7 +1,9 @@
 package dev.genlock.registry.membership;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Reshard;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.roster.MemberHealth;
@@ -14,8 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +99,33 @@ final class StallReportTracker {
     return exclusions.describeExclusion(nodeId, nowNanos);
   }
 
+  /** Returns the peers that the node has named in its last heartbeat. */
+  SortedSet<String> listSuspects(String nodeId) {
+    return new TreeSet<>(stallStartsByPrimary.getOrDefault(nodeId, Map.of()).keySet());
+  }
+
+  /**
+   * Returns whether a failed node must stay so, because it cannot reach a live peer. It may return
+   * for a shard that cannot commit without it, unless that peer is the shard's primary.
+   */
+  boolean isUnreachable(String nodeId, ClusterImage image) {
+    Set<String> silentIds = listSuspects(nodeId);
+    silentIds.removeIf(id -> !image.isLive(id));
+    if (silentIds.isEmpty()) {
+      return false;
+    }
+    MemberHealth health = new MemberHealth(image.nodes());
+    return image.rosters().values().stream()
+        .filter(
+            roster -> roster.findVoter(nodeId) != null || roster.target().voters().contains(nodeId))
+        .noneMatch(
+            roster ->
+                health.findPrimaryCandidates(roster).isEmpty()
+                    ? roster.durable().contains(nodeId)
+                    : health.findIntactDurable(roster).size() < roster.getMajority()
+                        && !silentIds.contains(roster.primary()));
+  }
+
   int countRecentExclusions(long nowNanos) {
     return exclusions.countRecent(nowNanos);
   }
@@ -118,19 +150,21 @@ final class StallReportTracker {
                 || excludedIds.contains(report.primary)
                 || excludedIds.contains(report.suspect));
     if (hasCollectionDelayElapsed(reports, minAgeNanos, nowNanos)) {
+      List<Report> allReports = new ArrayList<>(reports);
       retainResolvable(reports, image);
       if (!isLocalFault(reports, image, condition)) {
         retainPersistentReports(reports, image, timeouts.widespreadStallNanos(), nowNanos);
       }
       int limit = Math.max(1, image.nodes().size() / 3);
       while (excludedIds.size() < limit) {
-        String nodeId = chooseNode(reports, image, excludedIds, nowNanos);
+        String nodeId = chooseNode(reports, allReports, image, excludedIds, nowNanos);
         if (nodeId == null) {
           break;
         }
         excludeNode(nodeId, reports, image.nodes().size(), nowNanos);
         excludedIds.add(nodeId);
         reports.removeIf(report -> report.involves(nodeId));
+        allReports.removeIf(report -> report.involves(nodeId));
       }
     }
     return excludedIds.stream().filter(responsiveIds::contains).toList();
@@ -174,7 +208,7 @@ final class StallReportTracker {
     for (int nodeCount = congested ? condition.recentExclusionCount() : 0;
         nodeCount < MAX_LOCAL_FAULT_NODE_COUNT && !unresolved.isEmpty();
         nodeCount++) {
-      String nodeId = findMostReportedNode(unresolved);
+      String nodeId = findMostReportedNode(unresolved, unresolved);
       unresolved.removeIf(report -> report.involves(nodeId));
     }
     return unresolved.isEmpty() || (!congested && haveCommonZone(reports, image.nodes()));
@@ -191,9 +225,11 @@ final class StallReportTracker {
     return !zones.isEmpty();
   }
 
-  /** Keeps the reports about members that the primary's shards can commit without. */
+  /** Keeps the reports that an exclusion resolves, or the copy that follows it. */
   private static void retainResolvable(List<Report> reports, ClusterImage image) {
     MemberHealth health = new MemberHealth(image.nodes());
+    long assignableCount =
+        image.nodes().values().stream().filter(node -> node.live() && !node.draining()).count();
     Map<String, Set<String>> removableByPrimary = new HashMap<>();
     reports.forEach(report -> removableByPrimary.put(report.primary, new HashSet<>()));
     for (Roster roster : image.rosters().values()) {
@@ -201,28 +237,53 @@ final class StallReportTracker {
       if (removable == null) {
         continue;
       }
-      if (health.findIntactDurable(roster).size() > roster.getMajority()) {
-        removable.addAll(roster.durable());
-      }
-      for (Roster.Reader reader : roster.readers()) {
-        if (!roster.durable().contains(reader.nodeId())) {
-          removable.add(reader.nodeId());
-        }
-      }
+      boolean hasSpareNode =
+          assignableCount > roster.target().voters().stream().filter(image::isLive).count();
+      boolean canSpareDurable =
+          hasSpareNode || health.findIntactDurable(roster).size() > roster.getMajority();
+      Stream.of(
+              roster.durable(),
+              roster.readers().stream().map(Roster.Reader::nodeId).toList(),
+              roster.target().voters(),
+              roster.target().caches())
+          .flatMap(List::stream)
+          .filter(nodeId -> canSpareDurable || !roster.durable().contains(nodeId))
+          .forEach(removable::add);
+      removable.addAll(listImportingPrimaries(image, roster));
     }
     reports.removeIf(
         report ->
             !removableByPrimary.getOrDefault(report.primary, Set.of()).contains(report.suspect));
   }
 
-  /** Returns the node in the most reports, preferring a suspect to its reporter. */
-  private static String findMostReportedNode(List<Report> reports) {
+  /** Returns the primaries to which a reshard copies the rows of {@code roster}. */
+  private static List<String> listImportingPrimaries(ClusterImage image, Roster roster) {
+    Keyspace keyspace = image.keyspaces().get(roster.keyspaceId());
+    Reshard reshard = keyspace == null ? null : keyspace.reshard();
+    return reshard == null || reshard.idleShardIds().contains(roster.shardId())
+        ? List.of()
+        : reshard.idleShardIds().stream()
+            .map(image.rosters()::get)
+            .filter(Objects::nonNull)
+            .map(Roster::primary)
+            .toList();
+  }
+
+  /**
+   * Returns the node in the most reports, preferring a suspect to its reporter. Those of {@code
+   * allReports} count that no exclusion would resolve too, because they show which end is cut off.
+   */
+  private static String findMostReportedNode(List<Report> reports, List<Report> allReports) {
     Map<String, Set<String>> neighbours = new TreeMap<>();
     Map<String, Integer> reporterCounts = new HashMap<>();
     for (Report report : reports) {
       neighbours.computeIfAbsent(report.primary, _ -> new HashSet<>()).add(report.suspect);
       neighbours.computeIfAbsent(report.suspect, _ -> new HashSet<>()).add(report.primary);
       reporterCounts.merge(report.suspect, 1, Integer::sum);
+    }
+    for (Report report : allReports) {
+      neighbours.getOrDefault(report.primary, new HashSet<>()).add(report.suspect);
+      neighbours.getOrDefault(report.suspect, new HashSet<>()).add(report.primary);
     }
     return Collections.max(
         neighbours.keySet(),
@@ -231,13 +292,17 @@ final class StallReportTracker {
   }
 
   private static @Nullable String chooseNode(
-      List<Report> reports, ClusterImage image, Set<String> excludedIds, long nowNanos) {
+      List<Report> reports,
+      List<Report> allReports,
+      ClusterImage image,
+      Set<String> excludedIds,
+      long nowNanos) {
     long longestNanos =
         reports.stream().mapToLong(report -> nowNanos - report.firstNanos).max().orElse(0);
     if (longestNanos < FailureTimeouts.STALL_COLLECTION_NANOS) {
       return null;
     }
-    String nodeId = findMostReportedNode(reports);
+    String nodeId = findMostReportedNode(reports, allReports);
     boolean isExclusionDeferred =
         longestNanos < FailureTimeouts.QUORUM_MEMBER_STALL_NANOS
             && new MemberHealth(image.nodes())

@@ -66,6 +66,11 @@ final class ConnectedNodes {
     memoryUsedBytes.clear();
   }
 
+  /** The node has restarted, so its last figure describes another process. */
+  void clearMemoryUse(String nodeId) {
+    memoryUsedBytes.remove(nodeId);
+  }
+
   void recordMemoryUse(String nodeId, long byteCount) {
     memoryUsedBytes.put(nodeId, byteCount);
   }

@@ -1,11 +1,13 @@
 package dev.genlock.registry.node;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.Address;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.registry.membership.ProcessRef;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The registry's end of a store node's connection. */
@@ -20,6 +22,7 @@ final class NodeConnection {
   private @Nullable ProcessRef process;
   private boolean closed;
   private boolean hasGrant;
+  private List<Address> announcedVoters = List.of();
   private long sentEpoch;
   private long resendMicros;
 
@@ -61,6 +64,13 @@ final class NodeConnection {
 
   void send(RegistryMessage message) {
     sendFrame(MessageCodec.encodeFrame(message));
+  }
+
+  void announceVoters(List<Address> voters) {
+    if (!voters.equals(announcedVoters)) {
+      announcedVoters = voters;
+      send(new RegistryMessage.Voters(voters));
+    }
   }
 
   /** Refuses a large reply while earlier ones are unsent, which bounds the send buffer. */

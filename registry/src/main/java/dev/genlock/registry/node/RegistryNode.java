@@ -71,6 +71,8 @@ public final class RegistryNode implements LogListener {
   private final ConnectedNodes connectedNodes;
   private final VoterDirectory voters;
   private final Catalog catalog;
+  private final ConsensusLog log;
+  private final RedirectionMonitor redirections = new RedirectionMonitor();
   private final Map<Long, NodeConnection> storeConnections = new TreeMap<>();
   private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
   private long connectionCount;
@@ -102,6 +104,7 @@ public final class RegistryNode implements LogListener {
       Function<CatalogHost, Catalog> createCatalog) {
     this.settings = settings;
     this.loop = loop;
+    this.log = log;
     startMicros = loop.getWallTimeMicros();
     referenceId = loop.getRandom().nextLong();
     List<Address> peers = new ArrayList<>(settings.registryAddresses());
@@ -220,6 +223,9 @@ public final class RegistryNode implements LogListener {
       witness.recordDelta(delta);
       if (leader != null) {
         connectedNodes.announceEpoch(delta.epoch());
+        delta.nodes().updated().stream()
+            .filter(node -> node.incarnation() == delta.epoch())
+            .forEach(node -> connectedNodes.clearMemoryUse(node.id()));
       }
     }
     proposer.onApplied(entry, outcome);
@@ -248,6 +254,7 @@ public final class RegistryNode implements LogListener {
       return;
     }
     leaderAddress = newLeaderAddress;
+    redirections.handleLeaderChange();
     if (isNamedLeader()) {
       startTakeover();
       return;
@@ -322,8 +329,13 @@ public final class RegistryNode implements LogListener {
     if (leader != null) {
       leader.runTick(fencedEpoch);
       runFencer();
-    } else {
+    } else if (isNamedLeader()) {
       startTakeover();
+    } else if (redirections.tryStartElection(getImage(), loop.getNanoTime()) && isReady()) {
+      LOG.warn(
+          "Most store nodes get no answer from the registry leader {}; starting an election",
+          leaderAddress);
+      log.startElection();
     }
   }
 
@@ -417,6 +429,13 @@ public final class RegistryNode implements LogListener {
     if (leader == null) {
       if (!isNamedLeader()) {
         connection.send(new RegistryMessage.NotLeader(leaderAddress));
+        switch (message) {
+          case NodeMessage.Register request ->
+              redirections.recordRedirection(request.nodeId(), loop.getNanoTime());
+          case NodeMessage.LeaseRequest request ->
+              redirections.recordRedirection(request.nodeId(), loop.getNanoTime());
+          default -> {}
+        }
       } else if (heldMessages.size() < MAX_HELD_MESSAGE_COUNT) {
         heldMessages.addLast(new HeldMessage(connection, message));
       }
@@ -426,6 +445,9 @@ public final class RegistryNode implements LogListener {
       case NodeMessage.Register request -> leader.onRegister(connection, request);
       case NodeMessage.LeaseRequest request -> {
         leaseGranter.requestLease(connection, request);
+        if (getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+          connection.announceVoters(voters.listVoters());
+        }
         if (leader.onHeartbeat(connection, request) && !request.completedBackfills().isEmpty()) {
           catalog.onBackfillsCompleted(request.nodeId(), request.completedBackfills());
         }

@@ -14,6 +14,8 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -28,6 +30,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** This process's running member of the Ratis group. Thread-safe. */
@@ -155,6 +158,29 @@ final class RatisGroup implements AutoCloseable {
             .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
             .setType(RaftClientRequest.writeRequestType())
             .build());
+  }
+
+  /**
+   * Gives this follower the request with which a leader hands over, so it skips the pre-vote that
+   * the others would refuse. The votes follow the usual rules. Blocks.
+   */
+  void startElection() throws IOException {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    LogPosition position = getPosition();
+    if (leaderId != null) {
+      server.startLeaderElection(
+          StartLeaderElectionRequestProto.newBuilder()
+              .setServerRequest(
+                  RaftRpcRequestProto.newBuilder()
+                      .setRequestorId(leaderId.toByteString())
+                      .setReplyId(server.getId().toByteString())
+                      .setRaftGroupId(
+                          ProtoUtils.toRaftGroupIdProtoBuilder(
+                              division.getMemberId().getGroupId())))
+              .setLeaderLastEntry(
+                  TermIndex.valueOf(position.lastEntryTerm(), position.lastEntryIndex()).toProto())
+              .build());
+    }
   }
 
   /** Lets {@code member} catch up, then makes it the voter at its address by joint consensus. */

@@ -132,6 +132,26 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
+  public void startElection() {
+    RatisGroup running = group;
+    if (running == null || !isVoter()) {
+      return;
+    }
+    // Ratis takes a monitor that another thread may hold during a sync.
+    Thread.ofPlatform()
+        .name("genlock-registry-election")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                running.startElection();
+              } catch (IOException e) {
+                LOG.warn("Could not start an election: {}", e.toString());
+              }
+            });
+  }
+
+  @Override
   public List<Address> getVoterAddresses() {
     RatisGroup running = group;
     return running == null ? List.of() : running.getVoters().stream().map(Member::address).toList();

@@ -207,14 +207,29 @@ class FailureDetectionTest {
   }
 
   @Test
-  void suspectThatCompletesTheMajorityIsKept() {
-    registry.stores.get("n2").kill();
-    registry.loop.runUntil(1000, () -> !registry.isLive("n2"));
+  void suspectThatCompletesTheMajorityIsKeptWithoutASpareNode() {
+    List<String> killedIds = List.of("n2", "n3", "n4", "n5");
+    killedIds.forEach(id -> registry.stores.get(id).kill());
+    registry.loop.runUntil(4000, () -> getFailedIds().equals(killedIds));
 
     registry.stores.get("n0").suspects = List.of("n1");
     registry.loop.runForMillis(10_000);
 
-    assertThat(getFailedIds()).containsExactly("n2");
+    assertThat(getFailedIds()).isEqualTo(killedIds);
+  }
+
+  @Test
+  void suspectThatCompletesTheMajorityIsExcludedLateForACopy() {
+    registry.stores.get("n2").kill();
+    registry.loop.runUntil(1000, () -> !registry.isLive("n2"));
+
+    registry.stores.get("n0").suspects = List.of("n1");
+
+    assertThat(registry.loop.runUntil(6000, () -> !registry.isLive("n1"))).isGreaterThan(4900);
+    registry.loop.runUntil(
+        1000,
+        () ->
+            registry.getRoster(1).target().voters().stream().filter(registry::isLive).count() >= 2);
   }
 
   private List<String> getFailedIds() {

@@ -55,6 +55,25 @@ class RatisLogTest {
   }
 
   @Test
+  void followerTakesOverFromALeaderThatSendsHeartbeats() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      group.commit("first");
+      group.waitUntilAllApplied("first");
+      group.waitUntilAllVote();
+      int leader = group.waitForLeader();
+
+      TestGroup.waitUntil(
+          () -> {
+            group.getNode((leader + 1) % 3).log.startElection();
+            return group.waitForLeader() != leader;
+          });
+
+      group.commit("second");
+      group.waitUntilAllApplied("second");
+    }
+  }
+
+  @Test
   void reportsTheLossOfLeadershipWhenItStops() throws IOException {
     try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
       TestGroup.Node leader = group.getNode(group.waitForLeader());

@@ -1,5 +1,6 @@
 package dev.genlock.simulator.machine;
 
+import dev.genlock.core.image.Address;
 import dev.genlock.protocol.transport.Connection;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.FrameHandler;
@@ -18,6 +19,10 @@ final class SimulatedConnection implements Connection {
   private static final int PADDING_BYTES = 4;
 
   final SimulatedLoop loop;
+
+  /** The listening address, at both ends. */
+  final Address address;
+
   int inFlightFrameCount;
   private final SimulatedNetwork network;
   private final List<byte[]> unsentFrames = new ArrayList<>();
@@ -27,7 +32,8 @@ final class SimulatedConnection implements Connection {
   private long lastArrivalNanos;
   private boolean closed;
 
-  SimulatedConnection(SimulatedNetwork network, SimulatedLoop loop) {
+  SimulatedConnection(SimulatedNetwork network, SimulatedLoop loop, Address address) {
+    this.address = address;
     this.network = network;
     this.loop = loop;
   }

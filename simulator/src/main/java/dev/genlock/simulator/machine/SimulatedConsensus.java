@@ -38,6 +38,7 @@ public final class SimulatedConsensus {
   private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
   private final TreeMap<Integer, byte[]> snapshots = new TreeMap<>();
   private @Nullable Member leader;
+  private @Nullable SimulatedHost hungHost;
   private long electionNanos;
   private double faultRate;
 
@@ -63,13 +64,18 @@ public final class SimulatedConsensus {
     faultRate = rate;
   }
 
+  /** From now on {@code host} commits nothing as leader, but its heartbeats continue. */
+  public void hangDisk(SimulatedHost host) {
+    hungHost = host;
+  }
+
   public @Nullable SimulatedHost findLeaderHost() {
     return leader == null ? null : leader.host;
   }
 
   /** Starts an election although the leader may be healthy. */
   public void forceElection() {
-    electLeader();
+    electLeader(members);
   }
 
   /** Appends an entry through the current leader, if there is one. */
@@ -94,14 +100,14 @@ public final class SimulatedConsensus {
     if (leader != null && hasQuorum(leader)) {
       electionNanos = scheduler.getNowNanos() + random.nextLong(300_000_000, 1_200_000_000);
     } else if (scheduler.getNowNanos() >= electionNanos) {
-      electLeader();
+      electLeader(members);
     }
     members.forEach(Member::updateLeaderHint);
     commit();
   }
 
-  private void electLeader() {
-    List<Member> candidates = members.stream().filter(this::hasQuorum).toList();
+  private void electLeader(List<Member> applicants) {
+    List<Member> candidates = applicants.stream().filter(this::hasQuorum).toList();
     if (candidates.isEmpty()) {
       return;
     }
@@ -117,7 +123,7 @@ public final class SimulatedConsensus {
   }
 
   private void commit() {
-    if (leader == null || !hasQuorum(leader)) {
+    if (leader == null || !hasQuorum(leader) || leader.host.equals(hungHost)) {
       return;
     }
     committed.addAll(uncommitted);
@@ -165,7 +171,20 @@ public final class SimulatedConsensus {
     /** Connects the state machine of a new process, and returns it. */
     public <T extends LogListener> T start(
         SimulatedLoop newLoop, Function<ConsensusLog, T> createListener) {
-      T newListener = createListener.apply((entry, onFailure) -> append(newLoop, entry, onFailure));
+      T newListener =
+          createListener.apply(
+              new ConsensusLog() {
+                @Override
+                public void append(byte[] entry, Runnable onFailure) {
+                  Member.this.append(newLoop, entry, onFailure);
+                }
+
+                @Override
+                public void startElection() {
+                  scheduler.incrementCounter("consensus.election_by_follower");
+                  electLeader(List.of(Member.this));
+                }
+              });
       loop = newLoop;
       listener = newListener;
       believedLeader = null;

@@ -3,6 +3,7 @@ package dev.genlock.simulator.machine;
 import dev.genlock.store.disk.ShardDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -217,8 +218,20 @@ public final class SimulatedDisk {
               shardIds.add(shardId);
             }
           });
+      shardIds.sort(Comparator.comparingInt(shardId -> -getShard(shardId).entries.size()));
       return shardIds;
     }
+
+    @Override
+    public List<Integer> listOverdueShards() {
+      return shards.keySet().stream()
+          .filter(shardId -> getShard(shardId).entries.size() > 2 * maxLogLength)
+          .toList();
+    }
+
+    /** Each simulated shard has a log of its own. */
+    @Override
+    public void moveEntries(int shardId, long firstIndex, List<byte[]> entries) {}
 
     @Override
     public void purge(Runnable newOnPurged) {

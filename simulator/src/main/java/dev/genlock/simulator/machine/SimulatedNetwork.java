@@ -7,6 +7,7 @@ import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class SimulatedNetwork {
   private final Map<String, SimulatedHost> hosts = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final Set<Address> blockedAddresses = new HashSet<>();
   private final List<Slowdown> slowdowns = new ArrayList<>();
   private final Map<SimulatedHost, CappedLink> cappedLinks = new HashMap<>();
   private final Map<SimulatedHost, Double> retransmissionRates = new HashMap<>();
@@ -121,6 +123,11 @@ public final class SimulatedNetwork {
     scheduler.schedule(durationNanos, () -> cuts.remove(cut));
   }
 
+  /** Drops the packets of every connection to one port for good. Its host can still connect. */
+  public void blockPort(Address address) {
+    blockedAddresses.add(address);
+  }
+
   /** Adds latency to what {@code from} sends to {@code to}. */
   public void slowDown(
       SimulatedHost from, SimulatedHost to, long durationNanos, long latencyNanos) {
@@ -159,7 +166,7 @@ public final class SimulatedNetwork {
 
   private SimulatedConnection openConnection(
       Address address, SimulatedLoop loop, FrameHandler handler) {
-    SimulatedConnection client = new SimulatedConnection(this, loop);
+    SimulatedConnection client = new SimulatedConnection(this, loop, address);
     client.setHandler(handler);
     if (loop.process.isRunning()) {
       connections.add(client);
@@ -176,6 +183,7 @@ public final class SimulatedNetwork {
     }
     if (host == null
         || !host.isPowered()
+        || blockedAddresses.contains(address)
         || !isReachable(client.getHost(), host)
         || !isReachable(host, client.getHost())) {
       scheduler.schedule(CONNECT_TIMEOUT_NANOS, client::close);
@@ -183,7 +191,7 @@ public final class SimulatedNetwork {
       client.close();
     } else {
       SimulatedLoop loop = (SimulatedLoop) binding.loops.get(random.nextInt(binding.loops.size()));
-      SimulatedConnection server = new SimulatedConnection(this, loop);
+      SimulatedConnection server = new SimulatedConnection(this, loop, address);
       connections.add(server);
       binding.accepted.add(server);
       loop.submitIoEvent(() -> server.setHandler(binding.createHandler.apply(server)));
@@ -194,7 +202,10 @@ public final class SimulatedNetwork {
 
   void transmitFrame(SimulatedConnection from, SimulatedConnection to, byte[] frame) {
     Cut cut = findCut(from.getHost(), to.getHost());
-    boolean lost = (cut != null && !cut.retransmits) || random.nextDouble() < conditions.lossRate;
+    boolean lost =
+        blockedAddresses.contains(from.address)
+            || (cut != null && !cut.retransmits)
+            || random.nextDouble() < conditions.lossRate;
     if (scheduler.isTracing()) {
       String action = (lost ? "-x " : "-> ") + to.getHost().getName() + " ";
       scheduler.trace(from.getHost().getName(), () -> action + describeFrame.apply(frame));

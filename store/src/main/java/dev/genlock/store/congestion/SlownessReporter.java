@@ -1,6 +1,5 @@
 package dev.genlock.store.congestion;
 
-import dev.genlock.core.image.NodeInfo;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeMessage.SlowCause;
 import dev.genlock.protocol.transport.EventLoop;
@@ -9,9 +8,7 @@ import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage.Ping;
 import dev.genlock.store.replication.ReplicaContext;
 import dev.genlock.store.replication.ReplicaSet;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Tells the registry while {@link SlownessDetector} finds this node slow. */
 public final class SlownessReporter {
@@ -59,18 +56,8 @@ public final class SlownessReporter {
     }
     // An excluded node has no other traffic that would show whether it has recovered.
     if (tickCount % TICKS_PER_PROBE == 0 && delayNanosByCause.containsKey(SlowCause.NETWORK)) {
-      listFollowingPeers(selfId).forEach(nodeId -> links.send(nodeId, new Ping()));
+      PeerLinks.listFollowingPeers(session.getImage(), selfId, PROBED_PEER_COUNT)
+          .forEach(nodeId -> links.send(nodeId, new Ping()));
     }
-  }
-
-  private List<String> listFollowingPeers(String selfId) {
-    var nodes = session.getImage().nodes();
-    return Stream.concat(
-            nodes.tailMap(selfId, false).values().stream(),
-            nodes.headMap(selfId, false).values().stream())
-        .filter(NodeInfo::live)
-        .limit(PROBED_PEER_COUNT)
-        .map(NodeInfo::id)
-        .toList();
   }
 }

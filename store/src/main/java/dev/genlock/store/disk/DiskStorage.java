@@ -249,10 +249,36 @@ public final class DiskStorage implements ShardDisk, AutoCloseable {
 
   @Override
   public List<Integer> listShardsToCheckpoint() {
-    long duePosition = Math.max(purgePosition, index.findLimitPosition(minLogWeight));
+    long duePosition =
+        Math.max(purgePosition, index.findLimitPosition(index.getWeightLimit(minLogWeight)));
     return index.listShardsBefore(duePosition).stream()
         .filter(shardId -> !pendingCheckpoints.containsKey(shardId))
         .toList();
+  }
+
+  @Override
+  public List<Integer> listOverdueShards() {
+    return index.listShardsBefore(
+        index.findLimitPosition(index.getWeightLimit(minLogWeight) * 3 / 2));
+  }
+
+  @Override
+  public void moveEntries(int shardId, long firstIndex, List<byte[]> entries) {
+    ShardLog shard = getShardOrEmpty(shardId);
+    if (firstIndex != shard.getFirstIndex()
+        || firstIndex + entries.size() != shard.getNextIndex()) {
+      throw new IllegalArgumentException(
+          "the %d entries from index %d are not the log of shard %d"
+              .formatted(entries.size(), firstIndex, shardId));
+    }
+    // Appending the first entry again would discard the others, and a crash could then lose them.
+    for (int offset = 0; offset < entries.size(); offset++) {
+      submitRecord(
+          new DiskRecord(RecordType.COPY, shardId, firstIndex + offset, entries.get(offset)));
+    }
+    byte[] count = ByteBuffer.allocate(Integer.BYTES).putInt(entries.size()).array();
+    submitRecord(new DiskRecord(RecordType.MOVE, shardId, firstIndex, count));
+    deleteUnusedSegments();
   }
 
   @Override

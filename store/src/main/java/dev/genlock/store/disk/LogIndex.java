@@ -1,5 +1,6 @@
 package dev.genlock.store.disk;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -80,6 +81,8 @@ final class LogIndex {
         checkpointBytes -= shard.getCheckpointSize();
         shards.remove(record.shardId());
       }
+      case COPY -> shard.addCopy(record.index(), endPosition);
+      case MOVE -> shard.moveEntries(record.index(), ByteBuffer.wrap(record.payload()).getInt());
       case CHUNK -> throw new IllegalArgumentException("the log holds no chunk records");
     }
     endPosition += record.getSize();
@@ -103,9 +106,9 @@ final class LogIndex {
     return Math.max(minLogWeight, checkpointBytes);
   }
 
-  /** Returns the position before which entries are beyond the log's weight limit, or 0. */
-  long findLimitPosition(long minLogWeight) {
-    long remainingWeight = getWeightLimit(minLogWeight);
+  /** Returns the position before which the log weighs more than {@code weight}, or 0. */
+  long findLimitPosition(long weight) {
+    long remainingWeight = weight;
     for (int index = segments.size() - 1; index > 0; index--) {
       remainingWeight -= segments.get(index).weight;
       if (remainingWeight <= 0) {

@@ -12,7 +12,11 @@ enum RecordType {
   DELETE(3),
 
   /** In a checkpoint file: the header or a chunk. */
-  CHUNK(4);
+  CHUNK(4),
+  /** In the log: a copy of a shard's entry, without effect until a {@link #MOVE} follows. */
+  COPY(5),
+  /** In the log: the copies from its index on replace their entries. The payload is their count. */
+  MOVE(6);
 
   private static final RecordType[] TYPES = values();
 

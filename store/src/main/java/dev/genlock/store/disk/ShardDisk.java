@@ -50,6 +50,15 @@ public interface ShardDisk {
   /** Returns the shards whose logs should be replaced by a checkpoint, the most urgent first. */
   List<Integer> listShardsToCheckpoint();
 
+  /** Returns the shards that keep so much of the log that their checkpoints cannot wait. */
+  List<Integer> listOverdueShards();
+
+  /**
+   * Saves all entries after a shard's checkpoint again, atomically, so that they keep no old part
+   * of the node's log. Releases before cluster version 3 cannot read the result.
+   */
+  void moveEntries(int shardId, long firstIndex, List<byte[]> entries);
+
   /**
    * Removes the bytes of every entry appended before this call, of the checkpoints that precede
    * such an entry, and of all data that was deleted, replaced or quarantined before it. Meanwhile

@@ -1,11 +1,14 @@
 package dev.genlock.store.disk;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's current checkpoint and the positions of its entries in the node's log. */
 final class ShardLog {
+  private final Map<Long, Long> copyPositionsByIndex = new HashMap<>();
   private @Nullable Checkpoint checkpoint;
   private long firstIndex = 1;
   private long[] positions = {};
@@ -58,6 +61,21 @@ final class ShardLog {
       positions = Arrays.copyOf(positions, Math.max(8, 2 * entryCount));
     }
     positions[entryCount++] = position;
+  }
+
+  void addCopy(long index, long position) {
+    copyPositionsByIndex.put(index, position);
+  }
+
+  void moveEntries(long startIndex, int count) {
+    for (long index = startIndex; index < startIndex + count; index++) {
+      // Recovery may start after a copy that a later record has made unnecessary.
+      Long position = copyPositionsByIndex.get(index);
+      if (position != null) {
+        addEntry(index, position);
+      }
+    }
+    copyPositionsByIndex.clear();
   }
 
   void setCheckpoint(Checkpoint newCheckpoint) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Finds the registry leader. It follows redirections and tries the next address when the current
@@ -28,6 +29,10 @@ final class RegistryConnections {
   private final Listener listener;
   private final Map<Address, Channel> channels = new LinkedHashMap<>();
   private final Map<Address, Channel> adminChannels = new LinkedHashMap<>();
+
+  /** The configured addresses, and the voters that a leader has announced. */
+  private List<Address> candidates;
+
   private Address current;
   private int nextAddressIndex;
 
@@ -44,6 +49,7 @@ final class RegistryConnections {
     this.network = network;
     this.addresses = addresses;
     this.listener = listener;
+    candidates = addresses;
     current = addresses.getFirst();
   }
 
@@ -93,8 +99,8 @@ final class RegistryConnections {
   }
 
   private void selectNextAddress() {
-    Address next = addresses.get(nextAddressIndex++ % addresses.size());
-    select(next.equals(current) ? addresses.get(nextAddressIndex++ % addresses.size()) : next);
+    Address next = candidates.get(nextAddressIndex++ % candidates.size());
+    select(next.equals(current) ? candidates.get(nextAddressIndex++ % candidates.size()) : next);
   }
 
   private void select(Address address) {
@@ -126,6 +132,11 @@ final class RegistryConnections {
     }
 
     private void handleMessage(RegistryMessage message) {
+      if (message instanceof RegistryMessage.Voters voters) {
+        candidates =
+            Stream.concat(addresses.stream(), voters.addresses().stream()).distinct().toList();
+        return;
+      }
       // A node gives these answers even if it cannot lead.
       waiting &=
           message instanceof RegistryMessage.WitnessGrant

@@ -301,6 +301,7 @@ public final class RegistrySession {
                   self.nodeId(), query.sentNanos(), loop.getWallTimeMicros()));
       case RegistryMessage.WitnessGrant grant -> handleWitnessGrant(grant);
       case RegistryMessage.NotLeader _,
+          RegistryMessage.Voters _,
           RegistryMessage.WitnessReport _,
           RegistryMessage.CapabilitiesReport _ -> {}
     }

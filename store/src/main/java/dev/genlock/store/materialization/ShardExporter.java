@@ -7,6 +7,7 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.store.lease.RegistrySession;
 import dev.genlock.store.replication.PeerLinks;
 import dev.genlock.store.replication.PeerMessage.Import;
+import dev.genlock.store.replication.SilenceDetector;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
 import dev.genlock.store.state.TableIds;
@@ -27,6 +28,9 @@ import java.util.random.RandomGenerator;
  */
 final class ShardExporter {
   private static final int RETRY_TICKS = 10;
+
+  /** A destination that answers later than this would make the seal time out. */
+  private static final int MAX_READY_SILENT_TICKS = 30;
 
   /**
    * The chunks that all old shards together may have undelivered for one new shard, which its queue
@@ -92,7 +96,10 @@ final class ShardExporter {
   boolean isNearlyDrained() {
     return scans.isEmpty()
         && destinations.values().stream()
-            .allMatch(destination -> destination.blocks.size() + destination.inFlight.size() <= 2);
+            .allMatch(
+                destination ->
+                    destination.blocks.size() + destination.inFlight.size() <= 2
+                        && destination.silentTicks < MAX_READY_SILENT_TICKS);
   }
 
   /** Returns whether the new shards have saved every committed row. */
@@ -134,6 +141,12 @@ final class ShardExporter {
     for (Destination destination : destinations.values()) {
       if (!destination.inFlight.isEmpty() && ++destination.silentTicks % RETRY_TICKS == 0) {
         destination.inFlight.forEach(this::send);
+      }
+      if (destination.silentTicks > SilenceDetector.PROBE_DELAY_TICKS) {
+        Roster roster = session.getImage().rosters().get(destination.inFlight.getFirst().shardId());
+        if (roster != null) {
+          links.silence.awaitReply(roster.primary());
+        }
       }
     }
     advance();

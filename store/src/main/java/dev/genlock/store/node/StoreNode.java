@@ -41,6 +41,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -276,6 +277,7 @@ public final class StoreNode {
     replicas.tick();
     materializer.tick();
     resharding.tick();
+    links.silence.tick(session.getImage(), settings.nodeId());
     for (int i = 0; i < RECLAIM_STEPS_PER_TICK; i++) {
       host.tables.reclaim();
     }
@@ -335,7 +337,11 @@ public final class StoreNode {
           session.getSelf().incarnation(),
           session.getReceivedEpoch(),
           host.tables.getUsedBytes(),
-          congestion.describeStalls(replicas.getSuspects()),
+          congestion.describeStalls(
+              Stream.concat(
+                      replicas.getSuspects().stream(), links.silence.listSilentPeers().stream())
+                  .distinct()
+                  .toList()),
           backfillReports.takeBatch(materializer::collectCompletedBackfills),
           urgent,
           session.getPosition().timelineId() == null ? null : session.getPosition());

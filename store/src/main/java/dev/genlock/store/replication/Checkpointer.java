@@ -1,5 +1,7 @@
 package dev.genlock.store.replication;
 
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.StateScan;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ final class Checkpointer {
   private final Map<Integer, ShardReplica> replicas;
   private final Set<Integer> shrunkShardIds = new TreeSet<>();
   private @Nullable Job job;
+  private boolean mayMoveEntries;
   private long tickCount;
   private long totalByteCount;
   private long lastAppendedBytes;
@@ -44,6 +47,10 @@ final class Checkpointer {
   Checkpointer(ReplicaContext context, Map<Integer, ShardReplica> replicas) {
     this.context = context;
     this.replicas = replicas;
+  }
+
+  void updateImage(ClusterImage image) {
+    mayMoveEntries = image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
   }
 
   void tick() {
@@ -71,10 +78,15 @@ final class Checkpointer {
     shardIds.addAll(shrunkShardIds);
     for (int shardId : shardIds) {
       ShardReplica replica = replicas.get(shardId);
-      if (replica != null
-          && replica.canCheckpoint()
-          && replica.getLog().hasCommitsSinceCheckpoint()) {
-        ShardLog log = replica.getLog();
+      if (replica == null || !canCheckpoint(replica)) {
+        continue;
+      }
+      ShardLog log = replica.getLog();
+      if (!log.hasCommitsSinceCheckpoint()) {
+        if (mayMoveEntries) {
+          log.moveUncommittedEntries();
+        }
+      } else {
         log.markCheckpoint();
         shrunkShardIds.remove(shardId);
         StateScan scan =
@@ -90,6 +102,14 @@ final class Checkpointer {
         return;
       }
     }
+  }
+
+  /** A joiner that is slower than the writes would keep the log of all shards for ever. */
+  private boolean canCheckpoint(ShardReplica replica) {
+    return replica.getLog().hasDisk()
+        && !replica.isReceivingSnapshot()
+        && (!replica.hasCatchingUpPeer()
+            || context.disk.listOverdueShards().contains(replica.getState().getShardId()));
   }
 
   private void checkSizes() {

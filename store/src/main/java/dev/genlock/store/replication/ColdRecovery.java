@@ -29,6 +29,7 @@ final class ColdRecovery implements ReplicaRole {
 
   private final ReplicaContext context;
   private final TreeMap<String, Candidate> candidates = new TreeMap<>();
+  private final List<String> unansweredIds = new ArrayList<>();
   private Roster roster;
   private long tickCount;
 
@@ -62,10 +63,14 @@ final class ColdRecovery implements ReplicaRole {
 
   @Override
   public void tick(Set<String> suspects) {
+    if (tickCount > SilenceDetector.PROBE_DELAY_TICKS) {
+      unansweredIds.forEach(context.links.silence::awaitReply);
+    }
     if (tickCount++ % RETRY_TICKS != 0) {
       return;
     }
     List<Candidate> current = new ArrayList<>();
+    unansweredIds.clear();
     for (String nodeId : roster.durable()) {
       Candidate candidate = candidates.get(nodeId);
       NodeInfo node = context.session.getImage().nodes().get(nodeId);
@@ -75,6 +80,7 @@ final class ColdRecovery implements ReplicaRole {
           && node.incarnation() == candidate.process.incarnation()) {
         current.add(candidate);
       } else if (!nodeId.equals(roster.primary())) {
+        unansweredIds.add(nodeId);
         context.links.send(nodeId, new LogQuery(roster.shardId(), roster.term()));
       }
     }

@@ -81,11 +81,6 @@ final class Follower implements ReplicaRole {
   }
 
   @Override
-  public boolean blocksCheckpoint() {
-    return snapshotReceiver.isActive();
-  }
-
-  @Override
   public void close() {
     abortSnapshot();
   }

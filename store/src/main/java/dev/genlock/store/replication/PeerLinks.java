@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Exchanges messages with other store nodes. The waiting messages of all shards for one node share
@@ -24,6 +25,9 @@ import java.util.Set;
  */
 public final class PeerLinks {
   private static final int FRAME_BYTES = 1 << 20;
+
+  public final SilenceDetector silence =
+      new SilenceDetector(nodeId -> send(nodeId, new PeerMessage.Ping()));
 
   private final EventLoop loop;
   private final RegistrySession session;
@@ -81,6 +85,17 @@ public final class PeerLinks {
     if (deltas.stream().anyMatch(delta -> !delta.nodes().isEmpty() || !delta.rosters().isEmpty())) {
       plan = new RoundPlan(image, session.getSelf().nodeId(), budget);
     }
+  }
+
+  /** Returns up to {@code count} live nodes that follow {@code selfId} in the ring of ids. */
+  public static List<String> listFollowingPeers(ClusterImage image, String selfId, int count) {
+    return Stream.concat(
+            image.nodes().tailMap(selfId, false).values().stream(),
+            image.nodes().headMap(selfId, false).values().stream())
+        .filter(NodeInfo::live)
+        .limit(count)
+        .map(NodeInfo::id)
+        .toList();
   }
 
   public RoundPlan getRoundPlan() {
@@ -181,7 +196,7 @@ public final class PeerLinks {
   private void receiveMessage(Roster.Reader peer, PeerMessage message) {
     switch (message) {
       case PeerMessage.Ping _ -> sender.send(peer.nodeId(), new PeerMessage.Pong());
-      case PeerMessage.Pong _ -> {}
+      case PeerMessage.Pong _ -> silence.recordPong(peer.nodeId());
       default -> router.receive(peer, message);
     }
   }

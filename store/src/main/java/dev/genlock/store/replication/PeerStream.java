@@ -54,6 +54,9 @@ final class PeerStream {
   private long sentDecisionIndex;
   private int silentTicks;
 
+  /** Unlike {@link #silentTicks}, this outlasts resends and abandoned snapshots. */
+  private int unansweredTicks;
+
   /** The index of the last rejection that led to a resend, and the back-off for repeating that. */
   private long rejectedIndex = UNKNOWN_INDEX;
 
@@ -168,6 +171,7 @@ final class PeerStream {
   }
 
   void handleAck(Ack ack) {
+    unansweredTicks = 0;
     if (ack.replicaId() < replicaId) {
       return;
     }
@@ -200,6 +204,7 @@ final class PeerStream {
   }
 
   void handleSnapshotAck(SnapshotAck ack) {
+    unansweredTicks = 0;
     Snapshot current = snapshot;
     if (current == null
         || ack.snapshotId() != current.chunk.snapshotId()
@@ -241,6 +246,9 @@ final class PeerStream {
       return;
     }
     silentTicks++;
+    if (++unansweredTicks > SilenceDetector.PROBE_DELAY_TICKS) {
+      context.links.silence.awaitReply(peer.nodeId());
+    }
     if (snapshot == null) {
       if (silentTicks % getProbeTicks() == 0) {
         probe();

@@ -115,8 +115,7 @@ public final class Primary implements ReplicaRole {
     handleProgress();
   }
 
-  @Override
-  public boolean blocksCheckpoint() {
+  boolean hasCatchingUpPeer() {
     return streams.getAll().stream().anyMatch(PeerStream::isCatchingUp);
   }
 

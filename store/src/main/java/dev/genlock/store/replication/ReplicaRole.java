@@ -22,10 +22,5 @@ sealed interface ReplicaRole permits Follower, Primary, ColdRecovery {
   /** The log's stored index has grown. */
   default void handleStored() {}
 
-  /** Returns whether the role needs the disk's content to stay as it is. */
-  default boolean blocksCheckpoint() {
-    return false;
-  }
-
   default void close() {}
 }

@@ -177,6 +177,16 @@ final class ShardLog {
     return peakByteCount - byteCount >= Math.max(MIN_SHRINKAGE_BYTES, peakByteCount / 4);
   }
 
+  /** Requires that the disk's checkpoint holds every committed entry. */
+  void moveUncommittedEntries() {
+    if (!uncommitted.isEmpty() && storedIndex == getLastIndex()) {
+      context.disk.moveEntries(
+          state.getShardId(),
+          commitIndex + 1,
+          uncommitted.stream().map(LogEntry::getBytes).toList());
+    }
+  }
+
   void markCheckpoint() {
     checkpointIndex = commitIndex;
   }

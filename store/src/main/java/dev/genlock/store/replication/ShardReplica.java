@@ -242,8 +242,8 @@ public final class ShardReplica {
     }
   }
 
-  boolean canCheckpoint() {
-    return log.hasDisk() && !role.blocksCheckpoint();
+  boolean hasCatchingUpPeer() {
+    return role instanceof Primary primary && primary.hasCatchingUpPeer();
   }
 
   void receive(Roster.Reader sender, PeerMessage message) {

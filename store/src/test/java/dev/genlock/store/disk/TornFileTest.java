@@ -82,6 +82,34 @@ class TornFileTest {
   }
 
   @Test
+  void moveThatIsTornAnywhereKeepsEveryEntry() throws IOException {
+    Path boundsFile = directory.resolve("data/bounds");
+    try (DiskFixture fixture = new DiskFixture(directory)) {
+      fixture.appendEntry(1, 1, "a");
+      fixture.appendEntry(1, 2, "b");
+    }
+    byte[] bounds = Files.readAllBytes(boundsFile);
+    Path firstSegment = listFiles(directory, ".log").getFirst();
+    byte[] firstContent = Files.readAllBytes(firstSegment);
+    try (DiskFixture fixture = new DiskFixture(directory)) {
+      fixture.disk.moveEntries(
+          1, 1, List.of(DiskFixture.encodeText("a"), DiskFixture.encodeText("b")));
+    }
+    List<Path> segments = listFiles(directory, ".log");
+    assertThat(recoverState(directory)).isEqualTo(Map.of(1, List.of("1 a", "2 b")));
+    byte[] content = Files.readAllBytes(segments.getLast());
+    for (int length = 0; length <= content.length; length++) {
+      for (Path segment : listFiles(directory, ".log")) {
+        Files.delete(segment);
+      }
+      Files.write(firstSegment, firstContent);
+      Files.write(segments.getLast(), Arrays.copyOf(content, length));
+      Files.write(boundsFile, bounds);
+      assertThat(recoverState(directory)).isEqualTo(Map.of(1, List.of("1 a", "2 b")));
+    }
+  }
+
+  @Test
   void oldRecordsOfAReusedOrHalfDeletedSpareNeverReturn() throws IOException {
     try (DiskFixture fixture = new DiskFixture(directory)) {
       fixture.appendEntry(1, 1, "a");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.row.RowBlockWriter;
@@ -98,7 +99,7 @@ final class DiskNodeFixture extends TestLoop implements AutoCloseable {
     ClusterImage image =
         new ClusterImage(
             1,
-            empty.clusterVersion(),
+            ClusterVersion.RELEASE_0_3,
             empty.keyspaces(),
             empty.sources(),
             empty.views(),

@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaitingShardLogTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("unavailable-shard-pins-log")
   void uncommittedEntryDoesNotPinTheLogOfOtherShards() {
     try (DiskNodeFixture node = new DiskNodeFixture(directory)) {
       node.applyImage(0, 1, 2);
