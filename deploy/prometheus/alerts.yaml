@@ -40,6 +40,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The tables of {{ $labels.instance }} are near its memory limit"}
+      - alert: GenlockStatusUnavailable
+        expr: genlock_status_available == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} gets no status, so alerts on sources and deployments cannot fire"}
       - alert: GenlockSourceLagging
         expr: max by (source) (genlock_source_lagging) == 1
         for: 1m

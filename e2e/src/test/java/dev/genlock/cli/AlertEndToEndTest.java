@@ -68,7 +68,11 @@ class AlertEndToEndTest {
         cluster.getProcesses().killNode("registry-1");
         // The gateway exports no status without a registry. An increase alerts for 15 minutes.
         firingAlerts.removeAll(List.of("GenlockSourceLagging", "GenlockRollbackUnavailable"));
-        expectAlerts("GenlockNodeDown", "GenlockNoRegistryLeader", "GenlockLeaseLost");
+        expectAlerts(
+            "GenlockNodeDown",
+            "GenlockNoRegistryLeader",
+            "GenlockLeaseLost",
+            "GenlockStatusUnavailable");
       }
 
       // A new server never sees the count rise, as after a rejection before the first scrape.

@@ -94,15 +94,17 @@ final class BackfillWaiter {
 
   private List<StatusReply.View> fetchStatuses(List<GenerationName> views)
       throws InterruptedException {
-    String query =
-        views.size() > MAX_VIEWS_PER_QUERY
-            ? ""
-            : views.stream()
-                .map(view -> "view=" + GatewayClient.encode(view.toString()))
-                .collect(Collectors.joining("&", "?", ""));
     Map<GenerationName, StatusReply.View> statuses = new HashMap<>();
-    for (StatusReply.View view : fetchStatusWithRetries("/v1/status" + query).views()) {
-      statuses.put(new GenerationName(view.name(), view.generation()), view);
+    for (int start = 0; start < views.size(); start += MAX_VIEWS_PER_QUERY) {
+      String query =
+          views.stream()
+              .skip(start)
+              .limit(MAX_VIEWS_PER_QUERY)
+              .map(view -> "view=" + GatewayClient.encode(view.toString()))
+              .collect(Collectors.joining("&", "?", ""));
+      for (StatusReply.View view : fetchStatusWithRetries("/v1/status" + query).views()) {
+        statuses.put(new GenerationName(view.name(), view.generation()), view);
+      }
     }
     List<StatusReply.View> selected = new ArrayList<>();
     for (GenerationName view : views) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -57,6 +58,15 @@ public final class DefinitionParser {
    * @param fileName the name that error messages use
    */
   public static DefinitionDocument parse(String fileName, String text) {
+    return parse(fileName, text, length -> {});
+  }
+
+  /**
+   * Like {@link #parse(String, String)}. Before any alias is expanded, {@code countAliasedText}
+   * gets the length of the text that each one repeats, and may throw.
+   */
+  public static DefinitionDocument parse(
+      String fileName, String text, LongConsumer countAliasedText) {
     if (text.length() > MAX_FILE_LENGTH) {
       throw limitExceeded(
           "%s has %d characters; the limit is %d"
@@ -74,7 +84,7 @@ public final class DefinitionParser {
             .build();
     List<DefinitionDocument> documents = new ArrayList<>();
     try {
-      checkEvents(fileName, new Parse(settings).parseString(content));
+      checkEvents(fileName, content, new Parse(settings).parseString(content), countAliasedText);
       for (Node root : new Compose(settings).composeAllFromString(content)) {
         if (!YamlMapping.isNull(root)) {
           documents.add(parseDocument(new YamlMapping(fileName, "", root, DOCUMENT_KEYS)));
@@ -93,9 +103,14 @@ public final class DefinitionParser {
   }
 
   /** Rejects deep nesting, on which the composer would recurse, and tags, which drop text. */
-  private static void checkEvents(String fileName, Iterable<Event> events) {
+  private static void checkEvents(
+      String fileName, String content, Iterable<Event> events, LongConsumer countAliasedText) {
     int depth = 0;
+    List<String> lines = content.contains("//") ? content.lines().toList() : List.of();
+    boolean followsExpressionKey = false;
+    AliasMeter aliases = new AliasMeter(countAliasedText);
     for (Event event : events) {
+      aliases.addEvent(event);
       if (event instanceof CollectionStartEvent && ++depth > MAX_DEPTH) {
         throw limitExceeded(
             formatLocation(fileName, event) + ": nesting exceeds " + MAX_DEPTH + " levels");
@@ -106,6 +121,31 @@ public final class DefinitionParser {
         throw invalidArgument(
             "%s: %s is a YAML tag; put the whole value in quotes"
                 .formatted(formatLocation(fileName, event), formatValue(scalar.getTag().get())));
+      } else if (event instanceof ScalarEvent scalar && followsExpressionKey) {
+        checkComments(fileName, scalar, lines);
+      }
+      followsExpressionKey =
+          event instanceof ScalarEvent scalar && scalar.getValue().equals("expression");
+    }
+  }
+
+  /**
+   * YAML joins the lines of every scalar but a literal one, so a comment could hide later lines.
+   */
+  private static void checkComments(String fileName, ScalarEvent expression, List<String> lines) {
+    int firstLine = expression.getStartMark().orElseThrow().getLine();
+    int lastLine = expression.getEndMark().orElseThrow().getLine();
+    if (firstLine == lastLine || expression.isLiteral()) {
+      return;
+    }
+    for (String comment : ExpressionText.listComments(expression.getValue())) {
+      if (lines
+          .subList(Math.min(firstLine, lines.size()), Math.min(lastLine + 1, lines.size()))
+          .stream()
+          .noneMatch(line -> line.contains(comment.strip()))) {
+        throw invalidArgument(
+            "%s: the comment %s includes the next line of the expression, because YAML joins its lines; write \"expression: |\""
+                .formatted(formatLocation(fileName, expression), formatValue(comment)));
       }
     }
   }
@@ -178,6 +218,7 @@ public final class DefinitionParser {
     ValueType type = feature.parseText("type", ValueType::parse);
     String unit = feature.findText("unit");
     String expression = feature.findText("expression");
+
     String description = feature.findText("description");
     Integer dialect =
         feature.hasValue("dialect") ? feature.parseText("dialect", Dialects::parse) : null;

@@ -1,5 +1,7 @@
 package dev.genlock.core.definition;
 
+import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -44,6 +46,16 @@ final class ExpressionText {
       afterBlank = false;
     }
     return result.toString();
+  }
+
+  /** Returns the comments of {@code expression}, each up to the end of its line. */
+  static List<String> listComments(String expression) {
+    return TOKEN
+        .matcher(expression)
+        .results()
+        .map(MatchResult::group)
+        .filter(token -> token.startsWith("//"))
+        .toList();
   }
 
   private static boolean canMerge(char left, char right) {

@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Exports the registry's status as gauges. A status asks every store node, so it is fetched only
@@ -26,6 +28,7 @@ import java.util.function.ToDoubleFunction;
  * gauges are absent rather than old.
  */
 final class ClusterMetrics {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMetrics.class);
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(10);
   private static final long TIMEOUT_SECONDS = 5;
 
@@ -110,7 +113,15 @@ final class ClusterMetrics {
         client
             .callAdminAsync(AdminRequest.GetStatus.ALL)
             .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .handle((reply, _) -> Optional.ofNullable(reply))
+            .handle(
+                (reply, failure) -> {
+                  if (failure != null) {
+                    LOG.warn(
+                        "The status gauges are absent, because the status failed: {}",
+                        failure.toString());
+                  }
+                  return Optional.ofNullable(reply);
+                })
             .join();
     nextRefreshNanos = System.nanoTime() + MIN_REFRESH_INTERVAL.toNanos();
     available = status.isPresent();

@@ -13,7 +13,10 @@ import dev.genlock.core.manifest.Manifest;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,8 @@ public final class ReaderCache {
   private record Entry(FeatureReader reader, Cache<List<String>, FeatureReader> selections) {}
 
   private final GenlockClient client;
+  private final Map<String, CompletableFuture<Manifest>> manifestFetches =
+      new ConcurrentHashMap<>();
   private final Cache<String, Manifest> manifests =
       Caffeine.newBuilder()
           .maximumWeight(MAX_MANIFEST_BYTES)
@@ -97,19 +102,39 @@ public final class ReaderCache {
     return concurrent;
   }
 
+  /** Concurrent first reads share one request, and its failure. */
   private Manifest getManifest(Key key) {
-    Manifest manifest = manifests.getIfPresent(key.manifestId());
+    CompletableFuture<Manifest> own = new CompletableFuture<>();
+    CompletableFuture<Manifest> running = manifestFetches.putIfAbsent(key.manifestId(), own);
+    if (running == null) {
+      try {
+        own.complete(fetchManifest(key.manifestId()));
+      } catch (RuntimeException | Error e) {
+        own.completeExceptionally(e);
+      } finally {
+        manifestFetches.remove(key.manifestId());
+      }
+    }
+    try {
+      return (running == null ? own : running).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof GenlockException refusal ? refusal : e;
+    }
+  }
+
+  private Manifest fetchManifest(String manifestId) {
+    Manifest manifest = manifests.getIfPresent(manifestId);
     if (manifest != null) {
       return manifest;
     }
     try {
-      manifest = client.callAdmin(new AdminRequest.GetManifest(key.manifestId()));
+      manifest = client.callAdmin(new AdminRequest.GetManifest(manifestId));
     } catch (GenlockException e) {
       throw e.getCode() == ErrorCode.NOT_FOUND
           ? new GenlockException(ErrorCode.MANIFEST_NOT_ADMITTED, e.getMessage(), e)
           : e;
     }
-    manifests.put(key.manifestId(), manifest);
+    manifests.put(manifestId, manifest);
     return manifest;
   }
 

@@ -57,7 +57,25 @@ public record StatusReply(
       @Nullable StagedDataVersion stagedDataVersion,
       List<Gap> gaps,
       List<Writer> writers,
-      List<String> problems) {}
+      List<String> problems) {
+    public Source withoutPositions() {
+      return new Source(
+          name,
+          generation,
+          complete,
+          lagging,
+          lastProgress,
+          lagSeconds,
+          newestEventTime,
+          rowCount,
+          byteCount,
+          dataVersion,
+          stagedDataVersion,
+          gaps,
+          writers.stream().map(Writer::withoutPositions).toList(),
+          problems);
+    }
+  }
 
   /** A data version that is not served yet. */
   public record StagedDataVersion(int version, DataVersion.State state) {}
@@ -73,7 +91,12 @@ public record StatusReply(
       @Nullable Instant watermark,
       Map<String, Long> positions,
       long rejectedRecordCount,
-      @Nullable String lastRejection) {}
+      @Nullable String lastRejection) {
+    Writer withoutPositions() {
+      return new Writer(
+          name, open, lastCheckpoint, watermark, Map.of(), rejectedRecordCount, lastRejection);
+    }
+  }
 
   /**
    * A view generation.
@@ -158,5 +181,9 @@ public record StatusReply(
       boolean active,
       List<String> generations,
       int processCount,
-      @Nullable Instant lastRead) {}
+      @Nullable Instant lastRead) {
+    public AdmittedManifest withoutGenerations() {
+      return new AdmittedManifest(id, active, List.of(), processCount, lastRead);
+    }
+  }
 }

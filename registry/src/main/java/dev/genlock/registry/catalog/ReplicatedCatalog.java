@@ -28,6 +28,7 @@ public final class ReplicatedCatalog implements Catalog {
 
   private final CatalogHost host;
   private final Duration rollbackWindow;
+  private final boolean hasAuthenticatedCallers;
   private final CatalogStateMachine stateMachine;
   private final AdmissionFence admissionFence;
   private @Nullable Coordinator coordinator;
@@ -36,13 +37,20 @@ public final class ReplicatedCatalog implements Catalog {
     this(host, DEFAULT_ROLLBACK_WINDOW);
   }
 
+  public ReplicatedCatalog(CatalogHost host, Duration rollbackWindow) {
+    this(host, rollbackWindow, false);
+  }
+
   /**
    * Creates an empty catalog.
    *
    * @param rollbackWindow how long a rollback target stays pinned. Commands carry the leader's
    *     value, so nodes with different values still agree.
+   * @param hasAuthenticatedCallers whether a caller's name is that of its token
    */
-  public ReplicatedCatalog(CatalogHost host, Duration rollbackWindow) {
+  public ReplicatedCatalog(
+      CatalogHost host, Duration rollbackWindow, boolean hasAuthenticatedCallers) {
+    this.hasAuthenticatedCallers = hasAuthenticatedCallers;
     this.host = host;
     this.rollbackWindow = rollbackWindow;
     stateMachine = new CatalogStateMachine(host);
@@ -95,7 +103,10 @@ public final class ReplicatedCatalog implements Catalog {
       coordinator.close();
     }
     coordinator =
-        leading ? new Coordinator(host, stateMachine, admissionFence, rollbackWindow) : null;
+        leading
+            ? new Coordinator(
+                host, stateMachine, admissionFence, rollbackWindow, hasAuthenticatedCallers)
+            : null;
   }
 
   @Override

@@ -33,7 +33,7 @@ public interface CatalogHost {
   long getClusterTimeMicros();
 
   /** Returns an executor for slow work, which hands its results back through the loop. */
-  Executor getBackgroundExecutor();
+  Executor getBackgroundExecutor(WorkQueue queue);
 
   /** Describes the nodes and shards. Valid on the leader, outside apply. */
   NodesReply describeNodes();

@@ -12,6 +12,7 @@ import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.host.WorkQueue;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.placement.ReshardStep;
 import dev.genlock.registry.placement.ShardAllocator;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 record NodeCatalogHost(
     RegistryNodeSettings settings,
     EventLoop loop,
-    Executor backgroundExecutor,
+    Function<WorkQueue, Executor> getExecutor,
     VoterDirectory voters,
     RegistryState state,
     ClusterClock clock,
@@ -62,8 +64,8 @@ record NodeCatalogHost(
   }
 
   @Override
-  public Executor getBackgroundExecutor() {
-    return backgroundExecutor;
+  public Executor getBackgroundExecutor(WorkQueue queue) {
+    return getExecutor.apply(queue);
   }
 
   @Override

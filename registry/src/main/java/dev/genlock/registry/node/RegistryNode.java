@@ -18,6 +18,7 @@ import dev.genlock.registry.consensus.ConsensusLog;
 import dev.genlock.registry.consensus.LogListener;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.host.WorkQueue;
 import dev.genlock.registry.membership.ProcessRef;
 import dev.genlock.registry.state.Command;
 import dev.genlock.registry.state.LogEntry;
@@ -88,7 +89,7 @@ public final class RegistryNode implements LogListener {
       Network network,
       ConsensusLog log,
       Function<CatalogHost, Catalog> createCatalog) {
-    this(settings, loop, loop::execute, loop::execute, network, log, createCatalog);
+    this(settings, loop, _ -> loop::execute, loop::execute, network, log, createCatalog);
   }
 
   /**
@@ -97,7 +98,7 @@ public final class RegistryNode implements LogListener {
   public RegistryNode(
       RegistryNodeSettings settings,
       EventLoop loop,
-      Executor backgroundExecutor,
+      Function<WorkQueue, Executor> getBackgroundExecutor,
       Executor imageEncoder,
       Network network,
       ConsensusLog log,
@@ -136,7 +137,7 @@ public final class RegistryNode implements LogListener {
             new NodeCatalogHost(
                 settings,
                 loop,
-                backgroundExecutor,
+                getBackgroundExecutor,
                 voters,
                 state,
                 clock,

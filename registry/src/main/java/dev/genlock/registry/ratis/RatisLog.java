@@ -178,6 +178,10 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
 
   private void answerProbe(Connection connection, byte[] buffer, int offset, int length) {
     MemberReport request = MemberReport.decodeFrame(buffer, offset, length);
+    if (request.founders().equals(directory.getFounders())) {
+      // The reply must show every entry that this node acknowledges to an earlier leader.
+      gate.fenceLeadersBefore(request.position().currentTerm());
+    }
     MemberReport report = createReport();
     if (stopIfOldCopy(List.of(request)) || isUnconfirmedSoleVoter()) {
       report = null;

@@ -1,10 +1,12 @@
 package dev.genlock.registry.ratis;
 
 import dev.genlock.core.image.Address;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +15,24 @@ import org.jspecify.annotations.Nullable;
  * <p>While the gate is closed the node neither votes, stands for election nor acknowledges appends.
  * It opens once the node has heard from enough other voters to intersect every majority that it may
  * have been part of. From then on the highest term and the newest log among their reports are a
- * floor: the node may have voted in that term and acknowledged that log. Thread-safe.
+ * floor: the node may have voted in that term and acknowledged that log.
+ *
+ * <p>A leader that has not answered counts the previous process's acknowledgements for its whole
+ * term, so that term must end first. The node's probes then state a later term, and each voter that
+ * receives one refuses earlier leaders. Thread-safe.
  */
 final class RestartGate {
   /**
-   * How long the gate waits for every voter before it accepts fewer. Elections and commits that
-   * counted the previous process have completed or timed out by then, so the reports show them.
+   * How long the gate waits for every voter before it accepts fewer. Elections that counted the
+   * previous process have completed or timed out by then, so the reports show them.
    */
   static final long SETTLING_NANOS = 3_000_000_000L;
 
   private volatile @Nullable LogPosition floor;
+  private final AtomicLong minimumLeaderTerm = new AtomicLong();
+
+  /** The term that the reports must reach while the leader is silent, or 0. Loop only. */
+  private long fenceTerm;
 
   /** Opens the gate for a disk that is new, or that an operator vouches for. */
   void openUnconditionally() {
@@ -36,29 +46,52 @@ final class RestartGate {
    * @param reports the current reports of the same group, or of nodes with a new disk
    */
   void tryOpen(Set<Address> otherVoters, List<MemberReport> reports, long closedNanos) {
-    LogPosition highest = LogPosition.EMPTY;
+    LogPosition highest =
+        reports.stream().map(MemberReport::position).reduce(LogPosition.EMPTY, LogPosition::merge);
     Set<Address> silent = new HashSet<>(otherVoters);
-    int intactCount = 0;
+    List<MemberReport> intact = new ArrayList<>();
     for (MemberReport report : reports) {
-      highest = highest.merge(report.position());
       if (silent.remove(report.member().address()) && report.voters().contains(report.member())) {
-        intactCount++;
+        intact.add(report);
       }
     }
     int voterCount = otherVoters.size() + 1;
     int requiredCount = voterCount - (voterCount / 2 + 1) + 1;
-    if (silent.isEmpty() || (intactCount >= requiredCount && closedNanos >= SETTLING_NANOS)) {
+    if (silent.isEmpty()) {
       floor = highest;
+    } else if (intact.size() >= requiredCount && closedNanos >= SETTLING_NANOS) {
+      // A leader's own term is that of its last entry, since its report may state a later fence.
+      boolean hasLeaderReport =
+          intact.stream()
+              .anyMatch(
+                  report ->
+                      report.leading()
+                          && report.position().lastEntryTerm() == highest.currentTerm());
+      if (!hasLeaderReport && fenceTerm == 0) {
+        fenceTerm = highest.currentTerm() + 1;
+        fenceLeadersBefore(fenceTerm);
+      }
+      if (hasLeaderReport
+          || intact.stream().filter(report -> report.position().currentTerm() >= fenceTerm).count()
+              >= requiredCount) {
+        floor = highest;
+      }
     }
+  }
+
+  /** Makes this node refuse the leaders of the terms before {@code term}. */
+  void fenceLeadersBefore(long term) {
+    minimumLeaderTerm.accumulateAndGet(term, Math::max);
   }
 
   boolean isOpen() {
     return floor != null;
   }
 
-  /** Returns the floor, which is empty while the gate is closed. */
+  /** Returns the floor, whose log is empty while the gate is closed, with any later fenced term. */
   LogPosition getFloor() {
-    return Objects.requireNonNullElse(floor, LogPosition.EMPTY);
+    return Objects.requireNonNullElse(floor, LogPosition.EMPTY)
+        .merge(new LogPosition(minimumLeaderTerm.get(), 0, 0));
   }
 
   /**

@@ -121,7 +121,8 @@ record RpcGuard(
       }
       // Ratis votes under this monitor. A vote before the write did not consider these entries.
       synchronized (division) {
-        if (division.getInfo().getCurrentTerm() != request.getLeaderTerm()) {
+        if (division.getInfo().getCurrentTerm() != request.getLeaderTerm()
+            || gate.getFloor().currentTerm() > request.getLeaderTerm()) {
           throw new IOException("term " + request.getLeaderTerm() + " ended during the append");
         }
       }

@@ -1,5 +1,6 @@
 package dev.genlock.registry.server;
 
+import com.google.common.collect.Maps;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
@@ -11,6 +12,7 @@ import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.registry.catalog.ReplicatedCatalog;
 import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.host.WorkQueue;
 import dev.genlock.registry.node.RegistryNode;
 import dev.genlock.registry.node.RegistryNodeSettings;
 import dev.genlock.registry.ratis.RatisLog;
@@ -20,7 +22,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,9 +46,15 @@ public final class RegistryServer implements AutoCloseable {
   private final EventLoop loop;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
-  private final ExecutorService background =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("genlock-registry-background").daemon().factory());
+  private final Map<WorkQueue, ExecutorService> background =
+      Maps.toMap(
+          List.of(WorkQueue.values()),
+          queue ->
+              Executors.newSingleThreadExecutor(
+                  Thread.ofPlatform()
+                      .name("genlock-registry-" + queue.name().toLowerCase(Locale.ROOT))
+                      .daemon()
+                      .factory()));
   private final ExecutorService imageEncoder =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("genlock-registry-image").daemon().factory());
@@ -74,12 +84,22 @@ public final class RegistryServer implements AutoCloseable {
             network,
             this::fail);
     node =
-        new RegistryNode(nodeSettings, loop, background, imageEncoder, network, log, createCatalog);
+        new RegistryNode(
+            nodeSettings,
+            loop,
+            queue -> Objects.requireNonNull(background.get(queue)),
+            imageEncoder,
+            network,
+            log,
+            createCatalog);
   }
 
   /** Binds the service port and returns. The node joins the other registry nodes afterwards. */
   public static RegistryServer start(RegistrySettings settings) {
-    return start(settings, host -> new ReplicatedCatalog(host, settings.rollbackWindow()));
+    return start(
+        settings,
+        host ->
+            new ReplicatedCatalog(host, settings.rollbackWindow(), settings.credentials() != null));
   }
 
   /** As {@link #start(RegistrySettings)}, with gauges in {@code meters}. */
@@ -140,7 +160,7 @@ public final class RegistryServer implements AutoCloseable {
       } catch (IOException e) {
         LOG.warn("Could not close the log cleanly", e);
       }
-      background.shutdownNow();
+      background.values().forEach(ExecutorService::shutdownNow);
       imageEncoder.shutdownNow();
       network.close();
       termination.complete(null);

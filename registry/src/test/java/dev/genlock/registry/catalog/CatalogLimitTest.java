@@ -10,7 +10,9 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DefinitionsReply;
+import dev.genlock.protocol.admin.StatusReply;
 import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.registry.host.WorkQueue;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -261,7 +263,6 @@ class CatalogLimitTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("yaml-aliases-exhaust-registry-heap")
   void aliasesCountTowardsTheLimitOfTheText() {
     host.registryHeapBytes = 1 << 20;
     String features =
@@ -281,17 +282,21 @@ class CatalogLimitTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("known-apply-stalls-other-callers")
   void statusDoesNotWaitForTheThreadThatChecksDefinitions() {
-    host.holdBackgroundTasks = true;
-    send(createApply(formatView("other", 1, "never")), AdminOptions.DEFAULT);
+    host.heldQueues.add(WorkQueue.DEFINITIONS);
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    var first = send(createApply(formatView("other", 1, "never")), options);
+    var repeated = send(createApply(formatView("other", 1, "never")), options);
 
     assertThat(getStatus().views()).hasSize(1);
+    assertThat(createManifest("prep@1:time")).isNotEmpty();
+    assertThat(host.heldBackgroundTasks).hasSize(1);
+    host.heldBackgroundTasks.remove().run();
+    assertThat(repeated.await()).isEqualTo(first.await());
   }
 
   /** The gateway's gauges, and thereby the alerts, depend on this request. */
   @Test
-  @ExpectedToFail("large-status-silences-alerts")
   void wholeStatusIsAvailableAfterManyRetrainings() {
     String prefix = "v".repeat(60);
     applyAndBackfill(formatViews(prefix, 40, "seconds"));
@@ -309,17 +314,25 @@ class CatalogLimitTest extends CatalogFixture {
               null));
     }
 
-    assertThat(getStatus().deployments()).hasSize(1200);
+    StatusReply status = getStatus();
+    assertThat(status.deployments()).hasSize(1200).allMatch(StatusReply.Deployment::canRollBack);
+    assertThat(status.warnings()).singleElement().asString().contains("inactive manifests");
+    assertThat(
+            call(new AdminRequest.GetStatus(List.of(), List.of(), List.of("d0")))
+                .deployments()
+                .getFirst()
+                .manifests())
+        .hasSize(8);
   }
 
   @Test
-  @ExpectedToFail("first-reads-of-large-manifest-stall-registry")
   void manifestIsNotEncodedOnTheLoopThatGrantsLeases() {
     String manifestId = createManifest("prep@1:time");
     host.holdBackgroundTasks = true;
 
     send(new AdminRequest.GetManifest(manifestId), AdminOptions.DEFAULT);
+    send(new AdminRequest.GetManifest(manifestId), AdminOptions.DEFAULT);
 
-    assertThat(host.heldBackgroundTasks).isNotEmpty();
+    assertThat(host.heldBackgroundTasks).hasSize(1);
   }
 }

@@ -384,7 +384,6 @@ class DefinitionTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("comment-in-folded-expression")
   void commentThatAbsorbsAFoldedLineIsRefused() {
     String view =
         """
@@ -403,10 +402,16 @@ class DefinitionTest extends CatalogFixture {
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
         createApply(formatSource("initial_load: none, max_lag: never") + view));
+    apply(formatSource("initial_load: none, max_lag: never") + view.replace(">", "|"));
+    assertThat(
+            apply(view.replace("// in the kitchen", "").replace("7.0", "7.0 // last"))
+                .views()
+                .getFirst()
+                .created())
+        .isFalse();
   }
 
   @Test
-  @ExpectedToFail("known-refusal-not-remembered")
   void repeatedKeyReturnsTheRefusalOfAManifest() {
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
     var request = new AdminRequest.CreateManifest(List.of("prep@1:time"), false);
@@ -417,7 +422,6 @@ class DefinitionTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("manifest-retry-loses-first-reply")
   void repeatedKeyReturnsAManifestWhoseSourceWasRetiredSince() {
     apply(formatSource("initial_load: none, max_lag: never") + formatView("prep", 1, "never"));
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");

@@ -16,6 +16,7 @@ import dev.genlock.protocol.control.RowSample;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.host.WorkQueue;
 import dev.genlock.registry.testing.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -49,13 +50,15 @@ final class FakeHost implements CatalogHost {
   }
 
   final ManualLoop loop = new ManualLoop();
-  final ReplicatedCatalog catalog = new ReplicatedCatalog(this);
+  final ReplicatedCatalog catalog =
+      new ReplicatedCatalog(this, ReplicatedCatalog.DEFAULT_ROLLBACK_WINDOW, true);
   final Map<Integer, SourceRows> sourceRows = new HashMap<>();
   final Map<Integer, SourceComparison.Result> comparisonResults = new HashMap<>();
   final Map<Integer, GenerationComparison.Result> differences = new HashMap<>();
   final Map<String, Long> reshardReservedBytes = new HashMap<>();
   final Map<Integer, Long> freshRowCounts = new HashMap<>();
   final List<NodeStatus.RouteUse> routeUses = new ArrayList<>();
+  final Set<WorkQueue> heldQueues = new HashSet<>();
   final Set<String> silentNodeIds = new HashSet<>();
   final Map<String, Long> reportedTerms = new HashMap<>();
   final Map<String, Long> reportedEpochs = new HashMap<>();
@@ -136,8 +139,10 @@ final class FakeHost implements CatalogHost {
   }
 
   @Override
-  public Executor getBackgroundExecutor() {
-    return holdBackgroundTasks ? heldBackgroundTasks::add : loop::execute;
+  public Executor getBackgroundExecutor(WorkQueue queue) {
+    return holdBackgroundTasks || heldQueues.contains(queue)
+        ? heldBackgroundTasks::add
+        : loop::execute;
   }
 
   @Override

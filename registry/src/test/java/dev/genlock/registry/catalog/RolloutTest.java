@@ -40,7 +40,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutTest extends CatalogFixture {
   private String first;
@@ -412,7 +411,6 @@ class RolloutTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("epoch-rollback-skips-deployment")
   void rollbackOfAnEpochIsRefusedIfADeploymentHasForgottenIt() {
     call(new PromoteDeployments(Map.of("eta", first, "ranker", first), null));
     long epoch =
@@ -422,10 +420,11 @@ class RolloutTest extends CatalogFixture {
     }
 
     assertRefused(CONFLICT, new Rollback(null, epoch, null, false)).contains("ranker");
+    call(new Rollback(List.of("eta"), epoch, null, false));
+    assertThat(getActiveManifest("eta")).isEqualTo(first);
   }
 
   @Test
-  @ExpectedToFail("rollback-returns-to-left-canary-route")
   void secondRollbackDoesNotReturnAnInactiveManifestToTheRouteThatItLeft() {
     promote("eta", first);
     String canary = createManifest("prep@1,2,3:time");
@@ -441,7 +440,6 @@ class RolloutTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("delete-ignores-recent-reads")
   void deploymentIsNotDeletedWhileTheNodeThatServedItIsSilent() {
     promote("eta", first);
     host.routeUses.add(new NodeStatus.RouteUse("eta", first, 1, host.getClusterTimeMicros()));
@@ -452,7 +450,6 @@ class RolloutTest extends CatalogFixture {
 
   /** The state machine builds these reasons on the loop that grants leases. */
   @Test
-  @ExpectedToFail("gc-expires-all-leases")
   void pinsDoNotHoldAReasonForEveryRoute() {
     call(
         new PromoteDeployments(
@@ -468,6 +465,33 @@ class RolloutTest extends CatalogFixture {
             0,
             true);
 
-    assertThat(Pins.compute(editor).get(findView("prep", 1).id()).size()).isLessThan(100);
+    assertThat(Pins.compute(editor).get(findView("prep", 1).id()).toList())
+        .hasSize(6)
+        .endsWith("1195 more");
+  }
+
+  @Test
+  void deploymentIsNotDeletedWithinAMinuteOfAStoreNodesFailure() {
+    promote("eta", first);
+    host.catalog.recordLivenessChange(List.of("store-0"), false, 0, host.getClusterTimeMicros());
+
+    assertRefused(CONFLICT, new DeleteDeployment("eta", false)).contains("store-0");
+    advanceTime(SECOND.multipliedBy(64));
+    call(new DeleteDeployment("eta", false));
+    assertThat(host.getImage().deployments()).isEmpty();
+  }
+
+  @Test
+  void callersDoNotShareIdempotencyKeys() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("42");
+    promote("eta", first);
+    promote("eta", second);
+    call(createRollback("eta"), options.withCaller("pipeline"));
+    promote("eta", third);
+
+    call(createRollback("eta"), options.withCaller("pipeline"));
+    assertThat(getActiveManifest("eta")).isEqualTo(third);
+    call(createRollback("eta"), options.withCaller("on-call"));
+    assertThat(getActiveManifest("eta")).isEqualTo(first);
   }
 }

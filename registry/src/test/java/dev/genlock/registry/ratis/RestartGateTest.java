@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartGateTest {
   private static final LogPosition ANY_CANDIDATE = new LogPosition(99, 99, 99);
@@ -35,7 +34,7 @@ class RestartGateTest {
     gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
     assertThat(gate.isOpen()).isFalse();
 
-    reports.set(2, createReport(2, LogPosition.EMPTY));
+    reports.set(2, createReport(2, new LogPosition(1, 1, 40), true));
     gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS - 1);
     assertThat(gate.isOpen()).isFalse();
 
@@ -65,13 +64,16 @@ class RestartGateTest {
   }
 
   private static MemberReport createReport(int port, LogPosition position) {
+    return createReport(port, position, false);
+  }
+
+  private static MemberReport createReport(int port, LogPosition position, boolean leading) {
     List<Member> self = List.of(new Member(new Address("peer", port), 1, "disk"));
-    return new MemberReport(self.getFirst(), List.of(), self, self, position, false);
+    return new MemberReport(self.getFirst(), List.of(), self, self, position, leading);
   }
 
   /** A silent leader counts what the previous process acknowledged for its whole term. */
   @Test
-  @ExpectedToFail("five-voter-gate-loses-generation")
   void timeAloneDoesNotOpenTheGateWhileTheLeaderIsSilent() {
     LogPosition followerPosition = new LogPosition(1, 1, 40);
     List<MemberReport> reports =
@@ -80,5 +82,22 @@ class RestartGateTest {
     gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
 
     assertThat(gate.permitsVote(new LogPosition(2, 1, 40), false)).isFalse();
+  }
+
+  @Test
+  void opensWithoutTheLeaderOnceThreeVotersHaveFencedItsTerm() {
+    List<MemberReport> reports = new ArrayList<>();
+    IntStream.range(0, 3)
+        .forEach(port -> reports.add(createReport(port, new LogPosition(1, 1, 40))));
+    for (int port = 0; port < 3; port++) {
+      gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
+      assertThat(gate.isOpen()).isFalse();
+      assertThat(gate.getFloor().currentTerm()).isEqualTo(2);
+      reports.set(port, createReport(port, new LogPosition(2, 1, 41)));
+    }
+
+    gate.tryOpen(createAddresses(4), reports, RestartGate.SETTLING_NANOS);
+
+    assertThat(gate.getFloor()).isEqualTo(new LogPosition(2, 1, 41));
   }
 }

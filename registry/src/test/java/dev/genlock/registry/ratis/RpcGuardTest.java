@@ -133,4 +133,13 @@ class RpcGuardTest {
         .addEntries(LogEntryProto.getDefaultInstance())
         .build();
   }
+
+  @Test
+  void deposesALeaderThatARestartedVoterHasFenced() throws IOException {
+    gate.openUnconditionally();
+    gate.fenceLeadersBefore(5);
+
+    assertThat(guard.receiveAppend(server, createAppend(OWN_ID, 4)).join().getResult())
+        .isEqualTo(AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+  }
 }

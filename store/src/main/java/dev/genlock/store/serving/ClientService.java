@@ -146,7 +146,7 @@ public final class ClientService {
 
   public List<NodeStatus.RouteUse> listRouteUse(RegistryMessage.StatusRequest request) {
     return readReports.appendStatistics(
-        subscriptions.listRouteUse(view, request),
+        subscriptions.listRouteUse(routeIndex.lastReadTimes, request),
         request.lastReadDeployments(),
         session.getImage(),
         loop.getNanoTime());

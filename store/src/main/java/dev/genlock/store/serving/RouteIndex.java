@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class RouteIndex {
   private final IntObjectMap<View> views = new IntObjectHashMap<>();
   private final ArrayDeque<Withdrawal> withdrawals = new ArrayDeque<>();
   private final IntFunction<@Nullable ViewTransform> transforms;
+  final LastReadTimes lastReadTimes = new LastReadTimes();
   private ServingRoutes routes = ServingRoutes.EMPTY;
 
   private static final class View {
@@ -80,6 +82,9 @@ final class RouteIndex {
     }
     for (String name : deploymentNames) {
       update.updateDeployment(name, listRoutes(previous, name), listRoutes(image, name));
+      if (!image.deployments().containsKey(name)) {
+        lastReadTimes.removeDeployment(name);
+      }
     }
     if (changesUsedView) {
       for (Deployment deployment : image.deployments().values()) {
@@ -100,13 +105,10 @@ final class RouteIndex {
     return deployment == null ? List.of() : deployment.routes();
   }
 
-  private static boolean containsRoute(List<Route> routes, long routeId) {
-    for (Route route : routes) {
-      if (route.id() == routeId) {
-        return true;
-      }
-    }
-    return false;
+  private static Map<Long, Route> indexRoutes(List<Route> routes) {
+    Map<Long, Route> routesById = new HashMap<>();
+    routes.forEach(route -> routesById.put(route.id(), route));
+    return routesById;
   }
 
   private View getView(int viewId) {
@@ -139,13 +141,16 @@ final class RouteIndex {
       getView(viewId).readable =
           view != null && view.state() == GenerationState.READY ? view : null;
       addRouteCount(viewId, 0);
-      refreshRoute(viewId, List.of(viewId), null, null);
+      refreshRoute(viewId, List.of(viewId), null, null, new AtomicLong());
     }
 
     /** A route's id determines its views and roles, but an upgrade adds its feature masks. */
     void updateDeployment(String name, List<Route> before, List<Route> after) {
+      lastReadTimes.retainManifests(name, Stream.concat(before.stream(), after.stream()));
+      Map<Long, Route> beforeById = indexRoutes(before);
+      Map<Long, Route> afterById = indexRoutes(after);
       for (Route route : before) {
-        if (!containsRoute(after, route.id())) {
+        if (!afterById.containsKey(route.id())) {
           for (int viewId : route.viewIds()) {
             addRouteCount(viewId, -1);
           }
@@ -153,12 +158,12 @@ final class RouteIndex {
         }
       }
       for (Route route : after) {
-        if (!containsRoute(before, route.id())) {
+        if (!beforeById.containsKey(route.id())) {
           for (int viewId : route.viewIds()) {
             addRouteCount(viewId, 1);
           }
         }
-        if (!before.contains(route)) {
+        if (!route.equals(beforeById.get(route.id()))) {
           refreshRoute(name, route);
         }
       }
@@ -169,14 +174,16 @@ final class RouteIndex {
           route.id(),
           route.viewIds(),
           Principal.RouteRoles.of(deploymentName, route.manifestId()),
-          route.decodeFeatures());
+          route.decodeFeatures(),
+          lastReadTimes.getTime(deploymentName, route.manifestId()));
     }
 
     private void refreshRoute(
         long routeId,
         List<Integer> routeViewIds,
         Principal.@Nullable RouteRoles roles,
-        @Nullable List<BitSet> features) {
+        @Nullable List<BitSet> features,
+        AtomicLong lastReadMicros) {
       List<ServingRoute.View> routeViews = new ArrayList<>(routeViewIds.size());
       for (int viewId : routeViewIds) {
         View view = views.get(viewId);
@@ -198,8 +205,6 @@ final class RouteIndex {
                 readable.backfillEpoch(),
                 withheld));
       }
-      ServingRoute existing = routes.findRoute(routeId);
-      AtomicLong lastReadMicros = existing == null ? new AtomicLong() : existing.lastReadMicros;
       changes.put(routeId, new ServingRoute(routeViews, transforms, roles, lastReadMicros));
     }
 

@@ -29,7 +29,7 @@ final class ServingRoute {
   /** The last lease that admits the route, or null if the newest image admits it. */
   final @Nullable Lease lastLease;
 
-  /** The cluster time of a recent read, shared by all versions of the route. */
+  /** The cluster time of a recent read, shared by all routes of the manifest in its deployment. */
   final AtomicLong lastReadMicros;
 
   record View(

@@ -88,12 +88,6 @@ public final class ServingView {
         .collect(Collectors.toSet());
   }
 
-  /** Returns the cluster time of a recent read of the route, or 0. */
-  long getLastReadMicros(long routeId) {
-    ServingRoute route = routes.findRoute(routeId);
-    return route == null ? 0 : route.lastReadMicros.get();
-  }
-
   @Nullable ServingRoute findRoute(long routeId) {
     return routes.findRoute(routeId);
   }

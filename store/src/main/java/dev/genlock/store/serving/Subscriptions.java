@@ -176,7 +176,8 @@ final class Subscriptions {
     return state;
   }
 
-  List<NodeStatus.RouteUse> listRouteUse(ServingView view, RegistryMessage.StatusRequest request) {
+  List<NodeStatus.RouteUse> listRouteUse(
+      LastReadTimes lastReadTimes, RegistryMessage.StatusRequest request) {
     Map<String, Deployment> deployments = session.getImage().deployments();
     Set<String> lastReadNames =
         request.lastReadDeployments() == null
@@ -188,16 +189,20 @@ final class Subscriptions {
     List<NodeStatus.RouteUse> uses = new ArrayList<>();
     for (String name : names) {
       var clientsByKey = subscribers.getOrDefault(name, Map.of());
-      boolean reportsLastRead = lastReadNames.contains(name);
-      Deployment deployment =
-          reportsLastRead || !clientsByKey.isEmpty() ? deployments.get(name) : null;
+      Map<String, Long> times = lastReadTimes.listTimes(name);
+      Deployment deployment = clientsByKey.isEmpty() ? null : deployments.get(name);
       for (Route route : deployment == null ? List.<Route>of() : deployment.routes()) {
-        int processCount =
-            clientsByKey.getOrDefault(new RouteKey(name, route.manifestId()), Set.of()).size();
-        long lastReadMicros = view.getLastReadMicros(route.id());
-        if (processCount > 0 || (reportsLastRead && lastReadMicros > 0)) {
-          uses.add(new NodeStatus.RouteUse(name, route.manifestId(), processCount, lastReadMicros));
+        Set<ClientConnection> routeClients =
+            clientsByKey.get(new RouteKey(name, route.manifestId()));
+        if (routeClients != null) {
+          long lastReadMicros = Objects.requireNonNullElse(times.remove(route.manifestId()), 0L);
+          uses.add(
+              new NodeStatus.RouteUse(
+                  name, route.manifestId(), routeClients.size(), lastReadMicros));
         }
+      }
+      if (lastReadNames.contains(name)) {
+        times.forEach((id, micros) -> uses.add(new NodeStatus.RouteUse(name, id, 0, micros)));
       }
     }
     return uses;

@@ -142,4 +142,32 @@ class RouteIndexTest {
     }
     return admissions;
   }
+
+  @Test
+  void lastReadOfADeploymentOutlivesItsRoute() {
+    RouteIndex index = new RouteIndex(_ -> null);
+    ClusterImage image = ClusterImage.EMPTY;
+    List<Route> routes =
+        List.of(
+            Route.create("eta", "m1", List.of(1)),
+            Route.create("eta", "m1", List.of(2)),
+            Route.create("eta", "m2", List.of(1)),
+            Route.create("eta", "m3", List.of(1)));
+    for (Route route : routes) {
+      ImageEditor editor = new ImageEditor(image);
+      editor.sources.put(new SourceGeneration(0, 1, "", VIEW.source(), 1, List.of(), Map.of()));
+      editor.views.put(
+          new ViewGeneration(
+              route.viewIds().getFirst(), 1, "", VIEW, 0, 1, GenerationState.READY, 1));
+      editor.deployments.put(new Deployment("eta", null, List.of(route)));
+      ClusterImage previous = image;
+      image = image.apply(editor.toDelta());
+      index.applyDeltas(previous, new Lease(0, 0, 0, 0, 0), List.of(editor.toDelta()), image, 0);
+      if (route.equals(routes.getFirst())) {
+        index.getRoutes().findRoute(route.id()).lastReadMicros.set(7);
+      }
+
+      assertThat(index.lastReadTimes.listTimes("eta")).isEqualTo(Map.of("m1", 7L));
+    }
+  }
 }

@@ -2,13 +2,13 @@ package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
-import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.registry.catalog.state.CatalogState;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,15 +93,21 @@ final class CatalogQuota {
             });
   }
 
-  /** Refuses definition files whose parsing could exhaust a registry node's heap. */
-  void checkTextLength(List<AdminRequest.DefinitionFile> files) {
-    long length = files.stream().mapToLong(file -> file.text().length()).sum();
+  /**
+   * Returns a counter of the characters of one request, for any thread. It refuses those whose
+   * parsing could exhaust a registry node's heap.
+   */
+  LongConsumer createTextCounter() {
     Map.Entry<String, Long> smallest = findSmallestHeap(leader.host.listRegistryCapabilities());
-    if (length > smallest.getValue() / TEXT_HEAP_DIVISOR) {
-      throw GenlockException.limitExceeded(
-          "the files have %d characters, but the heap of %s allows %d in one request; apply them in parts"
-              .formatted(length, smallest.getKey(), smallest.getValue() / TEXT_HEAP_DIVISOR));
-    }
+    long maxLength = smallest.getValue() / TEXT_HEAP_DIVISOR;
+    AtomicLong totalLength = new AtomicLong();
+    return length -> {
+      if (totalLength.addAndGet(length) > maxLength) {
+        throw GenlockException.limitExceeded(
+            "the files have at least %d characters, counting the text of each YAML alias, but the heap of %s allows %d in one request; apply them in parts"
+                .formatted(totalLength.get(), smallest.getKey(), maxLength));
+      }
+    };
   }
 
   private <T> CompletableFuture<T> runReserved(

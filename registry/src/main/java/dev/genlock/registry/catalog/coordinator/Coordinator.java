@@ -15,7 +15,6 @@ import dev.genlock.protocol.admin.EpochReply;
 import dev.genlock.protocol.admin.ErasureRecords;
 import dev.genlock.protocol.admin.KeyspacesReply;
 import dev.genlock.protocol.admin.NodesReply;
-import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DataChangeManager;
@@ -32,18 +31,17 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import dev.genlock.registry.host.CatalogHost;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import dev.genlock.registry.host.WorkQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,6 +73,14 @@ public final class Coordinator {
   private final ErasureTracker erasures;
   private final Set<List<?>> endingWork = new HashSet<>();
   private final CatalogQuota quota;
+  private final IdempotencyKeys keys;
+
+  /** A client repeats a slow apply under the same key. */
+  private final SharedTasks<AdminEnvelope> applies = new SharedTasks<>();
+
+  /** By manifest id and epoch, on which the generation numbers depend. */
+  private final SharedTasks<Map.Entry<String, Long>> manifestEncodings = new SharedTasks<>();
+
   private int pendingRequestCount;
   private long pendingRequestBytes;
 
@@ -82,9 +88,11 @@ public final class Coordinator {
       CatalogHost host,
       CatalogStateMachine stateMachine,
       AdmissionFence admissionFence,
-      Duration rollbackWindow) {
+      Duration rollbackWindow,
+      boolean hasAuthenticatedCallers) {
     this.admissionFence = admissionFence;
     leader = new Leader(host, stateMachine, rollbackWindow);
+    keys = new IdempotencyKeys(leader, hasAuthenticatedCallers);
     quota = new CatalogQuota(leader);
     erasures = new ErasureTracker(leader);
     ledger = new MemoryLedger(leader);
@@ -131,7 +139,7 @@ public final class Coordinator {
     pendingRequestBytes += request.length;
     var _ =
         CompletableFuture.completedFuture(request)
-            .thenCompose(bytes -> executeRequest(decodeRequest(bytes)))
+            .thenCompose(bytes -> executeRequest(keys.qualifyKey(decodeRequest(bytes))))
             .exceptionally(Coordinator::encodeFailure)
             .thenAccept(
                 reply -> {
@@ -162,7 +170,9 @@ public final class Coordinator {
 
   /** The reply to any change acknowledges all earlier ones too, so each waits for the fence. */
   private CompletableFuture<byte[]> executeRequest(AdminEnvelope call) {
-    CompletableFuture<byte[]> reply = dispatchRequest(call);
+    CompletableFuture<byte[]> reply =
+        keys.keepFirstOutcome(
+            call, () -> dispatchRequest(call), first -> convertFirstReply(call.request(), first));
     if (call.request() instanceof AdminRequest.Query
         || call.request() instanceof AdminRequest.RecordWrite) {
       return reply;
@@ -175,13 +185,33 @@ public final class Coordinator {
         });
   }
 
+  /** The state machine keeps only the epoch of a registered manifest. */
+  private CompletableFuture<byte[]> convertFirstReply(AdminRequest<?> request, byte[] reply) {
+    return switch (request) {
+      case AdminRequest.CreateManifest create ->
+          prepare(editor -> ManifestManager.computeId(editor, create))
+              .thenCompose(this::encodeManifest);
+      case AdminRequest.ImportManifest imported -> encodeManifest(imported.manifest().id());
+      default -> CompletableFuture.completedFuture(reply);
+    };
+  }
+
+  private CompletableFuture<byte[]> encodeManifest(String manifestId) {
+    CatalogEditor editor = leader.createEditor();
+    StoredManifest manifest = editor.getManifest(manifestId);
+    return manifestEncodings.joinOrStart(
+        Map.entry(manifestId, editor.getEpoch()),
+        () ->
+            leader.runInBackground(
+                WorkQueue.MANIFESTS,
+                () -> AdminCodec.encodeReply(ManifestManager.expandManifest(editor, manifest))));
+  }
+
   private CompletableFuture<byte[]> dispatchRequest(AdminEnvelope call) {
     return switch (call.request()) {
       case AdminRequest.Query<?> query ->
           leader.awaitBarrier().thenCompose(_ -> answerQuery(query, call.options()));
-      case AdminRequest.Apply apply ->
-          applyDefinitions(
-              call, apply.files(), true, call.options().hasAdminRole() || !call.options().dryRun());
+      case AdminRequest.Apply apply -> executeApply(call, apply);
       case AdminRequest.CreateManifest create ->
           registerManifest(call, editor -> ManifestManager.buildManifest(editor, create));
       case AdminRequest.ImportManifest request ->
@@ -206,7 +236,7 @@ public final class Coordinator {
       case AdminRequest.DropErasures _ -> execute(call, leader.createEmptyEvidence());
       case AdminRequest.BeginRestore begin -> beginRestore(call, begin);
       case AdminRequest.RetireSource retire -> retireSource(call, retire.source());
-      case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete.deployment());
+      case AdminRequest.DeleteDeployment delete -> deleteDeployment(call, delete);
       case AdminRequest.UpgradeCluster _ ->
           leader.awaitBarrier().thenCompose(_ -> upgradeCluster(call));
       case AdminRequest.RecoverShard recover
@@ -244,8 +274,7 @@ public final class Coordinator {
                       new ErasureRecords(List.copyOf(editor.image.erasures.getAll().values()))));
       case AdminRequest.GetView get -> encodeReply(Queries.describeView(editor, get));
       case AdminRequest.Diff diff -> encodeReply(Queries.compareGenerations(editor, diff));
-      case AdminRequest.GetManifest get ->
-          encodeReply(ManifestManager.expandManifest(editor, editor.getManifest(get.manifestId())));
+      case AdminRequest.GetManifest get -> encodeManifest(get.manifestId());
       case AdminRequest.GetHistory get -> encodeReply(leader.stateMachine.getHistory(get));
       case AdminRequest.GetNodes _ -> encodeReply(leader.host.describeNodes());
       case AdminRequest.GetKeyspaces _ ->
@@ -265,16 +294,27 @@ public final class Coordinator {
     };
   }
 
+  private CompletableFuture<byte[]> executeApply(AdminEnvelope call, AdminRequest.Apply apply) {
+    AdminOptions options = call.options();
+    Supplier<CompletableFuture<byte[]>> start =
+        () ->
+            applyDefinitions(
+                call, apply.files(), true, options.hasAdminRole() || !options.dryRun());
+    return options.idempotencyKey() == null ? start.get() : applies.joinOrStart(call, start);
+  }
+
   private CompletableFuture<byte[]> applyDefinitions(
       AdminEnvelope call,
       List<AdminRequest.DefinitionFile> files,
       boolean checkMemory,
       boolean evaluateViews) {
     record Prepared(CheckedDefinitions definitions, CatalogSize growth) {}
-    quota.checkTextLength(files);
+    LongConsumer countText = quota.createTextCounter();
+    countText.accept(files.stream().mapToLong(file -> file.text().length()).sum());
     return prepare(
+            WorkQueue.DEFINITIONS,
             editor -> {
-              CheckedDefinitions definitions = CheckedDefinitions.check(editor, files);
+              CheckedDefinitions definitions = CheckedDefinitions.check(editor, files, countText);
               return new Prepared(
                   definitions, CatalogGrowth.measureApply(editor, definitions, leader.host));
             })
@@ -366,7 +406,7 @@ public final class Coordinator {
                     ErasedKeys.hashKeys(editor, request, randomHashKey),
                     salt.idempotencyKey() == null
                         ? ""
-                        : computeHash(new AdminEnvelope(request, salt))))
+                        : IdempotencyKeys.computeHash(new AdminEnvelope(request, salt))))
         .thenCompose(
             prepared ->
                 quota.admitGrowth(
@@ -467,17 +507,10 @@ public final class Coordinator {
     return execute(call, new Command.RaiseClusterVersion(version), leader.createEmptyEvidence());
   }
 
-  private CompletableFuture<byte[]> deleteDeployment(AdminEnvelope call, String name) {
-    return monitor
-        .survey(new ShardSurvey.Scope(List.of(), List.of(), false, true, List.of(name), List.of()))
-        .thenCompose(
-            evidence ->
-                execute(
-                    call,
-                    evidence.withRoutes(
-                        evidence.routes().stream()
-                            .filter(use -> use.deployment().equals(name))
-                            .toList())));
+  private CompletableFuture<byte[]> deleteDeployment(
+      AdminEnvelope call, AdminRequest.DeleteDeployment request) {
+    return RecentReads.surveyDeployment(leader, request)
+        .thenCompose(evidence -> execute(call, evidence));
   }
 
   private CompletableFuture<byte[]> collectGarbage(
@@ -487,11 +520,16 @@ public final class Coordinator {
         .thenCompose(first -> monitor.awaitRowsInFlight(EVERYTHING, first))
         .thenCompose(
             evidence -> {
-              StatusReporter reporter = new StatusReporter(leader.createEditor(), evidence);
+              CatalogEditor editor = leader.createEditor();
               return execute(call, evidence.withRoutes(List.of()))
-                  .thenApply(reply -> reporter.addSizes(AdminCodec.decodeReply(request, reply)));
-            })
-        .thenApply(AdminCodec::encodeChangeReply);
+                  .thenCompose(
+                      reply ->
+                          leader.runInBackground(
+                              () ->
+                                  AdminCodec.encodeChangeReply(
+                                      new StatusReporter(editor, evidence)
+                                          .addSizes(AdminCodec.decodeReply(request, reply)))));
+            });
   }
 
   private CompletableFuture<byte[]> reportStatus(AdminRequest.GetStatus request) {
@@ -509,7 +547,8 @@ public final class Coordinator {
               }
               return leader.runInBackground(
                   () ->
-                      AdminCodec.encodeReply(
+                      StatusEncoder.encodeStatus(
+                          request,
                           new StatusReporter(editor, evidence)
                               .createStatus(request, nodes)
                               .withAddedWarnings(warnings)));
@@ -541,14 +580,18 @@ public final class Coordinator {
     return monitor.surveySources(leader.stateMachine.getState().sources().getUnretiredIds(name));
   }
 
-  /** Runs {@code task} in the background, on a state that a deposed leader could not have. */
   private <T> CompletableFuture<T> prepare(Function<CatalogEditor, T> task) {
+    return prepare(WorkQueue.GENERAL, task);
+  }
+
+  /** Runs {@code task} in the background, on a state that a deposed leader could not have. */
+  private <T> CompletableFuture<T> prepare(WorkQueue queue, Function<CatalogEditor, T> task) {
     return leader
         .awaitBarrier()
         .thenCompose(
             _ -> {
               CatalogEditor editor = leader.createEditor();
-              return leader.runInBackground(() -> task.apply(editor));
+              return leader.runInBackground(queue, () -> task.apply(editor));
             });
   }
 
@@ -581,17 +624,9 @@ public final class Coordinator {
         call.request() instanceof AdminRequest.CheckpointWriter
             ? call.options().withIdempotencyKey(null)
             : call.options();
-    String requestHash = options.idempotencyKey() == null ? "" : computeHash(call.request());
+    String requestHash =
+        options.idempotencyKey() == null ? "" : IdempotencyKeys.computeHash(call.request());
     return leader.execute(operation, evidence, options, requestHash);
-  }
-
-  private static String computeHash(Object request) {
-    try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(MessageCodec.encode(request));
-      return HexFormat.of().formatHex(hash, 0, 16);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError(e);
-    }
   }
 
   private static CompletableFuture<byte[]> encodeReply(Object reply) {

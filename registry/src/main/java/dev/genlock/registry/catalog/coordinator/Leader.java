@@ -9,6 +9,7 @@ import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.host.WorkQueue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -87,10 +88,14 @@ final class Leader {
     return passed;
   }
 
-  /** Runs {@code task} off the event loop, which must stay free to grant leases. */
   <T> CompletableFuture<T> runInBackground(Supplier<T> task) {
+    return runInBackground(WorkQueue.GENERAL, task);
+  }
+
+  /** Runs {@code task} off the event loop, which must stay free to grant leases. */
+  <T> CompletableFuture<T> runInBackground(WorkQueue queue, Supplier<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    host.getBackgroundExecutor()
+    host.getBackgroundExecutor(queue)
         .execute(
             () -> {
               try {

@@ -18,12 +18,12 @@ import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
-import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
 import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.rollout.Gates;
+import dev.genlock.registry.catalog.rollout.PinReasons;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.rollout.RoutePlan;
 import dev.genlock.registry.catalog.rollout.RoutePlanner;
@@ -49,7 +49,8 @@ final class StatusReporter {
   private final Evidence evidence;
   private final RouteUsage usage;
   private final Gates gates;
-  private final Map<Integer, String> viewNames = new HashMap<>();
+  private final Map<Integer, String> namesById = new HashMap<>();
+  private final Map<List<Integer>, List<String>> viewNames = new HashMap<>();
   private final Map<Integer, NodeStatus.Source> sourceReports = new HashMap<>();
   private final Map<Integer, NodeStatus.View> viewReports = new HashMap<>();
 
@@ -101,7 +102,7 @@ final class StatusReporter {
 
   StatusReply createStatus(AdminRequest.GetStatus request, NodesReply nodes) {
     Set<Integer> viewIds = new LinkedHashSet<>(selectIds(editor.views, request.views()));
-    Map<Integer, Set<String>> pins = viewIds.isEmpty() ? Map.of() : Pins.compute(editor, viewIds);
+    Map<Integer, PinReasons> pins = viewIds.isEmpty() ? Map.of() : Pins.compute(editor, viewIds);
     Collection<Deployment> deployments =
         request.deployments() == null
             ? editor.image.deployments.getAll().values()
@@ -110,7 +111,9 @@ final class StatusReporter {
         editor.getEpoch(),
         Timestamps.toInstant(editor.nowMicros),
         selectIds(editor.sources, request.sources()).stream().map(this::describeSource).toList(),
-        viewIds.stream().map(id -> describeView(id, pins.getOrDefault(id, Set.of()))).toList(),
+        viewIds.stream()
+            .map(id -> describeView(id, pins.getOrDefault(id, new PinReasons())))
+            .toList(),
         deployments.stream().map(this::describeDeployment).toList(),
         nodes,
         listWarnings(nodes),
@@ -231,7 +234,7 @@ final class StatusReporter {
         checkpoint == null ? null : checkpoint.lastRejection());
   }
 
-  private StatusReply.View describeView(int viewId, Set<String> pins) {
+  private StatusReply.View describeView(int viewId, PinReasons pins) {
     GenerationRecord view = editor.views.get(viewId);
     GenerationState state = editor.getViewState(viewId);
     NodeStatus.View report = getViewReport(viewId);
@@ -253,7 +256,7 @@ final class StatusReporter {
         report.byteCount(),
         editor.findNeededLoad(view.sourceId()),
         gates.checkView(viewId),
-        GarbageCollector.abbreviatePins(pins));
+        pins.toList());
   }
 
   private StatusReply.Deployment describeDeployment(Deployment deployment) {
@@ -289,9 +292,9 @@ final class StatusReporter {
   }
 
   private List<String> listGenerations(Route route) {
-    return route.viewIds().stream()
-        .map(id -> viewNames.computeIfAbsent(id, editor::getViewName))
-        .toList();
+    return viewNames.computeIfAbsent(
+        route.viewIds(),
+        ids -> ids.stream().map(id -> namesById.computeIfAbsent(id, editor::getViewName)).toList());
   }
 
   private NodeStatus.Source getSourceReport(int id) {

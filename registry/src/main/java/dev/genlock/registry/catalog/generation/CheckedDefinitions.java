@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Definitions whose names are resolved and whose expressions are type-checked. */
@@ -44,14 +45,18 @@ public record CheckedDefinitions(
 
   /** Parses and checks {@code files}. This is slow, so it must not run on the event loop. */
   public static CheckedDefinitions check(
-      CatalogEditor editor, List<AdminRequest.DefinitionFile> files) {
+      CatalogEditor editor,
+      List<AdminRequest.DefinitionFile> files,
+      LongConsumer countAliasedText) {
     if (files.size() > MAX_FILE_COUNT) {
       throw GenlockException.limitExceeded(
           "files has " + files.size() + " entries; the limit is " + MAX_FILE_COUNT);
     }
     DefinitionDocument document =
         DefinitionDocument.merge(
-            files.stream().map(file -> DefinitionParser.parse(file.name(), file.text())).toList());
+            files.stream()
+                .map(file -> DefinitionParser.parse(file.name(), file.text(), countAliasedText))
+                .toList());
     ResolvedDefinitions resolved = document.resolve(new Lookup(editor));
     Map<String, String> locations = new HashMap<>();
     document.views().forEach(view -> locations.putIfAbsent(view.name(), view.location()));

@@ -8,6 +8,7 @@ import dev.genlock.registry.catalog.continuity.Continuity;
 import dev.genlock.registry.catalog.continuity.Deliveries;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.rollout.ComparisonManager;
+import dev.genlock.registry.catalog.rollout.PinReasons;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -16,7 +17,6 @@ import dev.genlock.registry.catalog.state.Messages;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,23 +30,22 @@ import java.util.TreeSet;
  */
 public final class GarbageCollector {
   private static final String CURRENT = "it is the last applied definition";
-  private static final int MAX_REPORTED_PIN_COUNT = 5;
 
   private GarbageCollector() {}
 
   /** Collects. The reply has no byte counts or read times; the leader fills them in. */
   public static GarbageReply collectGarbage(CatalogEditor editor, Evidence evidence) {
-    Map<Integer, Set<String>> pins = Pins.compute(editor);
+    Map<Integer, PinReasons> pins = Pins.compute(editor);
     for (StoredManifest manifest : editor.manifests.values()) {
       if (!manifest.admitted() && isWithinWindow(editor, manifest.createdMicros())) {
         String reason = "manifest " + manifest.id() + " is new and not admitted yet";
-        manifest.views().forEach(binding -> Pins.addPins(editor, pins, binding.viewIds(), reason));
+        Pins.addPins(editor, pins, manifest.listViewIds(), reason);
       }
     }
     List<GarbageReply.Generation> generations = new ArrayList<>();
     Map<Integer, List<String>> readersBySourceId = new HashMap<>();
     for (int viewId : editor.views.unretiredIds().values()) {
-      List<String> reasons = new ArrayList<>(pins.getOrDefault(viewId, Set.of()));
+      PinReasons reasons = pins.getOrDefault(viewId, new PinReasons());
       if (describeGeneration(editor.views, viewId, reasons, generations)) {
         GenerationManager.removeView(editor, viewId);
       } else {
@@ -70,7 +69,7 @@ public final class GarbageCollector {
           .isEmpty()) {
         reasons.add("it is still being compared with the other generations");
       }
-      if (describeGeneration(editor.sources, sourceId, reasons, generations)) {
+      if (describeGeneration(editor.sources, sourceId, PinReasons.copyOf(reasons), generations)) {
         GenerationManager.removeSource(editor, sourceId);
       }
     }
@@ -135,20 +134,11 @@ public final class GarbageCollector {
     return List.copyOf(unusedIds);
   }
 
-  /** Shortens a long list of pins for a reply. */
-  public static List<String> abbreviatePins(Collection<String> pins) {
-    List<String> shown = new ArrayList<>(pins.stream().limit(MAX_REPORTED_PIN_COUNT).toList());
-    if (pins.size() > shown.size()) {
-      shown.add((pins.size() - shown.size()) + " more");
-    }
-    return shown;
-  }
-
   /** Adds a generation to {@code generations}, and returns whether it is garbage. */
   private static boolean describeGeneration(
       GenerationIndex index,
       int id,
-      List<String> reasons,
+      PinReasons reasons,
       List<GarbageReply.Generation> generations) {
     GenerationName name = index.get(id).name();
     if (Objects.equals(index.currentIds().get(name.name()), id)) {
@@ -162,7 +152,7 @@ public final class GarbageCollector {
             0,
             null,
             reasons.isEmpty(),
-            abbreviatePins(reasons)));
+            reasons.toList()));
     return reasons.isEmpty();
   }
 

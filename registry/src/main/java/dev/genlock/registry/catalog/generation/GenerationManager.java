@@ -10,12 +10,12 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.rollout.ComparisonManager;
+import dev.genlock.registry.catalog.rollout.PinReasons;
 import dev.genlock.registry.catalog.rollout.Pins;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -126,7 +126,7 @@ public final class GenerationManager {
     viewIds.forEach(id -> users.add("view " + editor.getViewName(id) + " reads it"));
     users.addAll(describeOpenWriters(editor, sourceId));
     if (!request.force()) {
-      refuseIfUsed("source " + name, users);
+      refuseIfUsed("source " + name, PinReasons.copyOf(users));
     }
     // Older generations must learn of the rows that they lack before those rows are dropped.
     SourceManager.requireObserved(editor, evidence, name.name());
@@ -194,15 +194,17 @@ public final class GenerationManager {
 
   private static void checkUnneeded(CatalogEditor editor, int viewId, boolean force) {
     if (!force) {
-      refuseIfUsed(editor.getViewName(viewId), Pins.compute(editor).getOrDefault(viewId, Set.of()));
+      refuseIfUsed(
+          editor.getViewName(viewId),
+          Pins.compute(editor, Set.of(viewId)).getOrDefault(viewId, new PinReasons()));
     }
   }
 
-  private static void refuseIfUsed(String name, Collection<String> users) {
+  private static void refuseIfUsed(String name, PinReasons users) {
     if (!users.isEmpty()) {
       throw new GenlockException(
           ErrorCode.GENERATION_IN_USE,
-          name + " is in use: " + Messages.formatList(users) + "; use force to override");
+          name + " is in use: " + users.formatList() + "; use force to override");
     }
   }
 

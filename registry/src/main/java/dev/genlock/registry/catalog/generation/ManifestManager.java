@@ -32,6 +32,15 @@ public final class ManifestManager {
         editor, ManifestBuilder.build(request.features(), lookup, request.allowDifferences()));
   }
 
+  /** Returns the id of the manifest of {@code request}, whose generations may be retired. */
+  public static String computeId(CatalogEditor editor, AdminRequest.CreateManifest request) {
+    return ManifestBuilder.build(
+            request.features(),
+            name -> editor.getViewDefinition(editor.views.get(name.name(), name.number()).id()),
+            request.allowDifferences())
+        .id();
+  }
+
   /** Verifies a manifest from any cluster, and matches its generations by fingerprint. */
   public static StoredManifest importManifest(CatalogEditor editor, Manifest manifest) {
     manifest.verify();
@@ -43,11 +52,7 @@ public final class ManifestManager {
     StoredManifest existing = editor.manifests.get(manifest.id());
     if (existing == null) {
       List<String> generations =
-          manifest.views().stream()
-              .flatMap(binding -> binding.viewIds().stream())
-              .map(editor::getViewName)
-              .distinct()
-              .toList();
+          manifest.listViewIds().stream().map(editor::getViewName).distinct().toList();
       editor.recordChange(
           "create manifest",
           manifest.id() + " (" + Messages.formatList(generations) + ")",

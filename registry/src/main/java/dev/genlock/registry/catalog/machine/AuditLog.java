@@ -65,6 +65,13 @@ final class AuditLog {
     return LIVENESS_ACTIONS.contains(entry.action()) ? livenessQuota : changeQuota;
   }
 
+  List<HistoryReply.Entry> listNodeFailures(Instant time) {
+    return entries.reversed().stream()
+        .takeWhile(entry -> entry.time().isAfter(time))
+        .filter(entry -> entry.action().equals(NODE_FAILED))
+        .toList();
+  }
+
   List<HistoryReply.Entry> getEntries() {
     return List.copyOf(entries);
   }

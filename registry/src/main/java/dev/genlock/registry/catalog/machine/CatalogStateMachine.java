@@ -38,9 +38,11 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.host.CatalogHost;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the catalog's replicated state, and makes every safety decision from that state and the
@@ -72,6 +74,20 @@ public final class CatalogStateMachine {
 
   public HistoryReply getHistory(AdminRequest.GetHistory request) {
     return auditLog.findEntries(request);
+  }
+
+  /** See {@link ReplyCache#findReply}. */
+  public byte @Nullable [] findReply(String idempotencyKey, String requestHash) {
+    return replies.findReply(idempotencyKey, requestHash);
+  }
+
+  public boolean hasOutcome(String idempotencyKey) {
+    return replies.containsKey(idempotencyKey);
+  }
+
+  /** Returns the failures of store nodes that were recorded after {@code time}. */
+  public List<HistoryReply.Entry> listNodeFailures(Instant time) {
+    return auditLog.listNodeFailures(time);
   }
 
   public List<HistoryReply.Entry> getAllHistory() {
@@ -238,6 +254,8 @@ public final class CatalogStateMachine {
       case Command.RecoverShard recover -> {
         return recoverShard(editor, recover);
       }
+      case Command.Refuse(Refusal refusal) ->
+          throw new GenlockException(refusal.code(), refusal.message());
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
@@ -272,6 +290,7 @@ public final class CatalogStateMachine {
           Command.ConfirmPurge _,
           Command.FailWork _,
           Command.RecoverShard _,
+          Command.Refuse _,
           Command.RecordEvidence _ ->
           true;
       case Command.Execute(AdminRequest<?> request) ->

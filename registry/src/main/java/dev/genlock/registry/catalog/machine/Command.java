@@ -86,6 +86,9 @@ public record Command(
   public record RecoverShard(int shardId, ShardRecoveryManager.@Nullable Survivor survivor)
       implements Operation {}
 
+  /** The leader's refusal of a request that has an idempotency key. From cluster version 3 on. */
+  public record Refuse(Refusal refusal) implements Operation {}
+
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}
 

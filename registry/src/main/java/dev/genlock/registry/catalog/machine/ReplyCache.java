@@ -47,6 +47,10 @@ final class ReplyCache {
     return entry == null ? null : entry.reply();
   }
 
+  boolean containsKey(String key) {
+    return entries.containsKey(key);
+  }
+
   void add(Entry entry) {
     entries.put(entry.key(), entry);
     byteCount += entry.getByteCount();

@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.rollout;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Route;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -9,6 +10,8 @@ import dev.genlock.registry.catalog.state.RouteHistory;
 import dev.genlock.registry.catalog.state.RouteHistory.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Undoes the promotions of one deployment, the newest first, on a private copy. */
@@ -17,6 +20,7 @@ final class Rewinder {
   private final Deployment initial;
   private final RouteHistory history;
   private final List<Route> leftRoutes = new ArrayList<>();
+  private final List<Route> leftInactiveRoutes = new ArrayList<>();
   private Deployment admitted;
   private @Nullable Route activeRoute;
   private int stepCount;
@@ -33,7 +37,7 @@ final class Rewinder {
   /** Goes back to the newest routes that differ and were not abandoned; false if there are none. */
   boolean rewindToPreviousRoute() {
     while (stepCount > 0) {
-      Step step = undoStep();
+      Step step = undoStep(true);
       if (!step.abandoned() && !hasLostActiveRoute() && !getDeployment(false).equals(initial)) {
         keepRouteOfLeftManifest();
         return true;
@@ -74,7 +78,7 @@ final class Rewinder {
               .formatted(RouteHistory.MAX_STEP_COUNT, history.forgottenEpoch()));
     }
     while (stepCount > 0 && history.steps().get(stepCount - 1).epoch() > epoch) {
-      undoStep();
+      undoStep(false);
     }
     if (hasLostActiveRoute()) {
       throw createConflict("had no active manifest at epoch " + epoch);
@@ -87,7 +91,7 @@ final class Rewinder {
         throw createConflict(
             "has no earlier route with manifest " + manifestId + "; promote it instead");
       }
-      undoStep();
+      undoStep(false);
     }
   }
 
@@ -113,19 +117,38 @@ final class Rewinder {
   }
 
   RouteHistory getHistory() {
-    List<Route> abandoned =
-        leftRoutes.stream().filter(route -> !isEquivalent(route, activeRoute)).toList();
+    boolean includesInactive = editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3);
+    List<Route> abandoned = new ArrayList<>(leftRoutes);
+    abandoned.removeIf(route -> isEquivalent(route, activeRoute));
+    if (includesInactive) {
+      Deployment result = getDeployment(false);
+      leftInactiveRoutes.stream()
+          .filter(route -> !isEquivalent(route, result.findRoute(route.manifestId())))
+          .forEach(abandoned::add);
+    }
+    Map<String, List<Route>> abandonedByManifest =
+        abandoned.stream().collect(Collectors.groupingBy(Route::manifestId));
     return history.truncate(
-        stepCount, route -> abandoned.stream().anyMatch(left -> isEquivalent(left, route)));
+        stepCount,
+        route ->
+            abandonedByManifest.getOrDefault(route.manifestId(), List.of()).stream()
+                .anyMatch(left -> isEquivalent(left, route)),
+        includesInactive);
   }
 
-  private Step undoStep() {
+  private Step undoStep(boolean skipAbandoned) {
     Step step = history.steps().get(--stepCount);
     if (activeRoute != null) {
       leftRoutes.add(activeRoute);
     }
     activeRoute = step.activeRoute();
-    step.otherRoutes().forEach(this::restoreIfAdmitted);
+    for (Route route : step.otherRoutes()) {
+      Route current = admitted.findRoute(route.manifestId());
+      if (current != null && !(skipAbandoned && step.isAbandoned(route))) {
+        leftInactiveRoutes.add(current);
+        restoreIfAdmitted(route);
+      }
+    }
     if (activeRoute != null && !step.abandoned()) {
       restoreIfAdmitted(activeRoute);
     }

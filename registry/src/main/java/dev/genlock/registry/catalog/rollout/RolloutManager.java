@@ -21,7 +21,7 @@ import java.util.Set;
 
 /** Owns the deployments: it passes each plan through the gates and commits it in one epoch. */
 public final class RolloutManager {
-  private static final long RECENT_READ_MICROS = 60_000_000;
+  public static final long RECENT_READ_MICROS = 60_000_000;
 
   private RolloutManager() {}
 

@@ -7,8 +7,10 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.RouteHistory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -96,8 +98,10 @@ public final class RoutePlan {
       RouteHistory history,
       @Nullable String requestedManifestId) {
     Route activeBefore = before.findActiveRoute();
+    Map<String, Route> unmatchedRoutes = new LinkedHashMap<>();
+    before.routes().forEach(route -> unmatchedRoutes.put(route.manifestId(), route));
     for (Route route : after.routes()) {
-      Route previous = before.findRoute(route.manifestId());
+      Route previous = unmatchedRoutes.remove(route.manifestId());
       if (previous != null && !previous.equals(route)) {
         require(after.name(), route, previous);
       }
@@ -105,12 +109,7 @@ public final class RoutePlan {
         require(after.name(), route, activeBefore);
       }
     }
-    List<String> revokedIds =
-        before.routes().stream()
-            .map(Route::manifestId)
-            .filter(id -> after.findRoute(id) == null)
-            .toList();
-    changes.add(new Change(after, history, revokedIds));
+    changes.add(new Change(after, history, List.copyOf(unmatchedRoutes.keySet())));
   }
 
   Requirement getRequirement(int viewId) {

@@ -6,6 +6,7 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Route;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -192,6 +193,7 @@ public final class RoutePlanner {
             .filter(history -> history.steps().stream().anyMatch(step -> step.epoch() == epoch))
             .map(RouteHistory::deployment)
             .toList();
+    checkPromotionIsRemembered(epoch, names);
     if (names.isEmpty()) {
       throw new GenlockException(
           ErrorCode.NOT_FOUND,
@@ -199,6 +201,25 @@ public final class RoutePlanner {
               .formatted(epoch));
     }
     return names;
+  }
+
+  /** A deployment whose history starts after {@code epoch} may have been part of that promotion. */
+  private void checkPromotionIsRemembered(long epoch, List<String> promotedNames) {
+    List<String> unknownNames =
+        editor.routeHistories.values().stream()
+            .filter(history -> history.forgottenEpoch() >= Math.max(epoch, 1))
+            .map(RouteHistory::deployment)
+            .toList();
+    if (!unknownNames.isEmpty() && editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the promotion at epoch %d may have included %s, but only the last %d promotions of a deployment are remembered; name the deployments to roll back together with the epoch (known: %s)"
+              .formatted(
+                  epoch,
+                  Messages.formatList(unknownNames),
+                  RouteHistory.MAX_STEP_COUNT,
+                  promotedNames.isEmpty() ? "none" : Messages.formatList(promotedNames)));
+    }
   }
 
   private RoutePlan planRevocation(AdminRequest.RevokeManifest request) {
@@ -237,7 +258,8 @@ public final class RoutePlanner {
         editor.nowMicros,
         before.findActiveRoute(),
         List.copyOf(otherRoutes),
-        false);
+        false,
+        null);
   }
 
   /** Plans each distinct deployment in name order, and collects the refusals. */

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Formats lists and refusals, so that a message stays readable for 1,200 deployments. */
 public final class Messages {
-  private static final int MAX_ITEM_COUNT = 5;
+  public static final int MAX_ITEM_COUNT = 5;
   private static final int MAX_REASON_COUNT = 25;
 
   private Messages() {}

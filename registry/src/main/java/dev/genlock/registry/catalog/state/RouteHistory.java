@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.image.Route;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +21,21 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
    * @param activeRoute the route of the manifest that was active, or null if there was none
    * @param otherRoutes the earlier routes of the other admitted manifests that it moved
    * @param abandoned true if a rollback has left {@code activeRoute} since
+   * @param abandonedManifestIds those of {@code otherRoutes} that a rollback has left since. Null
+   *     if there are none, and below cluster version 3.
    */
   public record Step(
       long epoch,
       long timeMicros,
       @Nullable Route activeRoute,
       List<Route> otherRoutes,
-      boolean abandoned) {}
+      boolean abandoned,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> abandonedManifestIds) {
+    /** Returns whether a rollback has left one of {@code otherRoutes}. */
+    public boolean isAbandoned(Route otherRoute) {
+      return abandonedManifestIds != null && abandonedManifestIds.contains(otherRoute.manifestId());
+    }
+  }
 
   public RouteHistory withStep(Step step) {
     List<Step> newSteps = new ArrayList<>(steps);
@@ -37,14 +46,25 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
   }
 
   /** Keeps the first {@code stepCount} steps, and marks those that lead to an abandoned route. */
-  public RouteHistory truncate(int stepCount, Predicate<Route> isAbandoned) {
+  public RouteHistory truncate(
+      int stepCount, Predicate<Route> isAbandoned, boolean marksOtherRoutes) {
     List<Step> newSteps = new ArrayList<>();
     for (Step step : steps.subList(0, stepCount)) {
       Route route = step.activeRoute();
+      List<String> abandonedIds =
+          step.otherRoutes().stream()
+              .filter(
+                  other -> step.isAbandoned(other) || (marksOtherRoutes && isAbandoned.test(other)))
+              .map(Route::manifestId)
+              .toList();
       newSteps.add(
-          route != null && isAbandoned.test(route)
-              ? new Step(step.epoch(), step.timeMicros(), route, step.otherRoutes(), true)
-              : step);
+          new Step(
+              step.epoch(),
+              step.timeMicros(),
+              route,
+              step.otherRoutes(),
+              step.abandoned() || (route != null && isAbandoned.test(route)),
+              abandonedIds.isEmpty() ? null : abandonedIds));
     }
     return new RouteHistory(deployment, List.copyOf(newSteps), forgottenEpoch);
   }

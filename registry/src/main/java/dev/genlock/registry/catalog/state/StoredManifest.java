@@ -28,6 +28,11 @@ public record StoredManifest(
       @Nullable String alias, String view, List<String> keyFields, List<Integer> viewIds)
       implements RetainedSize.Interned {}
 
+  /** Returns the accepted generations of all bindings. */
+  public List<Integer> listViewIds() {
+    return views.stream().flatMap(binding -> binding.viewIds().stream()).toList();
+  }
+
   public StoredManifest withAdmitted() {
     return new StoredManifest(id, features, views, createdMicros, true);
   }

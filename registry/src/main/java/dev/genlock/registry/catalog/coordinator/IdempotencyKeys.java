@@ -1,0 +1,112 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.protocol.admin.AdminEnvelope;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.registry.catalog.machine.Command;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Extends the state machine's memory of replies to what the leader does before it logs a change.
+ */
+final class IdempotencyKeys {
+
+  private static final String CALLER_SEPARATOR = ": ";
+
+  private final Leader leader;
+  private final boolean hasAuthenticatedCallers;
+
+  IdempotencyKeys(Leader leader, boolean hasAuthenticatedCallers) {
+    this.leader = leader;
+    this.hasAuthenticatedCallers = hasAuthenticatedCallers;
+  }
+
+  /**
+   * Gives each token its own keys. A name that the caller merely states may differ in a retry. A
+   * key from before cluster version 3 stays as it was logged.
+   */
+  AdminEnvelope qualifyKey(AdminEnvelope call) {
+    AdminOptions options = call.options();
+    String key = options.idempotencyKey();
+    if (key == null
+        || !hasAuthenticatedCallers
+        || !hasRelease3Rules()
+        || (!key.contains(CALLER_SEPARATOR) && leader.stateMachine.hasOutcome(key))) {
+      return call;
+    }
+    return new AdminEnvelope(
+        call.request(), options.withIdempotencyKey(options.caller() + CALLER_SEPARATOR + key));
+  }
+
+  /**
+   * Runs {@code attempt}. If the leader refuses it, the key's first outcome replaces the refusal,
+   * or the refusal is logged as that outcome.
+   *
+   * @param convertReply turns a reply of the state machine into the caller's
+   */
+  CompletableFuture<byte[]> keepFirstOutcome(
+      AdminEnvelope call,
+      Supplier<CompletableFuture<byte[]>> attempt,
+      Function<byte[], CompletableFuture<byte[]>> convertReply) {
+    String key = call.options().idempotencyKey();
+    if (key == null || call.options().dryRun() || !mayLogRefusal(call.request())) {
+      return attempt.get();
+    }
+    return CompletableFuture.completedFuture(attempt)
+        .thenCompose(Supplier::get)
+        .exceptionallyCompose(
+            failure ->
+                Leader.getCause(failure) instanceof GenlockException refusal
+                        && !refusal.getCode().isRetryable()
+                    ? resolveRefusal(call, key, refusal).thenCompose(convertReply)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<byte[]> resolveRefusal(
+      AdminEnvelope call, String key, GenlockException refusal) {
+    String requestHash = computeHash(call.request());
+    byte[] firstReply = leader.stateMachine.findReply(key, requestHash);
+    if (firstReply != null) {
+      return CompletableFuture.completedFuture(firstReply);
+    }
+    if (!hasRelease3Rules()) {
+      throw refusal;
+    }
+    return leader.execute(
+        new Command.Refuse(new Refusal(refusal.getCode(), refusal.getMessage())),
+        leader.createEmptyEvidence(),
+        call.options(),
+        requestHash);
+  }
+
+  /** The log must hold no entity keys or rows, which a refusal can quote. */
+  private static boolean mayLogRefusal(AdminRequest<?> request) {
+    return !(request instanceof AdminRequest.Query
+        || request instanceof AdminRequest.CheckpointWriter
+        || request instanceof AdminRequest.RecordWrite
+        || request instanceof AdminRequest.Erase
+        || request instanceof AdminRequest.BeginReplace);
+  }
+
+  private boolean hasRelease3Rules() {
+    return leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3);
+  }
+
+  static String computeHash(Object request) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(MessageCodec.encode(request));
+      return HexFormat.of().formatHex(hash, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

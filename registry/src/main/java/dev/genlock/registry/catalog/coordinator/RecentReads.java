@@ -1,0 +1,91 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.registry.catalog.rollout.RolloutManager;
+import dev.genlock.registry.catalog.state.Evidence;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Gathers the last reads of a deployment, each of which only the node that served it knows. */
+final class RecentReads {
+  private RecentReads() {}
+
+  /** Unless the deletion is forced, it fails if the reads of any store node are unknown. */
+  static CompletableFuture<Evidence> surveyDeployment(
+      Leader leader, AdminRequest.DeleteDeployment request) {
+    String name = request.deployment();
+    Evidence evidence = leader.createEmptyEvidence();
+    if (request.force() || !leader.host.getImage().deployments().containsKey(name)) {
+      return CompletableFuture.completedFuture(evidence);
+    }
+    RegistryMessage.StatusRequest question =
+        new RegistryMessage.StatusRequest(
+            0, List.of(), List.of(), false, true, List.of(name), List.of(), List.of(), null);
+    SurveyTotals totals = new SurveyTotals(Map.of());
+    Map<String, NodeInfo> answeredNodes = new HashMap<>();
+    List<CompletableFuture<Boolean>> replies = new ArrayList<>();
+    for (NodeInfo node : leader.host.getImage().nodes().values()) {
+      if (node.live()) {
+        CompletableFuture<Boolean> reply = new CompletableFuture<>();
+        replies.add(reply);
+        leader.host.requestStatus(
+            node.id(),
+            question,
+            status -> {
+              if (status != null) {
+                totals.addStatus(status);
+                answeredNodes.put(node.id(), node);
+              }
+              leader.resume(reply, true);
+            });
+      }
+    }
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              checkNodes(leader, name, answeredNodes);
+              return evidence.withRoutes(
+                  totals.listRoutes().stream()
+                      .filter(use -> use.deployment().equals(name))
+                      .toList());
+            });
+  }
+
+  private static void checkNodes(
+      Leader leader, String deployment, Map<String, NodeInfo> answeredNodes) {
+    // A node can serve reads under its lease after it was declared failed.
+    Instant start =
+        Timestamps.toInstant(leader.host.getClusterTimeMicros() - RolloutManager.RECENT_READ_MICROS)
+            .minusNanos(LeaseTimes.FENCE_NANOS);
+    for (HistoryReply.Entry failure : leader.stateMachine.listNodeFailures(start)) {
+      for (String nodeId : failure.subjects()) {
+        NodeInfo node = answeredNodes.get(nodeId);
+        if (node == null || node.incarnation() > failure.epoch()) {
+          throw new GenlockException(
+              ErrorCode.CONFLICT,
+              "store node %s failed at %s, so its reads of deployment %s are unknown; wait for 1m, or use force"
+                  .formatted(nodeId, failure.time(), deployment));
+        }
+      }
+    }
+    for (NodeInfo node : leader.host.getImage().nodes().values()) {
+      if (node.live() && !answeredNodes.containsKey(node.id())) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE,
+            "store node %s did not report its reads of deployment %s; retry, or use force"
+                .formatted(node.id(), deployment));
+      }
+    }
+  }
+}
