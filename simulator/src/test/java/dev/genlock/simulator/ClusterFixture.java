@@ -3,7 +3,9 @@ package dev.genlock.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.image.VersionRange;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.simulator.machine.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,15 @@ final class ClusterFixture {
   final GenlockClient client = cluster.startCaller("operator", _ -> {}).client();
 
   ClusterFixture() {
+    runForSeconds(5);
+  }
+
+  /** Creates the cluster with nodes that support only {@code versions}. */
+  ClusterFixture(VersionRange versions) {
+    for (Server server : cluster.listServers()) {
+      server.setCapabilities(new NodeCapabilities(versions, Server.CAPABILITIES.heapBytes()));
+      server.crash(false, 0);
+    }
     runForSeconds(5);
   }
 

@@ -78,6 +78,11 @@ public final class ReplicatedCatalog implements Catalog {
   }
 
   @Override
+  public void convertState(ImageEditor editor, long clusterTimeMicros) {
+    stateMachine.convertState(editor, clusterTimeMicros);
+  }
+
+  @Override
   public void recordLivenessChange(
       List<String> nodeIds, boolean live, long epoch, long clusterTimeMicros) {
     stateMachine.recordLivenessChange(nodeIds, live, epoch, clusterTimeMicros);

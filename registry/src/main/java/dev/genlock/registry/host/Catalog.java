@@ -24,6 +24,9 @@ public interface Catalog {
    */
   byte[] apply(byte[] command, ImageEditor editor, long clusterTimeMicros);
 
+  /** Converts the state after the upgrade from release 0.1.0. Called like {@link #apply}. */
+  default void convertState(ImageEditor editor, long clusterTimeMicros) {}
+
   /** Adds to the history that store nodes failed or returned. Called like {@link #apply}. */
   void recordLivenessChange(List<String> nodeIds, boolean live, long epoch, long clusterTimeMicros);
 

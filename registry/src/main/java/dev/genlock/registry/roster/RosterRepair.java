@@ -109,7 +109,8 @@ public final class RosterRepair {
    * replica that had fallen behind, else any live node of the target. The primary then adds the
    * other voters again.
    */
-  public void forceRecovery(int shardId, Roster.@Nullable Reader process) {
+  public void forceRecovery(
+      int shardId, Roster.@Nullable Reader process, boolean hasRelease1Rules) {
     Roster roster = editor.rosters.find(shardId);
     if (roster == null) {
       throw new GenlockException(ErrorCode.NOT_FOUND, "shard " + shardId + " does not exist");
@@ -145,7 +146,8 @@ public final class RosterRepair {
     draft.durable.add(survivor.id());
     draft.setReaders(List.of(), editor.getNextEpoch());
     draft.startTerm(survivor.id(), true);
-    draft.forcedRecoveryEpoch = editor.getNextEpoch();
+    // Release 0.1.0 had no such epoch, and its store nodes would take one for a new recovery.
+    draft.forcedRecoveryEpoch = hasRelease1Rules ? 0 : editor.getNextEpoch();
     editor.rosters.put(draft.build());
   }
 }

@@ -146,7 +146,7 @@ public final class RegistryState {
     byte[] result = NO_RESULT;
     switch (entry.command()) {
       case Command.Barrier _ -> {}
-      case Command.Initialize command -> initializeCluster(command, editor);
+      case Command.Initialize command -> initializeCluster(command, editor, catalog);
       case Command.RegisterNodes command -> nodeDirectory.register(editor, command.requests());
       case Command.SetLiveness command ->
           NodeDirectory.setLiveness(editor, command.failed(), command.returned());
@@ -227,7 +227,7 @@ public final class RegistryState {
     }
   }
 
-  private void initializeCluster(Command.Initialize command, ImageEditor editor) {
+  private void initializeCluster(Command.Initialize command, ImageEditor editor, Catalog catalog) {
     if (clusterId.isEmpty()) {
       clusterId = command.clusterId();
       replicationFactor = command.replicationFactor();
@@ -236,6 +236,7 @@ public final class RegistryState {
     } else if (image.clusterVersion() == ClusterVersion.UNVERSIONED) {
       // The upgrade from release 0.1.0 stops all nodes, so none needs an intermediate version.
       editor.raiseClusterVersion(command.clusterVersion());
+      catalog.convertState(editor, clusterTimeMicros);
     }
   }
 

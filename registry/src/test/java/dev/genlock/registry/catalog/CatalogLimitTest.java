@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -25,7 +26,6 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogLimitTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -226,7 +226,6 @@ class CatalogLimitTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("known-catalog-full-for-good")
   void retiredGenerationsDoNotFillTheCatalog() {
     host.registryHeapBytes = 8 << 20;
     Random random = new Random(1);
@@ -243,7 +242,31 @@ class CatalogLimitTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("closed-sessions-fill-catalog")
+  void removedGenerationsKeepTheirNumbersAndThoseOfManifestsStay() {
+    for (int generation = 1; generation <= 4; generation++) {
+      applyAndBackfill(formatView("old", generation, "never"));
+    }
+    String manifestId = createManifest("old@2:time");
+    for (int generation = 1; generation <= 4; generation++) {
+      call(new AdminRequest.RetireView("old", generation, true));
+    }
+
+    host.registryHeapBytes = 1;
+    call(new AdminRequest.CollectGarbage());
+    host.registryHeapBytes = 1 << 30;
+    host.catalog.decodeSnapshot(host.catalog.captureSnapshot().get()).run();
+
+    for (int generation : List.of(1, 3, 4)) {
+      assertRefused(
+              ErrorCode.GENERATION_NOT_MAINTAINED, new AdminRequest.GetView("old", generation))
+          .contains("gc has removed");
+    }
+    assertThat(call(new AdminRequest.GetManifest(manifestId)).views()).hasSize(1);
+    assertThat(apply(formatView("old", 1, "never")).views().getFirst().generation()).isEqualTo(5);
+    assertThat(call(new AdminRequest.GetView("old", 5)).allGenerations()).containsExactly(2, 5);
+  }
+
+  @Test
   void closedSessionsDoNotFillTheCatalog() {
     host.registryHeapBytes = 8 << 20;
     Map<String, Long> positions =

@@ -43,7 +43,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DefinitionTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -373,7 +372,6 @@ class DefinitionTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("initial-load-required-ignored")
   void firstViewWaitsForALoadThatBecameRequired() {
     apply(formatSource("initial_load: none, max_lag: never"));
 
@@ -381,6 +379,22 @@ class DefinitionTest extends CatalogFixture {
         formatSource("initial_load: required, max_lag: never") + formatView("prep", 1, "never"));
 
     assertThat(getState("prep", 1)).isNotEqualTo(GenerationState.READY);
+    load(1, getNow(), null, false);
+    assertThat(getState("prep", 1)).isEqualTo(GenerationState.READY);
+    apply(formatSource("initial_load: none, max_lag: never"));
+    apply(formatSource("initial_load: required, max_lag: never"));
+    assertThat(call(new GetSource("stats", 1)).complete()).isTrue();
+  }
+
+  @Test
+  void loadCannotBecomeRequiredUnderAReadableView() {
+    applyAndBackfill(
+        formatSource("initial_load: none, max_lag: never") + formatView("prep", 1, "never"));
+    var change = createApply(formatSource("initial_load: required, max_lag: never"));
+
+    assertRefused(CONFLICT, change).contains("prep@1");
+    load(1, getNow(), null, true);
+    assertThat(call(change).sources().getFirst().changes()).hasSize(1);
   }
 
   @Test

@@ -24,4 +24,20 @@ class RouteFeaturesTest extends CatalogFixture {
     assertThat(host.getImage().deployments().get("new").routes().getFirst().decodeFeatures())
         .hasToString("[{0}, {0, 1}]");
   }
+
+  @Test
+  void restoreLimitsTheRoutesOfAnEarlierVersion() {
+    host.resetImage(2);
+    applyAndBackfill(
+        formatSource("initial_load: none, max_lag: never") + formatView("prep", 1, "never"));
+    promote("old", createManifest("prep@1:time"));
+    CatalogFixture target = new CatalogFixture() {};
+
+    target.call(
+        new AdminRequest.BeginRestore(
+            "backup", call(new AdminRequest.ExportCatalog()).catalog(), 0));
+
+    assertThat(target.host.getImage().deployments().get("old").routes().getFirst().decodeFeatures())
+        .hasToString("[{0}]");
+  }
 }

@@ -3,7 +3,16 @@ package dev.genlock.registry.state;
 import static dev.genlock.core.image.ClusterVersion.RELEASE_0_3;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.core.image.Deployment;
+import dev.genlock.core.image.NodeInfo;
+import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.machine.Command.Execute;
 import dev.genlock.registry.catalog.state.CatalogState;
+import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.membership.ProcessRef;
 import java.io.IOException;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -41,8 +50,61 @@ class LogReplayTest {
 
       node.applyEntry(new LogEntry(0, 0, 0, new Command.Initialize("", 3, RELEASE_0_3)));
       assertThat(node.getImage().clusterVersion()).isEqualTo(RELEASE_0_3);
-      assertThat(node.getImage().deployments()).isEqualTo(expected.getImage().deployments());
+      assertThat(node.getImage().deployments())
+          .usingRecursiveComparison()
+          .ignoringFieldsMatchingRegexes(".*featureMasks")
+          .isEqualTo(expected.getImage().deployments());
+      assertThat(node.getImage().deployments().values())
+          .flatMap(Deployment::routes)
+          .allMatch(route -> route.featureMasks() != null);
+      assertThat(node.getCatalogState().progress().values())
+          .allMatch(progress -> progress.deliveries() != null);
     }
+  }
+
+  /** A node that loaded a snapshot of release 0.1.0 has no epoch for the same recovery. */
+  @Test
+  void recoveryByRelease1HasNoForcedRecoveryEpoch() throws IOException {
+    ReplayingNode node = new ReplayingNode();
+    node.restoreSnapshot(RecordedLog.readLogs("0.1.0").getFirst().lastSnapshot());
+    Roster roster = node.getImage().rosters().values().iterator().next();
+    NodeInfo replaced = node.getImage().nodes().get(roster.target().voters().getFirst());
+    List<ProcessRef> processes =
+        node.getImage().nodes().values().stream()
+            .map(info -> new ProcessRef(info.id(), info.incarnation()))
+            .toList();
+    var registration =
+        new NodeMessage.Register(
+            replaced.id(),
+            Long.MAX_VALUE,
+            null,
+            "new disk",
+            replaced.zone(),
+            replaced.clientAddress(),
+            replaced.peerAddress(),
+            1,
+            null);
+    var recovery =
+        new dev.genlock.registry.catalog.machine.Command(
+            1,
+            AdminOptions.DEFAULT,
+            "",
+            0,
+            Evidence.createEmpty(Long.MAX_VALUE),
+            new Execute(new AdminRequest.RecoverShard(roster.shardId())),
+            0);
+
+    for (Command command :
+        List.of(
+            new Command.SetLiveness(processes, List.of()),
+            new Command.RegisterNodes(List.of(registration)),
+            new Command.CatalogCommand(recovery.encode()))) {
+      assertThat(node.applyEntry(new LogEntry(0, 0, 0, command)).failure()).isNull();
+    }
+
+    Roster recovered = node.getImage().rosters().get(roster.shardId());
+    assertThat(recovered.durable()).containsExactly(replaced.id());
+    assertThat(recovered.forcedRecoveryEpoch()).isZero();
   }
 
   /** Release 0.2.0 gave some entries other outcomes, and its own entries depend on those. */

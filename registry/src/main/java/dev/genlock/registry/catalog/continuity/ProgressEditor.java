@@ -94,6 +94,10 @@ public final class ProgressEditor {
     complete = true;
   }
 
+  public void markIncomplete() {
+    complete = false;
+  }
+
   public void putWriter(WriterState writer) {
     writers.put(writer.name(), writer);
   }

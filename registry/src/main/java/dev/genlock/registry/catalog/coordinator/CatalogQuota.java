@@ -34,6 +34,9 @@ final class CatalogQuota {
   /** Keeps an encoded snapshot or image, each one array, far below 2 GiB. */
   private static final long MAX_REGISTRY_BYTES = 512L << 20;
 
+  /** Leaves half of the limit to the definitions in use, within their share. */
+  private static final int ENDED_RECORD_DIVISOR = 8;
+
   /** Parsing takes up to 32 bytes for each character, and may use half of the heap. */
   private static final int TEXT_HEAP_DIVISOR = 64;
 
@@ -149,14 +152,21 @@ final class CatalogQuota {
       return "all erasures would take %d bytes of the heap of %s; the limit is %d. Run 'genlock erasures drop', or raise that node's --memory"
           .formatted(total.erasureBytes(), smallest.getKey(), erasureLimit);
     }
-    long registryLimit =
-        Math.min(MAX_REGISTRY_BYTES, registry.getValue() / REGISTRY_HEAP_DIVISOR)
-            / 100
-            * share.percent;
+    long registryLimit = computeRegistryLimit(registry.getValue()) / 100 * share.percent;
     return growth.registryBytes() > 0 && total.registryBytes() > registryLimit
         ? describeExcess(
             registry.getKey(), total.registryBytes(), growth.registryBytes(), registryLimit)
         : null;
+  }
+
+  /** Returns how much of retired generations gc keeps, and how much of closed writer sessions. */
+  long getMaxEndedRecordBytes() {
+    return computeRegistryLimit(findSmallestHeap(leader.host.listRegistryCapabilities()).getValue())
+        / ENDED_RECORD_DIVISOR;
+  }
+
+  private static long computeRegistryLimit(long heapBytes) {
+    return Math.min(MAX_REGISTRY_BYTES, heapBytes / REGISTRY_HEAP_DIVISOR);
   }
 
   private static String describeExcess(String node, long totalBytes, long addedBytes, long limit) {

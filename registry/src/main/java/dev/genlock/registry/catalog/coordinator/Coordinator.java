@@ -20,6 +20,7 @@ import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DataChangeManager;
 import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.ErasedKeys;
+import dev.genlock.registry.catalog.generation.ExcessRecords;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.machine.BackupDecoder;
@@ -515,13 +516,28 @@ public final class Coordinator {
 
   private CompletableFuture<byte[]> collectGarbage(
       AdminEnvelope call, AdminRequest.CollectGarbage request) {
+    long maxBytes = quota.getMaxEndedRecordBytes();
+    return prepare(editor -> ExcessRecords.selectRecords(editor, maxBytes))
+        .thenCompose(
+            excess ->
+                executeCollection(
+                    call,
+                    request,
+                    excess.hasRecords()
+                            && leader.host.getImage().hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                        ? new Command.CollectExcess(excess)
+                        : new Command.Execute(request)));
+  }
+
+  private CompletableFuture<byte[]> executeCollection(
+      AdminEnvelope call, AdminRequest.CollectGarbage request, Command.Operation operation) {
     return monitor
         .survey(EVERYTHING)
         .thenCompose(first -> monitor.awaitRowsInFlight(EVERYTHING, first))
         .thenCompose(
             evidence -> {
               CatalogEditor editor = leader.createEditor();
-              return execute(call, evidence.withRoutes(List.of()))
+              return execute(call, operation, evidence.withRoutes(List.of()))
                   .thenCompose(
                       reply ->
                           leader.runInBackground(

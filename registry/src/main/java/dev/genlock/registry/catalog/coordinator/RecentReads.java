@@ -31,7 +31,17 @@ final class RecentReads {
     }
     RegistryMessage.StatusRequest question =
         new RegistryMessage.StatusRequest(
-            0, List.of(), List.of(), false, true, List.of(name), List.of(), List.of(), null);
+            0,
+            List.of(),
+            List.of(),
+            false,
+            true,
+            List.of(name),
+            List.of(),
+            List.of(),
+            null,
+            null,
+            null);
     SurveyTotals totals = new SurveyTotals(Map.of());
     Map<String, NodeInfo> answeredNodes = new HashMap<>();
     List<CompletableFuture<Boolean>> replies = new ArrayList<>();

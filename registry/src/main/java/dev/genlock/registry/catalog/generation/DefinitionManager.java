@@ -19,6 +19,7 @@ import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.DefinitionsReply;
 import dev.genlock.registry.catalog.continuity.Deliveries;
+import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.rollout.ComparisonManager;
@@ -105,6 +106,7 @@ public final class DefinitionManager {
     List<String> affectedWriters = new ArrayList<>();
     SourceGeneration source;
     if (existingId != null) {
+      requireInitialLoad(editor.getSource(existingId), definition);
       source =
           RetentionRules.redefineSource(editor.getSource(existingId), definition, editor.nowMicros);
     } else {
@@ -145,6 +147,28 @@ public final class DefinitionManager {
         existingId == null || !changes.isEmpty()
             ? listDependentViews(definitions, source)
             : List.of());
+  }
+
+  /** Takes back the completeness that only {@code initial_load: none} gave a generation. */
+  private void requireInitialLoad(SourceGeneration source, SourceDefinition definition) {
+    if (source.definition().initialLoad() != InitialLoad.NONE
+        || definition.initialLoad() != InitialLoad.REQUIRED
+        || editor.getProgress(source.id()).snapshotMicros() != SourceProgress.NONE
+        || !editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      return;
+    }
+    List<String> readyNames =
+        editor.image.views.getAll().values().stream()
+            .filter(view -> view.sourceId() == source.id() && view.state() == GenerationState.READY)
+            .map(view -> editor.getViewName(view.id()))
+            .toList();
+    if (!readyNames.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "initial_load of source %1$s cannot become required, because %2$s can already be read without a load; run 'genlock load %1$s --mode replace' first, or keep initial_load: none"
+              .formatted(editor.getSourceName(source.id()), Messages.formatList(readyNames)));
+    }
+    editor.editProgress(source.id(), ProgressEditor::markIncomplete);
   }
 
   private List<DefinitionsReply.DependentView> listDependentViews(

@@ -14,7 +14,6 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.Messages;
-import dev.genlock.registry.catalog.state.RouteHistory;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,12 +94,10 @@ public final class GarbageCollector {
     Set<String> usedIds = new HashSet<>();
     for (Deployment deployment : editor.image.deployments.getAll().values()) {
       deployment.routes().forEach(route -> usedIds.add(route.manifestId()));
-      for (RouteHistory.Step step : editor.getRouteHistory(deployment.name()).steps()) {
-        step.otherRoutes().forEach(route -> usedIds.add(route.manifestId()));
-        if (step.activeRoute() != null) {
-          usedIds.add(step.activeRoute().manifestId());
-        }
-      }
+      editor
+          .getRouteHistory(deployment.name())
+          .listRoutes()
+          .forEach(route -> usedIds.add(route.manifestId()));
     }
     List<String> unusedIds =
         editor.manifests.values().stream()

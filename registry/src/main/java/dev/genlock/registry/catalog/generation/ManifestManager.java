@@ -49,6 +49,11 @@ public final class ManifestManager {
 
   /** Registers a manifest. Doing so again changes nothing, so it needs no idempotency key. */
   public static void registerManifest(CatalogEditor editor, StoredManifest manifest) {
+    if (!editor.views.byId().keySet().containsAll(manifest.listViewIds())) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_NOT_MAINTAINED,
+          "a generation of manifest " + manifest.id() + " was retired while it was registered");
+    }
     StoredManifest existing = editor.manifests.get(manifest.id());
     if (existing == null) {
       List<String> generations =

@@ -157,7 +157,7 @@ public final class RestoreManager {
       DataVersionManager.restoreVersion(
           editor, source.id(), request.copiedVersions().get(editor.getSourceName(source.id())));
     }
-    InputManager.convertProgress(editor);
+
     for (ViewGeneration view : backup.image().views().values()) {
       editor.image.views.put(
           view.state().isMaintained()
@@ -165,6 +165,7 @@ public final class RestoreManager {
               : view);
     }
     backup.image().deployments().values().forEach(editor.image.deployments::put);
+    StateConverter.convertState(editor);
     prepareSources(editor, request);
     editor.recordChange("begin restore", "backup " + request.backupId(), List.of());
   }

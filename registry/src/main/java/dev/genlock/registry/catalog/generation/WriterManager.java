@@ -202,9 +202,13 @@ public final class WriterManager {
                     limitExceeded(
                         "source %s has %d open writer sessions, which is the limit"
                             .formatted(editor.getSourceName(sourceId), MAX_WRITER_COUNT)));
-    editor.editProgress(sourceId, progress -> progress.removeWriter(oldest.name()));
+    evictWriter(editor, sourceId, oldest.name());
+  }
+
+  static void evictWriter(CatalogEditor editor, int sourceId, String name) {
+    editor.editProgress(sourceId, progress -> progress.removeWriter(name));
     SourceGeneration source = editor.getSource(sourceId);
-    WriterId writerId = new WriterId(source.number(), oldest.name());
+    WriterId writerId = new WriterId(source.number(), name);
     InputManager.editFedInputs(editor, source, inputs -> inputs.evictWriter(writerId));
   }
 

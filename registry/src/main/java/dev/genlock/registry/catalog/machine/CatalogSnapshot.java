@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.machine;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.WriteLedger;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
@@ -50,13 +51,17 @@ record CatalogSnapshot(
 
   /** A {@link GenerationIndex}. */
   record Generations(
-      List<GenerationRecord> records, List<Integer> unretiredIds, List<Integer> currentIds) {
+      List<GenerationRecord> records,
+      List<Integer> unretiredIds,
+      List<Integer> currentIds,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<GenerationName> removedNames) {
 
     static Generations of(GenerationIndex index) {
       return new Generations(
           List.copyOf(index.byId().values()),
           List.copyOf(index.unretiredIds().values()),
-          List.copyOf(index.currentIds().values()));
+          List.copyOf(index.currentIds().values()),
+          index.listRemovedNames());
     }
 
     /** Ids ascend, so a retired generation is removed before another reuses its fingerprint. */
@@ -71,6 +76,9 @@ record CatalogSnapshot(
       }
       for (int id : currentIds) {
         index = index.withCurrent(id);
+      }
+      for (GenerationName name : removedNames == null ? List.<GenerationName>of() : removedNames) {
+        index = index.withRemovedName(name);
       }
       return index;
     }

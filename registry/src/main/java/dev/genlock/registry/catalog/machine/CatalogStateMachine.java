@@ -9,6 +9,7 @@ import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeReply;
 import dev.genlock.protocol.admin.EpochReply;
+import dev.genlock.protocol.admin.GarbageReply;
 import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.admin.Refusal;
 import dev.genlock.protocol.admin.UpgradeReply;
@@ -20,9 +21,9 @@ import dev.genlock.registry.catalog.generation.DataSwitcher;
 import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.ErasureManager;
+import dev.genlock.registry.catalog.generation.ExcessRecords;
 import dev.genlock.registry.catalog.generation.GarbageCollector;
 import dev.genlock.registry.catalog.generation.GenerationManager;
-import dev.genlock.registry.catalog.generation.InputManager;
 import dev.genlock.registry.catalog.generation.LayoutPins;
 import dev.genlock.registry.catalog.generation.ManifestManager;
 import dev.genlock.registry.catalog.generation.Ownership;
@@ -30,10 +31,10 @@ import dev.genlock.registry.catalog.generation.ReshardManager;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.generation.ShardRecoveryManager;
 import dev.genlock.registry.catalog.generation.SourceManager;
+import dev.genlock.registry.catalog.generation.StateConverter;
 import dev.genlock.registry.catalog.generation.WriterManager;
 import dev.genlock.registry.catalog.machine.CatalogSnapshot.RecentCommand;
 import dev.genlock.registry.catalog.rollout.RolloutManager;
-import dev.genlock.registry.catalog.rollout.RouteFeatures;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.Evidence;
@@ -139,6 +140,13 @@ public final class CatalogStateMachine {
     return reply;
   }
 
+  /** Converts the state after the cluster version in {@code image} rose without a command. */
+  public void convertState(ImageEditor image, long nowMicros) {
+    CatalogEditor editor = new CatalogEditor(state, image, nowMicros, 0, false);
+    StateConverter.convertState(editor);
+    state = editor.toState();
+  }
+
   /** Returns the encoded reply that a command would get now, and changes nothing. */
   public byte[] previewCommand(Command command, ClusterImage image, long nowMicros) {
     CatalogEditor editor =
@@ -210,10 +218,7 @@ public final class CatalogStateMachine {
     if (!isAllowedDuringRestore(command.operation())) {
       RestoreManager.checkNotRestoring(editor);
     }
-    // The upgrade from release 0.1.0 raises the cluster version without a catalog command.
-    InputManager.convertProgress(editor);
     SourceManager.recordObservations(editor, command.evidence().sources());
-    RouteFeatures.convertRoutes(editor);
     String caller = command.options().caller();
     switch (command.operation()) {
       case Command.Execute execute -> {
@@ -256,6 +261,11 @@ public final class CatalogStateMachine {
       }
       case Command.Refuse(Refusal refusal) ->
           throw new GenlockException(refusal.code(), refusal.message());
+      case Command.CollectExcess(ExcessRecords excess) -> {
+        GarbageReply reply = GarbageCollector.collectGarbage(editor, command.evidence());
+        excess.removeRecords(editor);
+        return reply;
+      }
       case Command.RecordEvidence _ -> {}
     }
     return new EpochReply(editor.getEpoch());
@@ -276,9 +286,8 @@ public final class CatalogStateMachine {
   private UpgradeReply raiseClusterVersion(CatalogEditor editor, int version) {
     int previousVersion = editor.image.getClusterVersion();
     host.raiseClusterVersion(editor.image, version);
-    InputManager.convertProgress(editor);
     if (version > previousVersion) {
-      RouteFeatures.convertRoutes(editor);
+      StateConverter.convertState(editor);
       editor.recordChange("upgrade cluster", "version " + version, List.of());
     }
     return new UpgradeReply(editor.getEpoch(), previousVersion, editor.image.getClusterVersion());

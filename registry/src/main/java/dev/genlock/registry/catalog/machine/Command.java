@@ -9,6 +9,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
 import dev.genlock.registry.catalog.generation.DataSwitcher;
 import dev.genlock.registry.catalog.generation.ErasedKeys;
+import dev.genlock.registry.catalog.generation.ExcessRecords;
 import dev.genlock.registry.catalog.generation.MemoryReport;
 import dev.genlock.registry.catalog.generation.ShardRecoveryManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -88,6 +89,9 @@ public record Command(
 
   /** The leader's refusal of a request that has an idempotency key. From cluster version 3 on. */
   public record Refuse(Refusal refusal) implements Operation {}
+
+  /** A collection that also removes {@code excess}. From cluster version 3 on. */
+  public record CollectExcess(ExcessRecords excess) implements Operation {}
 
   /** Nothing but the evidence. */
   public record RecordEvidence() implements Operation {}

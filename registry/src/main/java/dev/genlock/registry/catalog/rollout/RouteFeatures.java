@@ -16,19 +16,13 @@ import java.util.Set;
 public final class RouteFeatures {
   private RouteFeatures() {}
 
-  /** Limits the routes of an earlier cluster version. All routes have limits or none has. */
+  /** Limits the routes of an earlier cluster version. */
   public static void convertRoutes(CatalogEditor editor) {
     if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       return;
     }
-    List<Deployment> deployments =
-        editor.image.deployments.getAll().values().stream()
-            .takeWhile(
-                deployment ->
-                    deployment.routes().stream().allMatch(route -> route.featureMasks() == null))
-            .toList();
-    for (Deployment deployment : deployments) {
-      if (!deployment.routes().isEmpty()) {
+    for (Deployment deployment : editor.image.deployments.getAll().values()) {
+      if (deployment.routes().stream().anyMatch(route -> route.featureMasks() == null)) {
         editor.image.deployments.put(
             new Deployment(
                 deployment.name(),

@@ -5,6 +5,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -15,6 +16,8 @@ import org.pcollections.TreePMap;
  * proportion to the retired ones.
  *
  * @param kind {@code source} or {@code view}, for messages
+ * @param allIds also has, with the id 0, the last of each run of generations that gc has removed,
+ *     so that no number is given twice
  * @param currentIds for each name, the generation that was applied last
  */
 public record GenerationIndex(
@@ -24,6 +27,8 @@ public record GenerationIndex(
     PSortedMap<GenerationName, Integer> unretiredIds,
     PSortedMap<String, Integer> unretiredIdsByFingerprint,
     PSortedMap<String, Integer> currentIds) {
+
+  private static final int REMOVED_ID = 0;
 
   public static GenerationIndex createEmpty(String kind) {
     return new GenerationIndex(
@@ -42,8 +47,16 @@ public record GenerationIndex(
   /** Returns a generation, retired or not. Number 0 names the newest unretired one. */
   public GenerationRecord get(String name, int number) {
     Integer id = number == 0 ? findNewestId(name) : allIds.get(new GenerationName(name, number));
-    if (id != null) {
+    if (id != null && id != REMOVED_ID) {
       return get(id);
+    }
+    if (number > 0
+        && selectName(allIds, name)
+            .tailMap(new GenerationName(name, number), true)
+            .containsValue(REMOVED_ID)) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_NOT_MAINTAINED,
+          "%s %s@%d is retired, and gc has removed its definition".formatted(kind, name, number));
     }
     int lastNumber = getLastNumber(name);
     throw new GenlockException(
@@ -84,7 +97,19 @@ public record GenerationIndex(
 
   /** Returns the ids of all generations of {@code name}, retired or not. */
   public Collection<Integer> getAllIds(String name) {
-    return selectName(allIds, name).values();
+    return selectName(allIds, name).values().stream().filter(id -> id != REMOVED_ID).toList();
+  }
+
+  public boolean isRetired(int id) {
+    return !unretiredIds.containsKey(get(id).name());
+  }
+
+  /** Returns what {@link #withRemovedName} needs to rebuild this index. */
+  public List<GenerationName> listRemovedNames() {
+    return allIds.entrySet().stream()
+        .filter(entry -> entry.getValue() == REMOVED_ID)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the unretired generation with the fingerprint of {@code id}, or else {@code id}. */
@@ -123,6 +148,32 @@ public record GenerationIndex(
         unretiredIds.minus(generation.name()),
         unretiredIdsByFingerprint.minus(generation.fingerprint()),
         currentIds);
+  }
+
+  /** Removes the record of a retired generation. */
+  public GenerationIndex withoutRecord(int id) {
+    GenerationName name = get(id).name();
+    PSortedMap<String, Integer> newCurrentIds =
+        Objects.equals(currentIds.get(name.name()), id)
+            ? currentIds.minus(name.name())
+            : currentIds;
+    return new GenerationIndex(
+            kind, byId.minus(id), allIds, unretiredIds, unretiredIdsByFingerprint, newCurrentIds)
+        .withRemovedName(name);
+  }
+
+  public GenerationIndex withRemovedName(GenerationName name) {
+    PSortedMap<GenerationName, Integer> ids = allIds.plus(name, REMOVED_ID);
+    Map.Entry<GenerationName, Integer> previous = selectName(ids, name.name()).lowerEntry(name);
+    Map.Entry<GenerationName, Integer> next = selectName(ids, name.name()).higherEntry(name);
+    if (previous != null && previous.getValue() == REMOVED_ID) {
+      ids = ids.minus(previous.getKey());
+    }
+    if (next != null && next.getValue() == REMOVED_ID) {
+      ids = ids.minus(name);
+    }
+    return new GenerationIndex(
+        kind, byId, ids, unretiredIds, unretiredIdsByFingerprint, currentIds);
   }
 
   private static PSortedMap<GenerationName, Integer> selectName(

@@ -4,7 +4,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.ViewBody;
 
 /**
- * The permanent record of a source or view generation.
+ * The record of a source or view generation, which outlasts its retirement.
  *
  * @param id the table id
  * @param sourceId the source generation of a view, or 0 for a source

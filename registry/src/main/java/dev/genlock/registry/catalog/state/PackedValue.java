@@ -13,7 +13,7 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * A value that is kept forever and seldom read. It is held compressed, so it costs little memory
+ * A value that is kept for long and seldom read. It is held compressed, so it costs little memory
  * and a snapshot copies it without encoding it again.
  */
 @SuppressWarnings("ArrayRecordComponent")

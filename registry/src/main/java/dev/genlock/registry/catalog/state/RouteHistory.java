@@ -5,6 +5,7 @@ import dev.genlock.core.image.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,15 @@ public record RouteHistory(String deployment, List<Step> steps, long forgottenEp
     public boolean isAbandoned(Route otherRoute) {
       return abandonedManifestIds != null && abandonedManifestIds.contains(otherRoute.manifestId());
     }
+  }
+
+  /** Returns the routes that a rollback can restore. */
+  public List<Route> listRoutes() {
+    return steps.stream()
+        .flatMap(
+            step ->
+                Stream.concat(Stream.ofNullable(step.activeRoute()), step.otherRoutes().stream()))
+        .toList();
   }
 
   public RouteHistory withStep(Step step) {
