@@ -6,8 +6,8 @@
 
 **Cause.** The reply cache had one namespace.
 
-**Fix.** On a cluster with credentials, from version 3 on, the leader prefixes the key with the token's name. Doing so in the gateway was rejected: during a rolling upgrade, a retry through another gateway would have acted twice. Without credentials a retry may state another name, so keys stay shared.
+**Fix.** On a cluster with credentials, from version 3 on, the leader prefixes the key with the token's name, and mixes it into the hashed key of a write. Doing so in the gateway was rejected: during a rolling upgrade, a retry through another gateway would have acted twice. Without credentials a retry may state another name, so keys stay shared.
 
-**Test.** `RolloutTest.callersDoNotShareIdempotencyKeys`.
+**Test.** `RolloutTest.callersDoNotShareIdempotencyKeys` and `callersDoNotShareTheKeysOfWrites`.
 
 **Cost.** Keys from before `cluster upgrade` stay shared until they expire.

@@ -100,7 +100,8 @@ public final class SourceWriter {
     }
     boolean needsKey =
         options.idempotencyKey() != null && !rows.stream().allMatch(SourceWriter::hasCreatedTime);
-    byte[] block = encodeRows(rows, mode.kind(), needsKey ? options.idempotencyKey() : null);
+    byte[] block =
+        encodeRows(rows, mode.kind(), needsKey ? options.idempotencyKey() : null, options.caller());
     return context
         .await(() -> dispatcher.submit(source.keyspaceId(), block, mode, true))
         .includeDroppedRows(rows.size());
@@ -163,7 +164,7 @@ public final class SourceWriter {
     boolean createsKey = options.idempotencyKey() == null && correctionEpoch == 0;
     String key = createsKey ? UUID.randomUUID().toString() : options.idempotencyKey();
     try {
-      byte[] block = encodeRows(rows, ClientRequest.WriteKind.OVERWRITE, key);
+      byte[] block = encodeRows(rows, ClientRequest.WriteKind.OVERWRITE, key, options.caller());
       long epoch =
           correctionEpoch != 0
               ? correctionEpoch
@@ -228,10 +229,12 @@ public final class SourceWriter {
   private byte[] encodeRows(
       List<? extends Map<String, ?>> rows,
       ClientRequest.WriteKind kind,
-      @Nullable String idempotencyKey) {
+      @Nullable String idempotencyKey,
+      String caller) {
     return idempotencyKey == null
         ? encodeRows(rows)
-        : encodeRows(rows, recorder.recordWrite(source, idempotencyKey, kind, encodeRows(rows, 0)));
+        : encodeRows(
+            rows, recorder.recordWrite(source, idempotencyKey, caller, kind, encodeRows(rows, 0)));
   }
 
   /**

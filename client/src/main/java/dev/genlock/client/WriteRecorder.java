@@ -7,6 +7,7 @@ import dev.genlock.client.connection.ClientContext;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.WriteLedger;
 import dev.genlock.protocol.serving.ClientRequest;
@@ -36,6 +37,7 @@ final class WriteRecorder {
   long recordWrite(
       SourceGeneration source,
       String idempotencyKey,
+      String caller,
       ClientRequest.WriteKind kind,
       byte[] rowBlock) {
     byte[] key = (source.id() + ":" + idempotencyKey).getBytes(UTF_8);
@@ -48,7 +50,7 @@ final class WriteRecorder {
             context.clock.reserveCreatedTime());
     try {
       if (context.getClusterVersion() >= ClusterVersion.RELEASE_0_3) {
-        return admin.callAdmin(request).createdMicros();
+        return admin.callAdmin(request, AdminOptions.DEFAULT.withCaller(caller)).createdMicros();
       }
       synchronized (localLedger) {
         return localLedger.recordWrite(request, source.id(), context.loop.getNanoTime() / 1000);

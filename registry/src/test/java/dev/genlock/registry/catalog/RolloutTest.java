@@ -494,4 +494,16 @@ class RolloutTest extends CatalogFixture {
     call(createRollback("eta"), options.withCaller("on-call"));
     assertThat(getActiveManifest("eta")).isEqualTo(first);
   }
+
+  @Test
+  void callersDoNotShareTheKeysOfWrites() {
+    long nowMicros = host.getClusterTimeMicros();
+    AdminOptions options = AdminOptions.DEFAULT.withCaller("first");
+    call(new AdminRequest.RecordWrite("stats", 1, 42, 7, nowMicros), options);
+    var repeated = new AdminRequest.RecordWrite("stats", 1, 42, 7, nowMicros + 1);
+
+    assertThat(call(repeated, options).createdMicros()).isEqualTo(nowMicros);
+    assertThat(call(repeated, options.withCaller("second")).createdMicros())
+        .isEqualTo(nowMicros + 1);
+  }
 }

@@ -231,7 +231,8 @@ public final class Coordinator {
                           leader.createEmptyEvidence()));
       case AdminRequest.SealLoad seal -> sealLoad(call, seal.source());
       case AdminRequest.BeginDataChange begin -> beginDataChange(call, begin);
-      case AdminRequest.RecordWrite write -> recordWrite(write);
+      case AdminRequest.RecordWrite write ->
+          recordWrite(keys.qualifyWrite(write, call.options().caller()));
       case AdminRequest.Erase erase -> eraseKeys(call, erase);
       case AdminRequest.ImportErasures records -> importErasures(call, records);
       case AdminRequest.DropErasures _ -> execute(call, leader.createEmptyEvidence());

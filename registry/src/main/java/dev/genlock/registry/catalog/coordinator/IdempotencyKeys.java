@@ -47,6 +47,20 @@ final class IdempotencyKeys {
         call.request(), options.withIdempotencyKey(options.caller() + CALLER_SEPARATOR + key));
   }
 
+  /** As {@link #qualifyKey}, for the hashed key of a write. */
+  AdminRequest.RecordWrite qualifyWrite(AdminRequest.RecordWrite write, String caller) {
+    long callerHash =
+        hasAuthenticatedCallers
+            ? HexFormat.fromHexDigitsToLong(computeHash(caller), 0, 2 * Long.BYTES)
+            : 0;
+    return new AdminRequest.RecordWrite(
+        write.source(),
+        write.generation(),
+        write.keyHash() ^ callerHash,
+        write.rowsHash(),
+        write.createdMicros());
+  }
+
   /**
    * Runs {@code attempt}. If the leader refuses it, the key's first outcome replaces the refusal,
    * or the refusal is logged as that outcome.
