@@ -11,4 +11,4 @@ Removing by age was rejected: most catalogs have room for their whole history, a
 
 **Test.** `CatalogLimitTest.retiredGenerationsDoNotFillTheCatalog` and `removedGenerationsKeepTheirNumbersAndThoseOfManifestsStay`.
 
-**Cost.** A removed generation can no longer be shown or compared. One index entry stays for each name that was ever used.
+**Cost.** A removed generation can no longer be shown or compared. One index entry stays for each name that was ever used. While a source has an unretired generation, its removed ones keep their fingerprints, by which the gate recognizes a definition that is applied again.

@@ -267,6 +267,25 @@ class CatalogLimitTest extends CatalogFixture {
   }
 
   @Test
+  void removedSourceGenerationKeepsItsFingerprint() {
+    String settings = "initial_load: none, max_lag: never";
+    String fingerprint = apply(formatSource(settings, "added")).sources().getFirst().fingerprint();
+    int id = findSource(2).id();
+    call(new AdminRequest.RetireSource("stats", 2, true));
+
+    host.registryHeapBytes = 1;
+    call(new AdminRequest.CollectGarbage());
+    host.registryHeapBytes = 1 << 30;
+
+    assertRefused(ErrorCode.GENERATION_NOT_MAINTAINED, new AdminRequest.GetSource("stats", 2))
+        .contains("gc has removed");
+    assertThat(host.catalog.getStateMachine().getState().sources().get(id).fingerprint())
+        .isEqualTo(fingerprint);
+    assertThat(apply(formatSource(settings, "added")).sources().getFirst().generation())
+        .isEqualTo(3);
+  }
+
+  @Test
   void closedSessionsDoNotFillTheCatalog() {
     host.registryHeapBytes = 8 << 20;
     Map<String, Long> positions =

@@ -42,7 +42,11 @@ final class Queries {
   }
 
   private static List<Integer> listNumbers(GenerationIndex index, String name) {
-    return index.getAllIds(name).stream().map(id -> index.get(id).name().number()).toList();
+    return index.getAllIds(name).stream()
+        .map(index::get)
+        .filter(GenerationRecord::hasDefinition)
+        .map(generation -> generation.name().number())
+        .toList();
   }
 
   /** Without a kind it compares views, or sources if no view has the left name. */

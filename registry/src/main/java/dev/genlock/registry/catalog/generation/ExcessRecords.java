@@ -101,10 +101,18 @@ public record ExcessRecords(List<Integer> viewIds, List<Integer> sourceIds, List
       GenerationIndex index, List<Integer> ids, BitSet usedIds, List<String> removedNames) {
     GenerationIndex result = index;
     for (int id : ids) {
-      if (index.byId().containsKey(id) && !usedIds.get(id)) {
-        removedNames.add(index.get(id).name().toString());
-        result = result.withoutRecord(id);
+      GenerationRecord generation = index.byId().get(id);
+      if (generation == null || usedIds.get(id)) {
+        continue;
       }
+      if (generation.hasDefinition()) {
+        removedNames.add(generation.name().toString());
+      }
+      // The gate must recognize a source's definition that is applied again beside another
+      // generation.
+      boolean keepsFingerprint =
+          generation.sourceId() == 0 && index.findNewestId(generation.name().name()) != null;
+      result = keepsFingerprint ? result.withoutDefinition(id) : result.withoutRecord(id);
     }
     return result;
   }

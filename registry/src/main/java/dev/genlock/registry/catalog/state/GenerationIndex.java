@@ -47,13 +47,14 @@ public record GenerationIndex(
   /** Returns a generation, retired or not. Number 0 names the newest unretired one. */
   public GenerationRecord get(String name, int number) {
     Integer id = number == 0 ? findNewestId(name) : allIds.get(new GenerationName(name, number));
-    if (id != null && id != REMOVED_ID) {
+    if (id != null && id != REMOVED_ID && get(id).hasDefinition()) {
       return get(id);
     }
-    if (number > 0
-        && selectName(allIds, name)
-            .tailMap(new GenerationName(name, number), true)
-            .containsValue(REMOVED_ID)) {
+    if (id != null
+        || (number > 0
+            && selectName(allIds, name)
+                .tailMap(new GenerationName(name, number), true)
+                .containsValue(REMOVED_ID))) {
       throw new GenlockException(
           ErrorCode.GENERATION_NOT_MAINTAINED,
           "%s %s@%d is retired, and gc has removed its definition".formatted(kind, name, number));
@@ -150,16 +151,28 @@ public record GenerationIndex(
         currentIds);
   }
 
+  /** Reduces a retired generation to its name and fingerprint. */
+  public GenerationIndex withoutDefinition(int id) {
+    String name = get(id).name().name();
+    return new GenerationIndex(
+        kind,
+        byId.plus(id, get(id).withoutDefinition()),
+        allIds,
+        unretiredIds,
+        unretiredIdsByFingerprint,
+        Objects.equals(currentIds.get(name), id) ? currentIds.minus(name) : currentIds);
+  }
+
   /** Removes the record of a retired generation. */
   public GenerationIndex withoutRecord(int id) {
-    GenerationName name = get(id).name();
-    PSortedMap<String, Integer> newCurrentIds =
-        Objects.equals(currentIds.get(name.name()), id)
-            ? currentIds.minus(name.name())
-            : currentIds;
     return new GenerationIndex(
-            kind, byId.minus(id), allIds, unretiredIds, unretiredIdsByFingerprint, newCurrentIds)
-        .withRemovedName(name);
+            kind,
+            byId.minus(id),
+            allIds,
+            unretiredIds,
+            unretiredIdsByFingerprint,
+            withoutDefinition(id).currentIds())
+        .withRemovedName(get(id).name());
   }
 
   public GenerationIndex withRemovedName(GenerationName name) {

@@ -11,4 +11,13 @@ import dev.genlock.core.definition.ViewBody;
  * @param definition a {@link SourceDefinition} or a {@link ViewBody}
  */
 public record GenerationRecord(
-    int id, GenerationName name, String fingerprint, int sourceId, PackedValue definition) {}
+    int id, GenerationName name, String fingerprint, int sourceId, PackedValue definition) {
+  /** Returns false once gc has removed the definition. */
+  public boolean hasDefinition() {
+    return definition.bytes().length > 0;
+  }
+
+  GenerationRecord withoutDefinition() {
+    return new GenerationRecord(id, name, fingerprint, sourceId, new PackedValue(new byte[0]));
+  }
+}
