@@ -25,6 +25,13 @@ final class ContinuityHistory extends DataVersionFixture {
   private static final int MINUTE_COUNT = 30;
   private static final int MAX_COLUMN_COUNT = 4;
 
+  enum Faults {
+    NONE,
+    /** Only the nodes of added columns fail, so the gate of generation 1 must stay open. */
+    ADDED_NODES,
+    ALL
+  }
+
   private record Generation(int maxLagMinutes, int maxStalenessMinutes) {}
 
   private record Snapshot(int asOfMinute, int sealMinute) {}
@@ -46,11 +53,16 @@ final class ContinuityHistory extends DataVersionFixture {
     long token;
     boolean open;
     boolean running;
+    boolean rejecting;
 
     Writer(Producer producer, int generation, String name) {
       this.producer = producer;
       this.generation = generation;
       this.name = name;
+    }
+
+    String getId() {
+      return name + "@" + generation;
     }
   }
 
@@ -58,6 +70,7 @@ final class ContinuityHistory extends DataVersionFixture {
   final List<String> wronglyClosedGates = new ArrayList<>();
 
   private final long seed;
+  private final Faults faults;
   private final boolean hasFaults;
   private final SplittableRandom random;
   private final NavigableMap<Integer, Generation> generations = new TreeMap<>();
@@ -71,9 +84,10 @@ final class ContinuityHistory extends DataVersionFixture {
   private int columnCount = 1;
   private int minute;
 
-  ContinuityHistory(long seed, boolean hasFaults, int clusterVersion) {
+  ContinuityHistory(long seed, Faults faults, int clusterVersion) {
     this.seed = seed;
-    this.hasFaults = hasFaults;
+    this.faults = faults;
+    hasFaults = faults == Faults.ALL;
     random = new SplittableRandom(seed);
     host.resetImage(clusterVersion);
     host.checkReplica = seed < 10;
@@ -82,11 +96,11 @@ final class ContinuityHistory extends DataVersionFixture {
   ContinuityHistory runSteps() {
     addGeneration();
     // Pushes carry no identity, so their silence is detectable only without other producers.
-    if (random.nextInt(6) == 0) {
+    if (faults != Faults.ADDED_NODES && random.nextInt(6) == 0) {
       addProducer("pushes", Transport.PUSH);
     } else {
       for (int index = random.nextInt(3); index >= 0; index--) {
-        boolean hasPositions = random.nextInt(4) > 0;
+        boolean hasPositions = faults == Faults.ADDED_NODES || random.nextInt(4) > 0;
         addProducer(
             "input" + index, hasPositions ? Transport.KAFKA : Transport.SESSION_WITHOUT_POSITIONS);
       }
@@ -105,6 +119,12 @@ final class ContinuityHistory extends DataVersionFixture {
       runOperation();
       if (hasFaults && !writers.isEmpty()) {
         injectFault(pickElement(writers));
+      } else if (faults == Faults.ADDED_NODES) {
+        Writer writer = pickElement(writers);
+        if (writer.generation > 1) {
+          injectFault(writer);
+        }
+        writers.stream().filter(first -> first.generation == 1).forEach(this::runWriter);
       }
       checkGates();
     }
@@ -122,7 +142,11 @@ final class ContinuityHistory extends DataVersionFixture {
               .forEach(producer -> addWriter(producer, columnCount, producer.name()));
         }
       }
-      case 5, 6, 7 -> stopOldWriter();
+      case 5, 6, 7 -> {
+        if (faults != Faults.ADDED_NODES) {
+          stopOldWriter();
+        }
+      }
       case 8 -> loadSnapshot();
       case 9 -> {
         Producer producer = pickElement(producers);
@@ -139,7 +163,7 @@ final class ContinuityHistory extends DataVersionFixture {
   }
 
   private void injectFault(Writer writer) {
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(16)) {
       case 0, 1, 2 -> stopWriter(writer);
       case 3, 4, 5 -> startWriter(writer);
       case 6 -> closeWriter(writer);
@@ -161,6 +185,17 @@ final class ContinuityHistory extends DataVersionFixture {
           generations.remove(writer.generation);
           writers.removeIf(other -> other.generation == writer.generation);
           rollBackLoad = () -> {};
+        }
+      }
+      case 11, 12 -> {
+        logEvent("reject " + writer.getId());
+        writer.rejecting = true;
+      }
+      case 13 -> {
+        DeliveryOracle partition = pickElement(writer.producer.partitions());
+        if (writer.producer.transport() == Transport.KAFKA && !partition.records.isEmpty()) {
+          partition.compactedOffsets.add(partition.records.size() - 1);
+          logEvent("compact " + partition.name + partition.compactedOffsets);
         }
       }
       default -> {}
@@ -274,7 +309,7 @@ final class ContinuityHistory extends DataVersionFixture {
           watermark = unreadTime.isBefore(watermark) ? unreadTime : watermark;
         }
       } else if (endOffset > 0) {
-        partition.deliverRecord(endOffset - 1, receivers);
+        partition.deliverRecord(endOffset - 1, writer.getId(), receivers);
       }
       int firstOffset = isKafka ? writer.starts.get(partition.name).intValue() : endOffset;
       receivers.forEach(number -> partition.firstOffsets.putIfAbsent(number, firstOffset));
@@ -320,7 +355,20 @@ final class ContinuityHistory extends DataVersionFixture {
     }
     int position =
         hasFaults && random.nextInt(4) == 0 ? random.nextInt(offset, endOffset + 1) : endOffset;
-    IntStream.range(offset, position).forEach(read -> partition.deliverRecord(read, receivers));
+    for (int read = offset; read < position; read++) {
+      if (partition.compactedOffsets.contains(read)) {
+        skipped.add(new SkippedPositions(partition.name, read, read));
+      } else {
+        partition.deliverRecord(read, writer.getId(), receivers);
+      }
+    }
+    int firstRejectedOffset = Math.max(writer.starts.get(partition.name).intValue(), position - 4);
+    if (writer.rejecting && firstRejectedOffset < position) {
+      writer.rejecting = false;
+      skipped.add(new SkippedPositions(partition.name, firstRejectedOffset, position));
+      IntStream.range(firstRejectedOffset, position)
+          .forEach(rejected -> partition.rejectRecord(rejected, writer.getId()));
+    }
     writer.positions.put(partition.name, (long) position);
     return position;
   }
@@ -329,7 +377,7 @@ final class ContinuityHistory extends DataVersionFixture {
     for (StatusReply.View view : getStatus().views()) {
       int number = Integer.parseInt(view.name().substring("view".length()));
       boolean isOpen = !view.refusals().toString().contains("is not maintained");
-      if (!isOpen && !hasFaults) {
+      if (!isOpen && (faults == Faults.NONE || (faults == Faults.ADDED_NODES && number == 1))) {
         wronglyClosedGates.add(describeFailure(view.refusals().toString()));
       }
       for (Producer producer : producers) {

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.registry.catalog.ContinuityHistory.Faults;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,23 +23,36 @@ class ContinuityOracleTest {
   }
 
   @Test
+  void faultsOfTheNodesOfAddedColumnsLeaveTheFirstGenerationsGateOpen() {
+    assertThat(
+            runHistories(Faults.ADDED_NODES, ClusterVersion.RELEASE_0_3)
+                .flatMap(
+                    history ->
+                        Stream.concat(
+                            history.wronglyClosedGates.stream(), history.wronglyOpenGates.stream()))
+                .findFirst())
+        .isEmpty();
+  }
+
+  @Test
   void oracleRejectsTheRulesOfClusterVersion2() {
     assertThat(findWronglyOpenGates(ClusterVersion.INITIAL).findFirst()).isPresent();
     assertThat(findWronglyClosedGates(ClusterVersion.INITIAL).findFirst()).isPresent();
   }
 
   private static Stream<String> findWronglyOpenGates(int clusterVersion) {
-    return runHistories(true, clusterVersion).flatMap(history -> history.wronglyOpenGates.stream());
+    return runHistories(Faults.ALL, clusterVersion)
+        .flatMap(history -> history.wronglyOpenGates.stream());
   }
 
   private static Stream<String> findWronglyClosedGates(int clusterVersion) {
-    return runHistories(false, clusterVersion)
+    return runHistories(Faults.NONE, clusterVersion)
         .flatMap(history -> history.wronglyClosedGates.stream());
   }
 
-  private static Stream<ContinuityHistory> runHistories(boolean hasFaults, int clusterVersion) {
+  private static Stream<ContinuityHistory> runHistories(Faults faults, int clusterVersion) {
     return LongStream.range(0, SEED_COUNT)
         .parallel()
-        .mapToObj(seed -> new ContinuityHistory(seed, hasFaults, clusterVersion).runSteps());
+        .mapToObj(seed -> new ContinuityHistory(seed, faults, clusterVersion).runSteps());
   }
 }

@@ -238,4 +238,61 @@ class InputContinuityTest extends ContinuityFixture {
     checkpointRange(1, "kafka", PARTITION, 5, 10);
     assertNotMaintained("gap");
   }
+
+  @Test
+  void rejectionsOfTheSecondNodeAreAGapOnlyWhereTheFirstHasNotDelivered() {
+    checkpointRange(1, "kafka", PARTITION, 0, 100);
+    addColumns("added");
+    checkpointRange(2, "kafka", PARTITION, 50, 150);
+    checkpointRange(1, "kafka", PARTITION, 0, 140);
+
+    checkpointRange(2, "kafka", PARTITION, 50, 200, new SkippedPositions(PARTITION, 60, 200));
+    assertNotMaintained("positions 150 to 200");
+
+    checkpointRange(1, "kafka", PARTITION, 0, 200);
+    assertCanRollBack();
+    assertThat(getStatus().sources().getLast().gaps()).isNotEmpty();
+  }
+
+  @Test
+  void recordsThatBothNodesRejectAreAGap() {
+    checkpointRange(1, "kafka", PARTITION, 0, 100);
+    addColumns("added");
+    checkpointRange(2, "kafka", PARTITION, 0, 100);
+
+    checkpointRange(2, "kafka", PARTITION, 0, 110, new SkippedPositions(PARTITION, 60, 90));
+    checkpointRange(1, "kafka", PARTITION, 0, 110, new SkippedPositions(PARTITION, 60, 90));
+
+    assertNotMaintained("positions 60 to 90");
+  }
+
+  private void loseCompactedRecordsAtSecondNode() {
+    checkpointRange(1, "kafka", PARTITION, 0, 100);
+    addColumns("added");
+    checkpointRange(2, "kafka", PARTITION, 50, 100);
+    checkpointRange(2, "kafka", PARTITION, 50, 200, new SkippedPositions(PARTITION, 120, 120));
+  }
+
+  @Test
+  void lossInAnOutageOfTheSecondNodeEndsWhenTheFirstHasReadBeyondIt() {
+    loseCompactedRecordsAtSecondNode();
+    checkpointRange(1, "kafka", PARTITION, 0, 190);
+    checkpointRange(1, "later", PARTITION, 0, 200);
+    assertNotMaintained("writer kafka on generation 1", "position 200");
+
+    checkpointRange(1, "kafka", PARTITION, 0, 200);
+    assertCanRollBack();
+    assertThat(getStatus().sources().getLast().gaps()).isNotEmpty();
+  }
+
+  @Test
+  void lossThatBothNodesReportIsAGap() {
+    loseCompactedRecordsAtSecondNode();
+
+    checkpointRange(1, "kafka", PARTITION, 0, 200, new SkippedPositions(PARTITION, 120, 120));
+    checkpointRange(2, "kafka", PARTITION, 50, 300);
+    checkpointRange(1, "kafka", PARTITION, 0, 300);
+
+    assertNotMaintained("gap");
+  }
 }

@@ -3,13 +3,24 @@ package dev.genlock.registry.catalog.continuity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions of one partition that a generation has received: from its first one up to {@code
  * nextPosition}, except for {@code missingRanges}, which are disjoint and ascending.
+ *
+ * @param writerRanges at most one for each writer of the partition
  */
-public record DeliveredPositions(long nextPosition, List<MissingRange> missingRanges) {
+public record DeliveredPositions(
+    long nextPosition,
+    List<MissingRange> missingRanges,
+    List<WriterRange> writerRanges,
+    @Nullable UnconfirmedLoss unconfirmedLoss) {
   private static final int MAX_RANGE_COUNT = 8;
+
+  static DeliveredPositions startAt(long position) {
+    return new DeliveredPositions(position, List.of(), List.of(), null);
+  }
 
   /**
    * The positions from {@code from}, inclusive, to {@code to}, exclusive.
@@ -60,6 +71,53 @@ public record DeliveredPositions(long nextPosition, List<MissingRange> missingRa
     return create(Math.max(nextPosition, range.to), ranges);
   }
 
+  /** Records as missing the part of {@code range} that no writer but {@code writer} delivered. */
+  DeliveredPositions retractRange(MissingRange range, WriterId writer) {
+    List<MissingRange> retracted = List.of(range);
+    for (WriterRange other : writerRanges) {
+      if (!other.writer().equals(writer)) {
+        retracted = subtractRange(retracted, other.from(), other.to());
+      }
+    }
+    DeliveredPositions result = this;
+    for (MissingRange part : retracted) {
+      result = result.addMissing(part);
+    }
+    return result;
+  }
+
+  /**
+   * Records the range that one checkpoint has delivered, and keeps only the ranges of {@code
+   * otherWriters} beside it.
+   *
+   * @param followsLoss whether the writer's earlier range ends here
+   */
+  DeliveredPositions addWriterRange(
+      WriterRange added, boolean followsLoss, List<WriterId> otherWriters) {
+    List<WriterRange> ranges = new ArrayList<>();
+    long from = added.from();
+    for (WriterRange range : writerRanges) {
+      if (!range.writer().equals(added.writer())) {
+        if (otherWriters.contains(range.writer())) {
+          ranges.add(range);
+        }
+      } else if (!followsLoss && range.to() >= from) {
+        from = Math.min(from, range.from());
+      }
+    }
+    WriterRange joined = new WriterRange(added.writer(), from, added.to());
+    ranges.add(joined);
+    return new DeliveredPositions(
+        nextPosition,
+        missingRanges,
+        List.copyOf(ranges),
+        unconfirmedLoss == null || unconfirmedLoss.isRefutedBy(joined) ? null : unconfirmedLoss);
+  }
+
+  DeliveredPositions withUnconfirmedLoss(UnconfirmedLoss loss) {
+    return new DeliveredPositions(nextPosition, missingRanges, writerRanges, loss);
+  }
+
   /** Forgets the positions from {@code position} on, which a truncated log assigns again. */
   DeliveredPositions truncateAt(long position) {
     return create(
@@ -71,13 +129,13 @@ public record DeliveredPositions(long nextPosition, List<MissingRange> missingRa
   }
 
   /** Bounds the size by merging the lowest ranges, so no missing position is forgotten. */
-  private static DeliveredPositions create(long nextPosition, List<MissingRange> ranges) {
+  private DeliveredPositions create(long nextPosition, List<MissingRange> ranges) {
     List<MissingRange> sorted = new ArrayList<>(ranges);
     sorted.sort(Comparator.comparingLong(MissingRange::from));
     while (sorted.size() > MAX_RANGE_COUNT) {
       MissingRange first = sorted.removeFirst();
       sorted.set(0, first.mergeRange(sorted.getFirst()));
     }
-    return new DeliveredPositions(nextPosition, List.copyOf(sorted));
+    return new DeliveredPositions(nextPosition, List.copyOf(sorted), writerRanges, unconfirmedLoss);
   }
 }

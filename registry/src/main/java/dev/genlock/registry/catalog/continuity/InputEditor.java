@@ -105,13 +105,52 @@ public final class InputEditor {
       }
     }
     progress.addStreamProgress(intervals);
-    List<SkippedPositions> losses = checkpoint.listUnknownLosses();
-    if (!losses.isEmpty()) {
-      WriterState.Checkpoint last =
-          Objects.requireNonNullElse(checkpoint.previous().checkpoint(), checkpoint.saved());
-      String reason = WriterCheckpoint.describeSkip(checkpoint.writerId().name(), losses);
-      progress.addGap(new Gap(last.provenMicros(), nowMicros, reason));
+    List<SkippedPositions> losses = new ArrayList<>();
+    for (SkippedPositions loss : checkpoint.listUnknownLosses()) {
+      if (!tryDeferLoss(checkpoint, loss)) {
+        losses.add(loss);
+      }
     }
+    if (!losses.isEmpty()) {
+      progress.addGap(createLossGap(checkpoint, losses));
+    }
+  }
+
+  private Gap createLossGap(WriterCheckpoint checkpoint, List<SkippedPositions> losses) {
+    WriterState.Checkpoint last =
+        Objects.requireNonNullElse(checkpoint.previous().checkpoint(), checkpoint.saved());
+    String reason = WriterCheckpoint.describeSkip(checkpoint.writerId().name(), losses);
+    return new Gap(last.provenMicros(), nowMicros, reason);
+  }
+
+  /**
+   * Leaves the decision on a loss to the other open writers that were reading the partition from
+   * before it. Returns false if there is none.
+   */
+  private boolean tryDeferLoss(WriterCheckpoint checkpoint, SkippedPositions loss) {
+    InputState input =
+        inputs.get(InputId.ofPartition(checkpoint.writerId().name(), loss.partition()));
+    DeliveredPositions positions = input == null ? null : input.positions();
+    if (input == null || positions == null || !checkpoint.partitions().contains(loss.partition())) {
+      return false;
+    }
+    long position = checkpoint.getPosition(loss.partition());
+    long from = Math.min(position, loss.from());
+    List<WriterId> witnesses =
+        positions.writerRanges().stream()
+            .filter(range -> range.from() <= from)
+            .map(WriterRange::writer)
+            .filter(writer -> !writer.equals(checkpoint.writerId()) && isOpen.test(writer))
+            .toList();
+    UnconfirmedLoss added =
+        new UnconfirmedLoss(witnesses, from, position, createLossGap(checkpoint, List.of(loss)));
+    UnconfirmedLoss earlier = positions.unconfirmedLoss();
+    UnconfirmedLoss merged = earlier == null ? added : earlier.mergeLoss(added);
+    if (merged.witnesses().isEmpty()) {
+      return false;
+    }
+    putInput(input.withPositions(positions.withUnconfirmedLoss(merged)));
+    return true;
   }
 
   /**
@@ -188,8 +227,7 @@ public final class InputEditor {
         nowMicros,
         partition == null
             ? null
-            : new DeliveredPositions(
-                isTopicKnown ? 0 : checkpoint.getFirstPosition(partition), List.of()),
+            : DeliveredPositions.startAt(isTopicKnown ? 0 : checkpoint.getFirstPosition(partition)),
         List.of());
   }
 

@@ -86,7 +86,7 @@ public final class InputMigration {
     long position = Objects.requireNonNull(writer.getPositions().get(partition));
     DeliveredPositions positions = input.positions();
     if (positions == null) {
-      return new DeliveredPositions(position, List.of());
+      return DeliveredPositions.startAt(position);
     }
     long next = positions.nextPosition();
     long from = Math.min(position, writer.getStartPositions().getOrDefault(partition, next));

@@ -119,6 +119,9 @@ public record InputState(
                 .formatted(range.writer(), range.from(), range.to(), id.formatName());
         gaps.add(new Gap(range.startMicros(), range.endMicros(), reason));
       }
+      if (positions.unconfirmedLoss() != null) {
+        gaps.add(positions.unconfirmedLoss().toGap());
+      }
     }
     return gaps;
   }

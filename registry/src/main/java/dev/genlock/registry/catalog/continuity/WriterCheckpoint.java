@@ -78,9 +78,9 @@ public record WriterCheckpoint(
       from = Math.max(previousPosition, start);
     }
     from = Math.min(from, position);
-    if (previousPosition != null
-        && position < previousPosition
-        && listUnknownLosses().stream().anyMatch(loss -> loss.partition().equals(partition))) {
+    boolean hasUnknownLoss =
+        listUnknownLosses().stream().anyMatch(loss -> loss.partition().equals(partition));
+    if (previousPosition != null && position < previousPosition && hasUnknownLoss) {
       positions = positions.truncateAt(position);
     }
     positions = positions.addMissing(createRange(input, positions.nextPosition(), from));
@@ -90,11 +90,16 @@ public record WriterCheckpoint(
       if (previousPosition != null) {
         // The writer retracts what its earlier checkpoints have delivered.
         long retractedTo = Math.min(skip.to(), previousPosition);
-        positions = positions.addMissing(createRange(input, skip.from(), retractedTo));
+        positions = positions.retractRange(createRange(input, skip.from(), retractedTo), writerId);
       }
       from = Math.max(from, skip.to());
     }
-    return positions.addDelivered(from, position);
+    return positions
+        .addDelivered(from, position)
+        .addWriterRange(
+            new WriterRange(writerId, hasUnknownLoss ? position : from, position),
+            hasUnknownLoss || !listSkippedRanges(partition).isEmpty(),
+            input.writers());
   }
 
   /** Describes {@code skipped}, which must not be empty. */
