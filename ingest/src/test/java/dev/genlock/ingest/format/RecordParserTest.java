@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordParserTest {
   private static final String AVRO_ENUM =
@@ -218,6 +219,21 @@ class RecordParserTest {
 
     replies.put("/schemas/ids/9", Map.of("schemaType", "JSON", "schema", "{}"));
     assertThat(parser.parseValue(value)).containsEntry("id", "a");
+  }
+
+  @Test
+  @ExpectedToFail("unknown-schema-timer-counts-outage")
+  void outageDoesNotCountTowardsTheTimeoutOfAnUnknownId() {
+    RecordParser parser = createParser(RecordFormat.JSON);
+    byte[] value = frame(9, "{\"id\": \"a\"}".getBytes(UTF_8));
+    replies.put("/schemas/ids/9", UNKNOWN_ID_REPLY);
+    assertRetried(parser, value);
+    replies.remove("/schemas/ids/9");
+    nowNanos += Duration.ofSeconds(30).toNanos();
+    assertRetried(parser, value);
+
+    replies.put("/schemas/ids/9", UNKNOWN_ID_REPLY);
+    assertRetried(parser, value);
   }
 
   @Test

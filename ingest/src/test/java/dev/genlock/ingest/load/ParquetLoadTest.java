@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.definition.ValueType;
+import dev.genlock.core.row.LittleEndian;
 import dev.genlock.ingest.file.DataFiles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -15,10 +17,14 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.DefaultLocale;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParquetLoadTest extends LoadFixture {
   private final MemoryLoadTarget target = new MemoryLoadTarget(ValueType.INT64, "n:int64");
@@ -127,6 +133,41 @@ class ParquetLoadTest extends LoadFixture {
             "1|2020-01-01T00:00:00Z|1677-09-21T00:12:43.145224Z|2262-04-11T23:47:16.854775Z");
     assertThatThrownBy(() -> DataFiles.listCopyableColumns(file, List.of("low", "high")))
         .hasMessageContainingAll("high", "microseconds");
+  }
+
+  @Test
+  @ExpectedToFail("parquet-page-checksum-ignored")
+  void pageThatFailsItsChecksumIsRefused() throws IOException, SQLException {
+    String query = "SELECT 1 id, DATE '2020-01-01' AS time, 5 n";
+    assertRefused(target, addLastPageChecksum(writeParquet(query), 1), "column \"n\"", "checksum");
+
+    loadFiles(target, addLastPageChecksum(writeParquet(query), 0));
+    assertThat(target.formatRows()).containsExactly("1|2020-01-01T00:00:00Z|5");
+  }
+
+  /** DuckDB writes no checksums. The page's own is changed by {@code flippedBits}. */
+  private static String addLastPageChecksum(String file, int flippedBits) throws IOException {
+    byte[] bytes = Files.readAllBytes(Path.of(file));
+    int length = LittleEndian.getInt(bytes, bytes.length - 8);
+    FileMetaData metadata =
+        Util.readFileMetaData(new ByteArrayInputStream(bytes, bytes.length - 8 - length, length));
+    ColumnMetaData chunk = metadata.getRow_groups().getLast().getColumns().getLast().getMeta_data();
+    int offset = (int) chunk.getData_page_offset();
+    InputStream input = new ByteArrayInputStream(bytes, offset, bytes.length - offset);
+    PageHeader header = Util.readPageHeader(input);
+    byte[] page = input.readNBytes(header.getCompressed_page_size());
+    CRC32 checksum = new CRC32();
+    checksum.update(page);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(bytes, 0, offset);
+    Util.writePageHeader(header.setCrc((int) checksum.getValue() ^ flippedBits), output);
+    output.write(page);
+    int footerOffset = output.size();
+    chunk.setTotal_compressed_size(footerOffset - offset);
+    Util.writeFileMetaData(metadata, output);
+    LittleEndian.putInt(bytes, bytes.length - 8, output.size() - footerOffset);
+    output.write(bytes, bytes.length - 8, 8);
+    return Files.write(Path.of(file), output.toByteArray()).toString();
   }
 
   /** DuckDB writes no zoned nanoseconds. The flag does not change the footer's length. */

@@ -21,6 +21,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorityTest {
   @TempDir Path directory;
@@ -113,6 +114,22 @@ class AuthorityTest {
     verifier.reload();
     assertRefused(revoked.text(), "revoked");
     assertThat(verifier.authenticate(issueToken("admin").text()).isAdmin()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("truncated-revocations-readmit-token")
+  void revocationSurvivesATruncatedFile() throws IOException {
+    Authority.IssuedToken revoked = issueToken("admin");
+    authority.revokeToken(UUID.fromString(revoked.claims().jti()));
+    verifier.reload();
+    Path file = authority.getNodeDirectory().resolve(NodeCredentials.REVOKED_TOKENS_FILE);
+    for (int length : new int[] {0, 20}) {
+      Files.writeString(file, revoked.claims().jti().substring(0, length));
+      verifier.reload();
+      assertRefused(revoked.text(), "revoked");
+    }
+    assertThatThrownBy(() -> NodeCredentials.read(authority.getNodeDirectory()))
+        .hasMessageContainingAll(file.toString(), "copy it again");
   }
 
   @Test

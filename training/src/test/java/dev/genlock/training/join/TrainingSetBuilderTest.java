@@ -320,6 +320,15 @@ class TrainingSetBuilderTest {
     assertThatThrownBy(() -> Manifest.read(file)).hasMessageContaining("cannot be edited");
   }
 
+  @Test
+  @ExpectedToFail("edited-manifest-accepted")
+  void retentionBelowMaxStalenessIsRefused() {
+    definitions = DEFINITIONS.replace("max_lag: never,", "max_lag: never, retention: 1m,");
+
+    assertThatThrownBy(() -> build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n"))
+        .hasMessageContainingAll("retention 1m", "max_staleness 1h", "cannot be edited");
+  }
+
   private void writeHistories(String firstRow, String secondRow) throws IOException {
     String header = "id,event_time,seconds,_created_time\n";
     history = header + firstRow;
