@@ -33,6 +33,7 @@ def build_training_set(
     entity_frame: pd.DataFrame,
     sources: Mapping[str, _Path | Sequence[_Path] | pd.DataFrame],
     *,
+    snapshots: Mapping[str, _Path | Sequence[_Path]] | None = None,
     time_column: str = "event_time",
     created_time_columns: Mapping[str, str] | None = None,
     null_values: str | Sequence[str] = (),
@@ -48,6 +49,8 @@ def build_training_set(
         entity_frame: Has each of ``manifest.key_names`` and ``time_column``.
         sources: The history of each source generation, such as ``restaurant_stats@1``: a file,
             a directory, a glob, a list of these, or a DataFrame.
+        snapshots: By source generation, the file, directory or glob of each replace load. A key
+            such as ``restaurant_stats@1@2027-01-07T00:00:00Z`` also states the as-of time.
         created_time_columns: By source, the column that says when each row was written. Default:
             ``_created_time``, if the history has it.
         null_values: The CSV cell or cells that mean null, besides an empty one.
@@ -80,8 +83,9 @@ def build_training_set(
                 path = directory / f"sources.{index}"
                 pq.write_table(pa.table(_convert_history(history, column_errors)), path)
                 history = path
-            patterns = [history] if isinstance(history, str | os.PathLike) else history
-            arguments += [f"--source={source}={os.fspath(pattern)}" for pattern in patterns]
+            arguments += [f"--source={source}={pattern}" for pattern in _list_patterns(history)]
+        for source, files in (snapshots or {}).items():
+            arguments += [f"--snapshot={source}={pattern}" for pattern in _list_patterns(files)]
         for source, column in (created_time_columns or {}).items():
             arguments.append(f"--created-time-column={source}={column}")
         null_texts = [null_values] if isinstance(null_values, str) else null_values
@@ -100,6 +104,11 @@ def build_training_set(
         added[name] = added[name].cat.set_categories([status.value for status in FeatureStatus])
     added.index = entity_frame.index
     return pd.concat([entity_frame, added], axis=1)
+
+
+def _list_patterns(files: _Path | Sequence[_Path]) -> list[str]:
+    patterns = [files] if isinstance(files, str | os.PathLike) else files
+    return [os.fspath(pattern) for pattern in patterns]
 
 
 def _convert_history(history: pd.DataFrame, errors: list[GenlockError]) -> dict[str, pa.Array]:

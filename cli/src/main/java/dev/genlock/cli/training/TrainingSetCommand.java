@@ -10,16 +10,21 @@ import dev.genlock.cli.command.TextTable;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.row.FeatureStatus;
+import dev.genlock.core.row.Timestamps;
+import dev.genlock.core.row.ValueCoercion;
 import dev.genlock.training.join.TrainingSetBuilder;
 import dev.genlock.training.join.TrainingSetRequest;
 import dev.genlock.training.join.TrainingSetResult;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +35,9 @@ import picocli.CommandLine.Option;
     description =
         "Join entity rows with the features that serving would have returned at each row's time.")
 public final class TrainingSetCommand implements Callable<Integer> {
+  private static final Pattern SNAPSHOT_SYNTAX =
+      Pattern.compile("([^@=]+@[^@=]+)(?:@([^=]+))?=(.+)");
+
   @Mixin private Output output;
   @Mixin private DataFileOptions fileOptions;
 
@@ -49,11 +57,17 @@ public final class TrainingSetCommand implements Callable<Integer> {
 
   @Option(
       names = "--source",
-      required = true,
       arity = "1..*",
       paramLabel = "SOURCE@N=FILE",
       description = "A source's history: a file, a directory or a glob. May be repeated.")
-  private List<String> sources;
+  private List<String> sources = new ArrayList<>();
+
+  @Option(
+      names = "--snapshot",
+      arity = "1..*",
+      paramLabel = "SOURCE@N[@AS_OF]=FILE",
+      description = "The files of one replace load, which deletes other keys. May be repeated.")
+  private List<String> snapshots = new ArrayList<>();
 
   @Option(
       names = {"-o", "--output"},
@@ -97,6 +111,8 @@ public final class TrainingSetCommand implements Callable<Integer> {
 
   private Map<GenerationName, TrainingSetRequest.History> parseHistories() {
     Map<GenerationName, List<String>> patterns = parseAssignments("--source", sources);
+    Map<GenerationName, List<TrainingSetRequest.Snapshot>> snapshotsBySource = parseSnapshots();
+    snapshotsBySource.keySet().forEach(source -> patterns.putIfAbsent(source, List.of()));
     Map<GenerationName, List<String>> columns =
         parseAssignments("--created-time-column", createdTimeColumns);
     columns.forEach(
@@ -113,9 +129,33 @@ public final class TrainingSetCommand implements Callable<Integer> {
           List<String> names = columns.get(source);
           histories.put(
               source,
-              new TrainingSetRequest.History(files, names == null ? null : names.getFirst()));
+              new TrainingSetRequest.History(
+                  files,
+                  snapshotsBySource.getOrDefault(source, List.of()),
+                  names == null ? null : names.getFirst()));
         });
     return histories;
+  }
+
+  private Map<GenerationName, List<TrainingSetRequest.Snapshot>> parseSnapshots() {
+    Map<GenerationName, List<TrainingSetRequest.Snapshot>> snapshotsBySource =
+        new LinkedHashMap<>();
+    for (String argument : snapshots) {
+      Matcher parts = SNAPSHOT_SYNTAX.matcher(argument);
+      if (!parts.matches()) {
+        throw invalidArgument(
+            "--snapshot %s: expected SOURCE@N=FILE or SOURCE@N@AS_OF=FILE"
+                .formatted(formatValue(argument)));
+      }
+      Instant asOfTime =
+          parts.group(2) == null
+              ? null
+              : Timestamps.toInstant(ValueCoercion.toTimestampMicros(parts.group(2)));
+      snapshotsBySource
+          .computeIfAbsent(GenerationName.parse(parts.group(1)), _ -> new ArrayList<>())
+          .add(new TrainingSetRequest.Snapshot(parts.group(3), asOfTime));
+    }
+    return snapshotsBySource;
   }
 
   private static Map<GenerationName, List<String>> parseAssignments(

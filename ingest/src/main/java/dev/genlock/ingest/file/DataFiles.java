@@ -95,9 +95,10 @@ public record DataFiles(List<Path> paths, List<String> warnings) {
   /** Lists a Parquet file's columns, and refuses any of {@code copiedNames} that DuckDB changes. */
   public static List<String> listCopyableColumns(Path file, List<String> copiedNames) {
     ParquetFooter footer = new ParquetFooter(file);
-    footer.getColumns().stream()
-        .filter(column -> copiedNames.contains(column.name()))
-        .forEach(footer::checkCopyable);
+    List<ParquetFooter.Column> copied =
+        footer.getColumns().stream().filter(column -> copiedNames.contains(column.name())).toList();
+    copied.forEach(footer::checkCopyable);
+    footer.verifyChecksums(copied);
     return footer.getColumns().stream().map(ParquetFooter.Column::name).toList();
   }
 

@@ -50,6 +50,7 @@ final class ParquetFile {
     List<Column> selected =
         Arrays.stream(columnsByField).filter(index -> index >= 0).mapToObj(columns::get).toList();
     selected.forEach(footer::checkNotDuration);
+    footer.verifyChecksums(selected);
     table =
         "read_parquet(%s, hive_partitioning = false)"
             .formatted(DuckDatabase.quotePath(footer.prepareExactFile(database, selected)));

@@ -22,11 +22,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
@@ -104,6 +106,18 @@ final class ParquetFooter {
 
   List<Long> listRowGroupSizes() {
     return metadata.getRow_groups().stream().map(RowGroup::getNum_rows).toList();
+  }
+
+  /** Refuses the file if a page of {@code selected} is damaged. */
+  void verifyChecksums(List<Column> selected) {
+    Set<String> names = selected.stream().map(Column::name).collect(Collectors.toSet());
+    PageChecksums.verifyChunks(
+        path,
+        metadata.getRow_groups().stream()
+            .flatMap(group -> group.getColumns().stream())
+            .map(ColumnChunk::getMeta_data)
+            .filter(chunk -> chunk != null && names.contains(chunk.getPath_in_schema().getFirst()))
+            .toList());
   }
 
   /** Refuses a column whose integers have a time unit in the writer's own schema. */

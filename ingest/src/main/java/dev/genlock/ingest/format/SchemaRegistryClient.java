@@ -72,15 +72,16 @@ public final class SchemaRegistryClient implements AutoCloseable {
    */
   RegisteredSchema fetchSchema(int id, String subject) {
     String path = "/schemas/ids/" + id + "?subject=" + encodeSubject(subject);
+    // Any other outcome, such as an outage, ends the time for which the id has been unknown.
+    Long sinceNanos = unknownSinceNanos.remove(id);
     HttpResponse<byte[]> response = sendRequest(path);
     // A 404 without this code comes from a proxy or a mistyped URL.
     if (response.statusCode() == 404
         && parseBody(response).path("error_code").asInt(0) == SCHEMA_NOT_FOUND
-        && (id <= 0 || recordUnknownId(id) >= UNKNOWN_ID_TIMEOUT.toNanos())) {
+        && (id <= 0 || recordUnknownId(id, sinceNanos) >= UNKNOWN_ID_TIMEOUT.toNanos())) {
       throw invalidArgument("the schema registry has no schema with id " + id);
     }
     JsonNode schema = parseSchema(path, response);
-    unknownSinceNanos.remove(id);
     SequencedMap<String, String> references = new LinkedHashMap<>();
     fetchReferences(schema, references, new HashSet<>());
     String type = schema.path("schemaType").asString("");
@@ -97,9 +98,12 @@ public final class SchemaRegistryClient implements AutoCloseable {
     http.shutdownNow();
   }
 
-  /** Returns the nanoseconds since the registry first reported {@code id} as unknown. */
-  private long recordUnknownId(int id) {
+  /** Returns the nanoseconds for which every reply has reported {@code id} as unknown. */
+  private long recordUnknownId(int id, @Nullable Long sinceNanos) {
     long nowNanos = nanoClock.getAsLong();
+    if (sinceNanos != null) {
+      unknownSinceNanos.put(id, sinceNanos);
+    }
     unknownSinceNanos.values().removeIf(since -> nowNanos - since > UNKNOWN_ID_RETENTION.toNanos());
     return nowNanos - unknownSinceNanos.computeIfAbsent(id, _ -> nowNanos);
   }

@@ -38,7 +38,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordParserTest {
   private static final String AVRO_ENUM =
@@ -222,7 +221,6 @@ class RecordParserTest {
   }
 
   @Test
-  @ExpectedToFail("unknown-schema-timer-counts-outage")
   void outageDoesNotCountTowardsTheTimeoutOfAnUnknownId() {
     RecordParser parser = createParser(RecordFormat.JSON);
     byte[] value = frame(9, "{\"id\": \"a\"}".getBytes(UTF_8));

@@ -24,7 +24,6 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.DefaultLocale;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParquetLoadTest extends LoadFixture {
   private final MemoryLoadTarget target = new MemoryLoadTarget(ValueType.INT64, "n:int64");
@@ -136,7 +135,6 @@ class ParquetLoadTest extends LoadFixture {
   }
 
   @Test
-  @ExpectedToFail("parquet-page-checksum-ignored")
   void pageThatFailsItsChecksumIsRefused() throws IOException, SQLException {
     String query = "SELECT 1 id, DATE '2020-01-01' AS time, 5 n";
     assertRefused(target, addLastPageChecksum(writeParquet(query), 1), "column \"n\"", "checksum");

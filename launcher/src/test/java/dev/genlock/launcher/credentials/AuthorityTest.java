@@ -21,7 +21,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorityTest {
   @TempDir Path directory;
@@ -117,7 +116,6 @@ class AuthorityTest {
   }
 
   @Test
-  @ExpectedToFail("truncated-revocations-readmit-token")
   void revocationSurvivesATruncatedFile() throws IOException {
     Authority.IssuedToken revoked = issueToken("admin");
     authority.revokeToken(UUID.fromString(revoked.claims().jti()));

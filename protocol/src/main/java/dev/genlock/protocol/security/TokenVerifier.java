@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class TokenVerifier implements Authenticator {
   private static final Logger LOG = LoggerFactory.getLogger(TokenVerifier.class);
   private static final int MAX_CACHED_TOKEN_COUNT = 20_000;
+  private static final Pattern INCOMPLETE_ID = Pattern.compile("[0-9a-f-]{1,35}");
 
   private record Verified(Token token, Principal principal) {}
 
@@ -69,26 +72,43 @@ public final class TokenVerifier implements Authenticator {
     return verified.principal;
   }
 
-  /** Reads both files again. If one is unreadable, the previous contents stay in force. */
+  /**
+   * Reads both files again. If one is unreadable, the previous contents stay in force. A revocation
+   * is never undone, because a file that lacks it may be an incomplete copy.
+   */
   public synchronized void reload() {
     try {
       State next = readState();
+      Set<String> revokedIds = new HashSet<>(state.revokedIds);
+      revokedIds.addAll(next.revokedIds);
       state =
-          next.keys.equals(state.keys) ? new State(state.keys, next.revokedIds, state.cache) : next;
+          new State(next.keys, revokedIds, next.keys.equals(state.keys) ? state.cache : next.cache);
+      if (revokedIds.size() > next.revokedIds.size()) {
+        throw createTruncationError("lacks earlier revocations");
+      }
       lastReloadError = null;
     } catch (GenlockException e) {
       if (!e.getMessage().equals(lastReloadError)) {
-        LOG.warn("keeping the previous token keys and revocations: {}", e.getMessage());
+        LOG.warn("keeping the token keys and revocations that were read: {}", e.getMessage());
       }
       lastReloadError = e.getMessage();
     }
   }
 
   private State readState() {
+    String text = PemFiles.readText(revocationsFile);
+    if (INCOMPLETE_ID.matcher(text.substring(text.lastIndexOf('\n') + 1)).matches()) {
+      throw createTruncationError("ends within a token id");
+    }
     return new State(
         PemFiles.readPublicKeys(keysFile, Token.ALGORITHM),
-        PemFiles.readText(revocationsFile).lines().map(String::strip).collect(Collectors.toSet()),
+        text.lines().map(String::strip).filter(id -> !id.isEmpty()).collect(Collectors.toSet()),
         new ConcurrentHashMap<>());
+  }
+
+  private GenlockException createTruncationError(String evidence) {
+    return GenlockException.invalidArgument(
+        revocationsFile + " " + evidence + "; copy it again from the credentials directory");
   }
 
   private static GenlockException createError(String message) {

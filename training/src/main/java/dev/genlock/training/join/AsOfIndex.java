@@ -3,6 +3,7 @@ package dev.genlock.training.join;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowHeader;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each key owns a range of slots, sorted by time. A history row is offered to the first slot
  * that can see it, which keeps the greatest offer. {@link #finish} takes the running maximum over
- * each range. Rows rank by event time, created time and position in the files. SQL's ASOF JOIN
- * cannot do this: rows are ordered by event time but become visible in another order.
+ * each range. Rows rank by {@link Layer}, event time, created time and position in the files. SQL's
+ * ASOF JOIN cannot do this: rows are ordered by event time but become visible in another order.
  */
 final class AsOfIndex {
   private record Key(byte[] bytes) {
@@ -32,7 +33,26 @@ final class AsOfIndex {
     }
   }
 
-  private record Row(byte[] bytes, long position) {}
+  /**
+   * Gives a snapshot's rows the rank of its as-of time, above all other rows up to that time.
+   *
+   * @param precedence orders layers of equal time
+   */
+  record Layer(long asOfMicros, int precedence) {
+    /** The rows that are in no snapshot. */
+    static final Layer NONE = new Layer(Long.MIN_VALUE, 0);
+  }
+
+  private record Row(byte[] bytes, Layer layer, long position) {}
+
+  private static final Comparator<Row> ROW_ORDER =
+      Comparator.<Row>comparingLong(
+              row ->
+                  Math.max(row.layer().asOfMicros(), RowHeader.getEventTimeMicros(row.bytes(), 0)))
+          .thenComparingInt(row -> row.layer().precedence())
+          .thenComparingLong(row -> RowHeader.getEventTimeMicros(row.bytes(), 0))
+          .thenComparingLong(row -> RowHeader.getCreatedTimeMicros(row.bytes(), 0))
+          .thenComparingLong(Row::position);
 
   private final Map<Key, Integer> keyIds = new HashMap<>();
   private final int[] firstSlotByKeyId;
@@ -80,16 +100,23 @@ final class AsOfIndex {
   }
 
   /** Offers the first {@code length} bytes of {@code row}, and copies them if kept. Thread-safe. */
-  void offerRow(byte[] key, long visibleFromMicros, long position, byte[] row, int length) {
+  void offerRow(
+      byte[] key, long visibleFromMicros, Layer layer, long position, byte[] row, int length) {
     Integer keyId = keyIds.get(new Key(key));
     int slot = keyId == null ? -1 : findSlot(keyId, visibleFromMicros);
     while (slot >= 0) {
       Row current = rows.get(slot);
-      if (!isGreater(row, position, current)
-          || rows.compareAndSet(slot, current, new Row(Arrays.copyOf(row, length), position))) {
+      if (!isGreater(new Row(row, layer, position), current)
+          || rows.compareAndSet(
+              slot, current, new Row(Arrays.copyOf(row, length), layer, position))) {
         return;
       }
     }
+  }
+
+  /** Like {@link #offerRow}, for every key. */
+  void offerRowToAllKeys(long visibleFromMicros, Layer layer, byte[] row, int length) {
+    keyIds.keySet().forEach(key -> offerRow(key.bytes(), visibleFromMicros, layer, 0, row, length));
   }
 
   /** Must be called once, after the last {@link #offerRow}. */
@@ -97,27 +124,15 @@ final class AsOfIndex {
     for (int keyId = 0; keyId < keyIds.size(); keyId++) {
       for (int slot = firstSlotByKeyId[keyId] + 1; slot < firstSlotByKeyId[keyId + 1]; slot++) {
         Row previous = rows.get(slot - 1);
-        if (previous != null && isGreater(previous.bytes(), previous.position(), rows.get(slot))) {
+        if (previous != null && isGreater(previous, rows.get(slot))) {
           rows.setPlain(slot, previous);
         }
       }
     }
   }
 
-  private static boolean isGreater(byte[] row, long position, @Nullable Row other) {
-    if (other == null) {
-      return true;
-    }
-    int order =
-        Long.compare(
-            RowHeader.getEventTimeMicros(row, 0), RowHeader.getEventTimeMicros(other.bytes(), 0));
-    if (order == 0) {
-      order =
-          Long.compare(
-              RowHeader.getCreatedTimeMicros(row, 0),
-              RowHeader.getCreatedTimeMicros(other.bytes(), 0));
-    }
-    return order == 0 ? position > other.position() : order > 0;
+  private static boolean isGreater(Row row, @Nullable Row other) {
+    return other == null || ROW_ORDER.compare(row, other) > 0;
   }
 
   byte @Nullable [] findRow(int lookup) {

@@ -131,13 +131,14 @@ final class EntityRows {
   }
 
   Selection writeTable(DuckDatabase database) throws SQLException {
-    try (TableWriter writer =
-        new TableWriter(database, TABLE, fields.stream().map(Field::type).toList())) {
+    List<ValueType> types = fields.stream().map(Field::type).toList();
+    List<String> expressions = TableWriter.listExpressions(TABLE, types);
+    try (TableWriter writer = new TableWriter(database, TABLE, types)) {
       rows.forEach(writer::appendRow);
     }
     List<Selection.Column> columns = new ArrayList<>();
     for (Field field : fields) {
-      columns.add(new Selection.Column(field.name(), TABLE + ".c" + columns.size()));
+      columns.add(new Selection.Column(field.name(), expressions.get(columns.size())));
     }
     return new Selection(TABLE, columns);
   }

@@ -50,8 +50,9 @@ final class LabelColumns {
     List<LabelType> types = names.stream().map(_ -> new LabelType()).toList();
     @Nullable Object[] texts = new Object[names.size()];
     FileRows rows = entities.getFiles().openRows(database, fields, request.fileOptions());
-    try (TableWriter writer =
-        new TableWriter(database, TABLE, Collections.nCopies(names.size(), ValueType.STRING))) {
+    List<ValueType> textTypes = Collections.nCopies(names.size(), ValueType.STRING);
+    List<String> expressions = TableWriter.listExpressions(TABLE, textTypes);
+    try (TableWriter writer = new TableWriter(database, TABLE, textTypes)) {
       rows.readInOrder(
           values -> {
             Arrays.fill(texts, null);
@@ -66,7 +67,7 @@ final class LabelColumns {
     }
     List<Selection.Column> columns = new ArrayList<>();
     for (int index = 0; index < names.size(); index++) {
-      String column = TABLE + ".c" + index;
+      String column = expressions.get(index);
       if (!request.isCsvOutput()) {
         column += "::" + types.get(index).getSqlType();
         types.get(index).findWarning(names.get(index)).ifPresent(warnings::add);

@@ -2,10 +2,13 @@ package dev.genlock.training.join;
 
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
+import dev.genlock.core.definition.Durations;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.SourceDefinition;
+import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.manifest.AcceptedGeneration;
 import dev.genlock.core.manifest.Manifest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +40,7 @@ record SourceUse(
             "the manifest has no source_number for %s; create it with genlock manifest create"
                 .formatted(viewName));
       }
+      checkRetention(view.definition(), viewName);
       GenerationName name = new GenerationName(source.name(), view.sourceNumber());
       TrainingSetRequest.History history = histories.get(name);
       if (history == null) {
@@ -49,5 +53,16 @@ record SourceUse(
           .add(index);
     }
     return List.copyOf(uses.values());
+  }
+
+  /** No fingerprint covers the retention, but a cluster has none that removes fresh rows. */
+  private static void checkRetention(ViewDefinition view, String viewName) {
+    Duration retention = view.source().retention();
+    Duration maxStaleness = view.maxStaleness();
+    if (retention != null && (maxStaleness == null || maxStaleness.compareTo(retention) > 0)) {
+      throw invalidArgument(
+          "retention %s is shorter than max_staleness %s of %s; a manifest cannot be edited"
+              .formatted(Durations.format(retention), Durations.format(maxStaleness), viewName));
+    }
   }
 }

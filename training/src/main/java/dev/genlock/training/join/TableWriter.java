@@ -8,26 +8,59 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
-/** Creates a DuckDB table with the columns {@code c0, c1, ...}, and appends rows in order. */
+/**
+ * Creates a DuckDB table, and appends rows in order. The values of each type share one list column,
+ * because DuckDB keeps blocks for every column, and spills a wide table again with each append.
+ */
 final class TableWriter implements AutoCloseable {
+  /** The appender would otherwise buffer about 200,000 rows. */
+  private static final int FLUSH_ROW_COUNT = 2048;
+
   private final DuckDBConnection connection;
   private final DuckDBAppender appender;
+  private final Map<ValueType, List<Integer>> indexesByType;
+  private long rowCount;
 
   TableWriter(DuckDatabase database, String table, List<ValueType> types) throws SQLException {
+    indexesByType = groupIndexes(types);
     StringJoiner columns = new StringJoiner(", ");
-    for (int index = 0; index < types.size(); index++) {
-      columns.add("c" + index + " " + getSqlType(types.get(index)));
+    for (ValueType type : indexesByType.keySet()) {
+      columns.add("c" + type.ordinal() + " " + getSqlType(type) + "[]");
     }
     connection = database.openConnection();
     try (Statement statement = connection.createStatement()) {
       statement.execute("CREATE TABLE %s (%s)".formatted(table, columns));
     }
     appender = connection.createAppender(DuckDBConnection.DEFAULT_SCHEMA, table);
+  }
+
+  /** Returns the SQL expression of each value of a row. */
+  static List<String> listExpressions(String table, List<ValueType> types) {
+    String[] expressions = new String[types.size()];
+    groupIndexes(types)
+        .forEach(
+            (type, indexes) -> {
+              for (int position = 0; position < indexes.size(); position++) {
+                expressions[indexes.get(position)] =
+                    "%s.c%s[%s]".formatted(table, type.ordinal(), position + 1);
+              }
+            });
+    return List.of(expressions);
+  }
+
+  private static Map<ValueType, List<Integer>> groupIndexes(List<ValueType> types) {
+    return IntStream.range(0, types.size())
+        .boxed()
+        .collect(Collectors.groupingBy(types::get, TreeMap::new, Collectors.toList()));
   }
 
   private static String getSqlType(ValueType type) {
@@ -48,35 +81,24 @@ final class TableWriter implements AutoCloseable {
   void appendRow(@Nullable Object[] values) {
     try {
       appender.beginRow();
-      for (Object value : values) {
-        appendValue(value);
+      for (List<Integer> indexes : indexesByType.values()) {
+        appender.append(indexes.stream().map(index -> convertValue(values[index])).toList());
       }
       appender.endRow();
+      if (++rowCount % FLUSH_ROW_COUNT == 0) {
+        appender.flush();
+      }
     } catch (SQLException e) {
       throw DuckDatabase.createInternalError(e);
     }
   }
 
-  private void appendValue(@Nullable Object value) throws SQLException {
-    switch (value) {
-      case null -> appender.appendNull();
-      case Boolean flag -> appender.append(flag);
-      case Integer number -> appender.append(number);
-      case Long number -> appender.append(number);
-      case Float number -> appender.append(number);
-      case Double number -> appender.append(number);
-      case String text -> appender.append(text);
-      case byte[] bytes -> appender.append(bytes);
-      case Instant time -> appender.appendEpochMicros(Timestamps.toMicros(time));
-      case List<?> elements ->
-          appender.append(
-              elements.stream()
-                  .map(
-                      element ->
-                          element instanceof Instant time ? time.atOffset(ZoneOffset.UTC) : element)
-                  .toList());
-      default -> throw new IllegalArgumentException("unexpected value of " + value.getClass());
-    }
+  private static @Nullable Object convertValue(@Nullable Object value) {
+    return switch (value) {
+      case Instant time -> Timestamps.toInstant(Timestamps.toMicros(time)).atOffset(ZoneOffset.UTC);
+      case List<?> elements -> elements.stream().map(TableWriter::convertValue).toList();
+      case null, default -> value;
+    };
   }
 
   @Override

@@ -8,9 +8,6 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.core.manifest.ManifestFeature;
 import dev.genlock.core.row.FeatureStatus;
-import dev.genlock.core.row.KeyCodec;
-import dev.genlock.core.row.RowLayout;
-import dev.genlock.core.row.RowWriter;
 import dev.genlock.ingest.file.DataFiles;
 import dev.genlock.ingest.file.DuckDatabase;
 import dev.genlock.ingest.load.SourceFields;
@@ -21,14 +18,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.duckdb.DuckDBConnection;
 
@@ -37,12 +32,17 @@ import org.duckdb.DuckDBConnection;
  * columns in a DuckDB table, which can spill to disk, and writes all tables side by side.
  */
 public final class TrainingSetBuilder {
+  private static final int MAX_ROW_GROUP_SIZE = 122_880;
+
+  /** Each of DuckDB's threads holds a row group of the output in memory. */
+  private static final int MAX_ROW_GROUP_VALUE_COUNT = 4 << 20;
+
   private final DuckDatabase database;
   private final TrainingSetRequest request;
   private final Manifest manifest;
   private final List<ViewColumns> views = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
-  private final LongAdder historyRowCount = new LongAdder();
+  private long historyRowCount;
 
   private TrainingSetBuilder(DuckDatabase database, TrainingSetRequest request) {
     this.database = database;
@@ -77,7 +77,7 @@ public final class TrainingSetBuilder {
               if (sources.stream().noneMatch(source -> source.name().equals(name))) {
                 warnings.add(
                     "the manifest does not use source %s, so %s was not read"
-                        .formatted(name, history.patterns()));
+                        .formatted(name, history.listAllPatterns()));
               }
             });
     checkOutputs(sources);
@@ -102,12 +102,12 @@ public final class TrainingSetBuilder {
       }
     }
     return new TrainingSetResult(
-        entities.getRowCount(), historyRowCount.sum(), manifest.id(), features, warnings);
+        entities.getRowCount(), historyRowCount, manifest.id(), features, warnings);
   }
 
   private void checkOutputs(List<SourceUse> sources) throws IOException {
     List<String> patterns = new ArrayList<>(List.of(request.entityPattern()));
-    sources.forEach(source -> patterns.addAll(source.history().patterns()));
+    sources.forEach(source -> patterns.addAll(source.history().listAllPatterns()));
     List<Path> usedFiles = new ArrayList<>(DataFiles.findFiles(patterns).paths());
     for (Path output : List.of(request.outputFile(), request.manifestFile())) {
       if (Files.isDirectory(output) || !Files.isDirectory(output.resolveSibling("."))) {
@@ -163,30 +163,11 @@ public final class TrainingSetBuilder {
     SourceFields fields =
         new SourceFields(
             source.definition(), source.history().createdTimeColumn(), usedColumns::get);
-    DataFiles files = DataFiles.findFiles(source.history().patterns());
-    warnings.addAll(files.warnings());
-    KeyCodec keyCodec = KeyCodec.of(source.definition().entities());
-    RowLayout layout = RowLayout.of(source.definition());
-    files
-        .openRows(database, fields.getFields(), request.fileOptions())
-        .readInParallel(
-            firstPosition -> {
-              RowWriter writer = new RowWriter(layout);
-              long[] position = {firstPosition};
-              return values -> {
-                byte[] key = keyCodec.encodeParts(Arrays.copyOf(values, fields.getKeyCount()));
-                long eventMicros = fields.getEventTimeMicros(values);
-                long createdMicros = fields.getCreatedTimeMicros(values, eventMicros);
-                int length = fields.encodeRow(values, eventMicros, createdMicros, writer);
-                index.offerRow(
-                    key,
-                    Math.max(eventMicros, createdMicros),
-                    position[0]++,
-                    writer.getBuffer(),
-                    length);
-                historyRowCount.increment();
-              };
-            });
+    HistoryReader reader =
+        new HistoryReader(database, source.definition(), fields, request.fileOptions(), index);
+    reader.readHistory(source.history());
+    warnings.addAll(reader.getWarnings());
+    historyRowCount += reader.getRowCount();
     index.finish();
   }
 
@@ -219,8 +200,10 @@ public final class TrainingSetBuilder {
       return "FORMAT csv, HEADER";
     }
     // DuckDB's dictionary encoding would store 0.0 and -0.0 as one value.
-    return "FORMAT parquet, DICTIONARY_SIZE_LIMIT 0, KV_METADATA {'genlock.manifest': %s}"
-        .formatted(DuckDatabase.quoteText(manifest.id()));
+    return "FORMAT parquet, DICTIONARY_SIZE_LIMIT 0, ROW_GROUP_SIZE %s, KV_METADATA {'genlock.manifest': %s}"
+        .formatted(
+            Math.min(MAX_ROW_GROUP_SIZE, MAX_ROW_GROUP_VALUE_COUNT / manifest.features().size()),
+            DuckDatabase.quoteText(manifest.id()));
   }
 
   private void writeOutputs(String query, int expectedRowCount) throws SQLException, IOException {

@@ -4,9 +4,11 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.ingest.file.FileOptions;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,19 @@ public record TrainingSetRequest(
    *
    * @param createdTimeColumn null for {@code _created_time}, if the files have it
    */
-  public record History(List<String> patterns, @Nullable String createdTimeColumn) {}
+  public record History(
+      List<String> patterns, List<Snapshot> snapshots, @Nullable String createdTimeColumn) {
+    List<String> listAllPatterns() {
+      return Stream.concat(patterns.stream(), snapshots.stream().map(Snapshot::pattern)).toList();
+    }
+  }
+
+  /**
+   * The files of one replace load.
+   *
+   * @param asOfTime null for the newest event time in the files
+   */
+  public record Snapshot(String pattern, @Nullable Instant asOfTime) {}
 
   boolean isCsvOutput() {
     return outputFile.toString().toLowerCase(Locale.ROOT).endsWith(".csv");

@@ -37,6 +37,8 @@ final class ViewColumns {
   private final List<String> featureNames;
   private final int[] columns;
   private final long[][] statusCounts;
+  private final List<ValueType> types = new ArrayList<>();
+  private final List<String> expressions;
 
   ViewColumns(Manifest manifest, int bindingIndex) {
     table = "view" + bindingIndex;
@@ -50,16 +52,16 @@ final class ViewColumns {
             .toList();
     columns = featureNames.stream().mapToInt(generation.definition()::findFeatureIndex).toArray();
     statusCounts = new long[columns.length][STATUSES.length];
+    for (int column : columns) {
+      types.addAll(List.of(layout.getType(column), ValueType.INT32));
+    }
+    expressions = TableWriter.listExpressions(table, types);
   }
 
   /** Writes a table that has a value column and a status column for each feature. */
   void writeTable(
       DuckDatabase database, EntityRows entities, IntFunction<byte @Nullable []> findSourceRow)
       throws SQLException {
-    List<ValueType> types = new ArrayList<>();
-    for (int column : columns) {
-      types.addAll(List.of(layout.getType(column), ValueType.INT32));
-    }
     TransformEvaluator evaluator = transform.createEvaluator();
     SourceDefinition source = generation.definition().source();
     long maxStalenessMicros = Staleness.getMaxStalenessMicros(generation.definition());
@@ -107,13 +109,13 @@ final class ViewColumns {
 
   Selection.Column selectValue(ManifestFeature feature) {
     return new Selection.Column(
-        feature.toString(), table + ".c" + 2 * featureNames.indexOf(feature.name()));
+        feature.toString(), expressions.get(2 * featureNames.indexOf(feature.name())));
   }
 
   Selection.Column selectStatus(ManifestFeature feature) {
     int column = 2 * featureNames.indexOf(feature.name()) + 1;
     return new Selection.Column(
-        feature + ":status", "%s[%s.c%s + 1]".formatted(STATUS_NAMES, table, column));
+        feature + ":status", "%s[%s + 1]".formatted(STATUS_NAMES, expressions.get(column)));
   }
 
   TrainingSetResult.Feature summarize(ManifestFeature feature) {

@@ -39,6 +39,7 @@ class AsOfIndexTest {
                 index.offerRow(
                     KeyCodec.encodeInt64(row.key),
                     row.visibleFromMicros,
+                    AsOfIndex.Layer.NONE,
                     row.position,
                     row.bytes,
                     row.bytes.length));

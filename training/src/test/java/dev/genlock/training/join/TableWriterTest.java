@@ -13,7 +13,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableWriterTest {
   private static final int COLUMN_COUNT = 100;
@@ -22,7 +21,6 @@ class TableWriterTest {
   /** The width and the memory limit are a sixteenth of those of 800 features. */
   @Test
   @EnabledOnOs(OS.LINUX)
-  @ExpectedToFail("wide-training-set-never-ends")
   void wideTableIsNotSpilledRepeatedly() throws Exception {
     Random random = new Random(1);
     Object[] values = new Object[COLUMN_COUNT];

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ class TrainingSetBuilderTest {
   private String definitions = DEFINITIONS;
   private String history = HISTORY;
   private String historyPattern = "history.csv";
+  private final List<TrainingSetRequest.Snapshot> snapshots = new ArrayList<>();
 
   @Test
   void eachEntityRowGetsWhatWasVisibleAtItsTime() throws Exception {
@@ -288,14 +290,35 @@ class TrainingSetBuilderTest {
   }
 
   @Test
-  @ExpectedToFail("replace-deletions-not-in-training")
-  void keyThatALaterSnapshotLacksIsNotFound() throws Exception {
-    // The request has no way yet to state that these files are snapshots.
-    writeHistories("1,2020-01-01 10:00,60,", "2,2020-01-01 10:10,60,");
+  void snapshotReplacesTheRowsUpToItsAsOfTime() throws Exception {
+    String header = "id,event_time,seconds\n";
+    history = header + "3,2020-01-01 10:15,10\n4,2020-01-01 10:25,20";
+    Path first =
+        Files.writeString(
+            directory.resolve("first.csv"),
+            header + "1,2020-01-01 10:00,60\n2,2020-01-01 10:05,60");
+    Path second =
+        Files.writeString(directory.resolve("second.csv"), header + "2,2020-01-01 10:00,30");
+    snapshots.add(
+        new TrainingSetRequest.Snapshot(second.toString(), Instant.parse("2020-01-01T10:20:00Z")));
+    snapshots.add(new TrainingSetRequest.Snapshot(first.toString(), null));
 
-    build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n");
+    build(
+        "entities.csv",
+        """
+        id,event_time
+        1,2020-01-01 10:04
+        1,2020-01-01 10:19
+        1,2020-01-01 10:20
+        2,2020-01-01 10:19
+        2,2020-01-01 10:20
+        3,2020-01-01 10:19
+        3,2020-01-01 10:20
+        4,2020-01-01 10:30
+        """);
 
-    assertThat(queryOutput(VALUE_AND_STATUS)).containsExactly("(NULL, NOT_FOUND)");
+    assertThat(queryOutput("\"prep:rate\""))
+        .containsExactly("(NULL)", "(60)", "(NULL)", "(60)", "(120)", "(360)", "(NULL)", "(180)");
   }
 
   /** A store orders such rows of two loads by their bytes, so file order cannot tell the winner. */
@@ -321,7 +344,6 @@ class TrainingSetBuilderTest {
   }
 
   @Test
-  @ExpectedToFail("edited-manifest-accepted")
   void retentionBelowMaxStalenessIsRefused() {
     definitions = DEFINITIONS.replace("max_lag: never,", "max_lag: never, retention: 1m,");
 
@@ -374,7 +396,7 @@ class TrainingSetBuilderTest {
         Map.of(
             new GenerationName("stats", 1),
             new TrainingSetRequest.History(
-                List.of(directory.resolve(historyPattern).toString()), null)),
+                List.of(directory.resolve(historyPattern).toString()), snapshots, null)),
         FileOptions.DEFAULT,
         directory.resolve(outputFileName),
         directory.resolve("output.json"));
