@@ -153,7 +153,6 @@ class DroppingProxy(socketserver.ThreadingTCPServer):
                     (upstream if source is request else request).sendall(data)
 
 
-@pytest.mark.xfail(strict=True, reason="python-never-reconnects-after-silent-drop")
 def test_silently_dropped_connection_is_replaced(gateway):
     with DroppingProxy(int(gateway.url.rsplit(":", 1)[1])) as proxy:
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
@@ -167,3 +166,7 @@ def test_silently_dropped_connection_is_replaced(gateway):
         proxy.shutdown()
 
     assert reader is not None
+
+
+def test_clock_skew_is_retryable():
+    assert genlock.GenlockError("CLOCK_SKEW", "").is_retryable

@@ -37,7 +37,6 @@ def apply_expression(client, view, expression):
     client.apply_definitions({"views": [definition]}, wait=True)
 
 
-@pytest.mark.xfail(strict=True, reason="python-global-read-returns-one-vector")
 def test_global_features_have_a_vector_for_each_entity(cluster, client):
     reader = client.open_reader("all_global", cluster.promote("all_global", "by_nothing@1:x"))
 
@@ -48,7 +47,6 @@ def test_global_features_have_a_vector_for_each_entity(cluster, client):
         reader.get_vectors({"depot_id": [1, 2], "item_id": [1]})
 
 
-@pytest.mark.xfail(strict=True, reason="python-key-field-of-two-types")
 def test_one_key_field_serves_an_integer_and_a_string_key(cluster, client):
     manifest = cluster.promote("two_types", "by_number@1:x", "by_text@1:x")
     reader = client.open_reader("two_types", manifest)
@@ -57,7 +55,6 @@ def test_one_key_field_serves_an_integer_and_a_string_key(cluster, client):
     assert reader.get_vectors({"depot_id": [7]}).to_numpy().tolist() == [[540, 540]]
 
 
-@pytest.mark.xfail(strict=True, reason="generation-numbers-of-manifest")
 def test_selection_uses_the_generation_numbers_of_the_manifest_file(client):
     apply_expression(client, "imported", "x")
     apply_expression(client, "imported", "x / 60")
@@ -82,7 +79,6 @@ def test_selection_uses_the_generation_numbers_of_the_manifest_file(client):
         read_value("imported@1:x")
 
 
-@pytest.mark.xfail(strict=True, reason="python-opens-revoked-manifest")
 def test_revoked_manifest_cannot_be_opened_but_names_the_active_one(cluster, client):
     active = cluster.promote("revoked", "by_number@1:x")
     revoked = cluster.promote("revoked", "by_text@1:x")
@@ -95,7 +91,6 @@ def test_revoked_manifest_cannot_be_opened_but_names_the_active_one(cluster, cli
     assert reader.get_active_manifest_id() == active.id
 
 
-@pytest.mark.xfail(strict=True, reason="python-active-manifest-unknown-after-revocation")
 def test_gateway_without_the_reader_names_the_active_manifest(cluster, client):
     active = cluster.promote("moved", "by_number@1:x")
     reader = client.open_reader("moved", active)
@@ -105,7 +100,6 @@ def test_gateway_without_the_reader_names_the_active_manifest(cluster, client):
     assert reader.get_active_manifest_id() == active.id
 
 
-@pytest.mark.xfail(strict=True, reason="python-dry-run-registers-manifest")
 def test_dry_run_does_not_register_the_manifest(client, monkeypatch):
     manifest = client.create_manifest(["by_nothing@1:x"])
     connection = client._client._connection

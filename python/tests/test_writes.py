@@ -1,15 +1,18 @@
 """Writes that are split, repeated or sent from a forked process."""
 
+import os
 import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 import genlock
+from genlock._inputs import convert_columns
 from local_cluster import define_source, define_view
 
 TIME = datetime(2020, 1, 7, tzinfo=UTC)
@@ -68,7 +71,6 @@ def test_repeated_split_write_keeps_later_writes(client, read_values, monkeypatc
     assert read_values(*keys) == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="python-split-omits-superseded-rows")
 def test_split_write_counts_tied_rows_as_superseded(client, read_values, monkeypatch):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
 
@@ -78,14 +80,32 @@ def test_split_write_counts_tied_rows_as_superseded(client, read_values, monkeyp
     assert read_values(1) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="python-integer-decimal-mix-refused")
+def test_split_correction_stays_one_although_a_part_has_only_tied_rows(
+    client, read_values, monkeypatch
+):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
+    rows = create_rows([2, 2, 2], [2, 1, 1]) | {
+        "event_time": [TIME + timedelta(days=1), TIME, TIME]
+    }
+
+    client.write_rows("parcels@1", rows, overwrite=True)
+
+    assert read_values(2) == [2]
+
+
+@pytest.mark.parametrize("scalar_type", [np.float16, np.float32, np.float64])
+def test_nan_among_numpy_scalars_is_null(scalar_type):
+    values = [scalar_type("nan"), scalar_type(1.5), None]
+
+    assert convert_columns({"x": values})["x"].to_pylist() == [None, 1.5, None]
+
+
 def test_column_mixes_long_integers_with_decimals(client, read_values):
     client.write_rows("parcels@1", create_rows([4, 5], [123456, Decimal("1.5")]))
 
     assert read_values(4, 5) == [123456, 1.5]
 
 
-@pytest.mark.xfail(strict=True, reason="python-bool-lists-not-split")
 def test_bool_lists_are_split_by_their_packed_size(client, read_values):
     count = 20_000
     flags = pa.FixedSizeListArray.from_arrays(pa.array(np.ones(count * 1024, bool)), 1024)
@@ -94,14 +114,14 @@ def test_bool_lists_are_split_by_their_packed_size(client, read_values):
     assert client.write_rows("parcels@1", rows) == count
 
 
-@pytest.mark.xfail(strict=True, reason="python-bool-lists-not-split")
 def test_row_above_the_request_limit_exceeds_a_limit(client, read_values):
     with pytest.raises(genlock.GenlockError, match="LIMIT_EXCEEDED"):
         client.write_rows("parcels@1", create_rows([6], ["1" * (17 << 20)]))
 
 
-@pytest.mark.xfail(strict=True, reason="python-new-client-hangs-after-fork")
 def test_forked_process_writes_although_its_parent_has_a_client(cluster, read_values):
-    subprocess.run([sys.executable, "-c", FORKING_SCRIPT, cluster.url], check=True, timeout=90)
+    environment = os.environ | {"PYTHONPATH": str(Path(genlock.__file__).parents[1])}
+    command = [sys.executable, "-c", FORKING_SCRIPT, cluster.url]
+    subprocess.run(command, env=environment, check=True, timeout=90)
 
     assert read_values(3) == [2]

@@ -21,7 +21,7 @@ from genlock._erasure import DEFAULT_ERASE_TIMEOUT, Erasure, KeysByEntity, erase
 from genlock._errors import GenlockError, create_argument_error
 from genlock._inputs import Columns
 from genlock._keys import KeyEncoder
-from genlock._manifest import Manifest
+from genlock._manifest import Manifest, collect_fingerprints
 from genlock._proto import feature_service_pb2 as messages
 from genlock._rollouts import (
     DEFAULT_APPLY_TIMEOUT,
@@ -49,7 +49,7 @@ class AsyncFeatureReader:
         self._reader_id = reader_id
         self._layout = BatchLayout(description)
         self.feature_names = self._layout.names
-        self.key_names = tuple(key.name for key in description.keys)
+        self.key_names = tuple(dict.fromkeys(key.name for key in description.keys))
         self._key_encoder = KeyEncoder(reader_id, self.key_names)
         self._serves_http_reads = description.serves_http_reads
 
@@ -77,7 +77,7 @@ class AsyncFeatureReader:
         raise GenlockError("TIMEOUT", f"no response arrived within its lease in {timeout} s")
 
     async def get_active_manifest_id(self, *, timeout: float = DEFAULT_READ_TIMEOUT) -> str | None:
-        request = messages.DescribeReaderRequest(reader=self._reader_id)
+        request = messages.DescribeReaderRequest(reader=self._reader_id, active_manifest_only=True)
         description = await self._connection.call("DescribeReader", request, timeout)
         return description.active_manifest_id or None
 
@@ -105,7 +105,10 @@ class AsyncClient:
                 f"features is {features!r}; expected a non-empty list of names"
             )
         reader_id = messages.ReaderId(
-            deployment=deployment, manifest_id=manifest.id, features=features
+            deployment=deployment,
+            manifest_id=manifest.id,
+            features=features,
+            fingerprints=collect_fingerprints(manifest, features or ()),
         )
         request = messages.DescribeReaderRequest(reader=reader_id, manifest_json=manifest.json_text)
         description = await self._connection.call("DescribeReader", request, timeout)
@@ -118,9 +121,12 @@ class AsyncClient:
         *,
         revision: str | None = None,
         overwrite: bool = False,
+        idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> WriteResult:
-        return await write_rows(self._connection, source, rows, revision, overwrite, timeout)
+        return await write_rows(
+            self._connection, source, rows, revision, overwrite, idempotency_key, timeout
+        )
 
     async def erase_keys(
         self,

@@ -91,12 +91,13 @@ class Client:
         *,
         revision: str | None = None,
         overwrite: bool = False,
+        idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> WriteResult:
         """Writes rows, and returns their count and ``superseded_row_count`` once all are saved.
 
         One invalid row fails the call before any is written. After another failure some rows may
-        be saved: repeat the call.
+        be saved: repeat the call, with its ``idempotency_key`` unless all have ``_created_time``.
 
         Args:
             source: A source generation, as in ``restaurant_stats@1``.
@@ -106,11 +107,18 @@ class Client:
             revision: Required if the source generation declares one.
             overwrite: Makes it a correction, whose rows replace the stored ones whatever their
                 event times. It is recorded in the history.
+            idempotency_key: A repeated call with the same key undoes no later write. Default:
+                random for a correction, and otherwise none.
             timeout: In seconds, for each request of up to 4 MiB.
         """
         return _run_coroutine(
             self._client.write_rows(
-                source, rows, revision=revision, overwrite=overwrite, timeout=timeout
+                source,
+                rows,
+                revision=revision,
+                overwrite=overwrite,
+                idempotency_key=idempotency_key,
+                timeout=timeout,
             )
         )
 

@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import grpc
 
+from genlock import _grpc_over_http
 from genlock._errors import GenlockError, convert_rpc_error, create_argument_error, parse_http_error
 from genlock._proto import feature_service_pb2 as messages
 from genlock._read_sockets import ReadSockets
@@ -29,7 +30,23 @@ _CHANNEL_OPTIONS = [
     # The default grows to 2 minutes, for which a restarted gateway would stay unused.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # A connection that was dropped silently would otherwise take every call for many minutes.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.http2.ping_timeout_ms", 5000),
+    ("grpc.http2.max_pings_without_data", 0),
 ]
+_SERVICE_PATH = "/genlock.v1.FeatureService/"
+
+# The process that has started gRPC's threads. A forked child has their state, but not the threads.
+_grpc_process_id: int | None = None
+
+
+def _claim_grpc() -> bool:
+    """Returns whether this process can use the gRPC library."""
+    global _grpc_process_id
+    _grpc_process_id = _grpc_process_id or os.getpid()
+    return _grpc_process_id == os.getpid()
 
 
 class Connection:
@@ -54,33 +71,29 @@ class Connection:
             raise create_argument_error(f"ca_file is given, but url {self._url} is not https")
         target = f"dns:///[{host}]:{port}" if ":" in host else f"dns:///{host}:{port}"
         api: Any = grpc if is_blocking else grpc.aio
+        certificates = None
         if is_tls:
             ca_file = ca_file or os.environ.get("GENLOCK_CA_FILE")
             certificates = _read_file("ca_file", ca_file) if ca_file else None
             self._tls = _create_tls_context(certificates)
-            credentials = grpc.ssl_channel_credentials(certificates)
-            self._channel = api.secure_channel(target, credentials, _CHANNEL_OPTIONS)
-        else:
-            self._channel = api.insecure_channel(target, _CHANNEL_OPTIONS)
         self._read_sockets = ReadSockets(host, port, self._tls)
         self._http_read_resume_time = 0.0
         self._metadata: tuple[tuple[str, str], ...] = ()
         self._load_token()
+        if not _claim_grpc():
+            return
+        if is_tls:
+            credentials = grpc.ssl_channel_credentials(certificates)
+            self._channel = api.secure_channel(target, credentials, _CHANNEL_OPTIONS)
+        else:
+            self._channel = api.insecure_channel(target, _CHANNEL_OPTIONS)
         self._methods = {
-            name: self._channel.unary_unary(
-                f"/genlock.v1.FeatureService/{name}",
-                getattr(messages, f"{name}Request").SerializeToString,
-                getattr(messages, f"{name}Response").FromString,
+            method.name: self._channel.unary_unary(
+                _SERVICE_PATH + method.name,
+                getattr(messages, f"{method.name}Request").SerializeToString,
+                getattr(messages, f"{method.name}Response").FromString,
             )
-            for name in (
-                "DescribeReader",
-                "GetVectors",
-                "WriteRows",
-                "EraseKeys",
-                "CancelReshard",
-                "ListDataVersions",
-                "RollBackSource",
-            )
+            for method in messages.DESCRIPTOR.services_by_name["FeatureService"].methods
         }
 
     def _load_token(self) -> None:
@@ -127,40 +140,49 @@ class Connection:
             text = None if body is None else json.dumps(body).encode()
         except (TypeError, ValueError) as error:
             raise create_argument_error(f"an argument is not valid JSON: {error}") from error
-        arguments = (path, text, timeout, idempotency_key)
-        if self._is_blocking:
-            return self._send_json(*arguments)
-        return await asyncio.to_thread(self._send_json, *arguments)
+        while True:
+            metadata = self._metadata
+            headers = dict(metadata) | (
+                {"Idempotency-Key": idempotency_key} if idempotency_key else {}
+            )
+            code = "OUTCOME_UNKNOWN" if idempotency_key else "UNAVAILABLE"
+            response, reply = await self._send_http(path, text, headers, timeout, code)
+            if response.status == 200:
+                return json.loads(reply)
+            failure = parse_http_error(reply)
+            if failure is None:
+                raise GenlockError(code, f"gateway {self._url}: HTTP status {response.status}")
+            if not self._is_token_replaced(failure, metadata):
+                raise failure
 
-    def _send_json(self, path: str, text: bytes | None, timeout: float, key: str | None) -> Any:
-        metadata = self._metadata
-        headers = dict(metadata) | ({"Idempotency-Key": key} if key else {})
-        connection = (
-            http.client.HTTPSConnection(*self._address, timeout=timeout, context=self._tls)
-            if self._tls
-            else http.client.HTTPConnection(*self._address, timeout=timeout)
-        )
-        code = "UNAVAILABLE"
-        try:
-            connection.connect()
-            code = "OUTCOME_UNKNOWN" if key else code
-            connection.request("GET" if text is None else "POST", path, text, headers)
-            response = connection.getresponse()
-            reply = response.read()
-        except (OSError, http.client.HTTPException) as error:
-            raise GenlockError(code, f"gateway {self._url}: {error}") from error
-        except ValueError as error:
-            raise create_argument_error(str(error)) from error
-        finally:
-            connection.close()
-        if response.status == 200:
-            return json.loads(reply)
-        failure = parse_http_error(reply)
-        if failure is None:
-            raise GenlockError(code, f"gateway {self._url}: HTTP status {response.status}")
-        if self._is_token_replaced(failure, metadata):
-            return self._send_json(path, text, timeout, key)
-        raise failure
+    async def _send_http(
+        self, path: str, body: bytes | None, headers: dict[str, str], timeout: float, code: str
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        """``code`` is that of a failure after the connection was established."""
+
+        def exchange_messages() -> tuple[http.client.HTTPResponse, bytes]:
+            connection = (
+                http.client.HTTPSConnection(*self._address, timeout=timeout, context=self._tls)
+                if self._tls
+                else http.client.HTTPConnection(*self._address, timeout=timeout)
+            )
+            failure_code = "UNAVAILABLE"
+            try:
+                connection.connect()
+                failure_code = code
+                connection.request("GET" if body is None else "POST", path, body, headers)
+                response = connection.getresponse()
+                return response, response.read()
+            except (OSError, http.client.HTTPException) as error:
+                raise GenlockError(failure_code, f"gateway {self._url}: {error}") from error
+            except ValueError as error:
+                raise create_argument_error(str(error)) from error
+            finally:
+                connection.close()
+
+        if self._is_blocking:
+            return exchange_messages()
+        return await asyncio.to_thread(exchange_messages)
 
     async def sleep(self, seconds: float) -> None:
         if self._is_blocking:
@@ -169,24 +191,60 @@ class Connection:
             await asyncio.sleep(seconds)
 
     async def call(
-        self, method: str, request: Any, timeout: float, *, is_change: bool = False
+        self,
+        method: str,
+        request: Any,
+        timeout: float,
+        *,
+        is_change: bool = False,
+        idempotency_key: str | None = None,
     ) -> Any:
         """Returns the response of ``method``, or raises ``GenlockError``."""
+        key_metadata = (("idempotency-key", idempotency_key),) if idempotency_key else ()
         while True:
-            metadata = self._metadata
+            token_metadata = self._metadata
+            metadata = token_metadata + key_metadata
             try:
+                if not _claim_grpc():
+                    return await self._call_over_http(method, request, metadata, timeout, is_change)
                 result = self._methods[method](request, timeout=timeout, metadata=metadata)
                 return result if self._is_blocking else await result
             except grpc.RpcError as error:
                 failure = convert_rpc_error(error, self._url, is_change=is_change)
-            if not self._is_token_replaced(failure, metadata):
+            except GenlockError as error:
+                failure = error
+            if not self._is_token_replaced(failure, token_metadata):
                 raise failure
+
+    async def _call_over_http(
+        self,
+        method: str,
+        request: Any,
+        metadata: tuple[tuple[str, str], ...],
+        timeout: float,
+        is_change: bool,
+    ) -> Any:
+        code = "OUTCOME_UNKNOWN" if is_change else "UNAVAILABLE"
+        response, body = await self._send_http(
+            _SERVICE_PATH + method,
+            _grpc_over_http.encode_request(request.SerializeToString()),
+            dict(metadata) | _grpc_over_http.HEADERS,
+            max(timeout, 0.001),
+            code,
+        )
+        message = _grpc_over_http.decode_response(response.headers, body)
+        if message is None:
+            raise GenlockError(
+                code, f"gateway {self._url}: HTTP status {response.status} without a gRPC message"
+            )
+        return getattr(messages, f"{method}Response").FromString(message)
 
     async def close(self) -> None:
         self._read_sockets.close()
-        result = self._channel.close()
-        if not self._is_blocking:
-            await result
+        if _claim_grpc():
+            result = self._channel.close()
+            if not self._is_blocking:
+                await result
 
 
 def _create_tls_context(certificates: bytes | None) -> ssl.SSLContext:

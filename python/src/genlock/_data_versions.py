@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
 from genlock._connection import Connection
-from genlock._errors import create_argument_error
+from genlock._errors import GenlockError, add_retry_advice, create_argument_error
 from genlock._proto import feature_service_pb2 as messages
 from genlock._writes import parse_source
 
@@ -89,9 +89,12 @@ async def roll_back_source(
     )
     while True:
         remaining_seconds = max(0.0, deadline - time.monotonic())
-        reply = await connection.call(
-            "RollBackSource", request, remaining_seconds, is_change=not dry_run
-        )
+        try:
+            reply = await connection.call(
+                "RollBackSource", request, remaining_seconds, is_change=not dry_run
+            )
+        except GenlockError as error:
+            raise (error if dry_run else add_retry_advice(error, request.idempotency_key)) from None
         if reply.served or dry_run:
             return SourceRollback(dict(reply.versions), list(reply.warnings))
 

@@ -3,7 +3,14 @@
 import json
 from typing import Any
 
-_RETRYABLE_CODES = {"UNAVAILABLE", "OVERLOADED", "TIMEOUT", "OUTCOME_UNKNOWN", "LEASE_EXPIRED"}
+_RETRYABLE_CODES = {
+    "UNAVAILABLE",
+    "OVERLOADED",
+    "TIMEOUT",
+    "OUTCOME_UNKNOWN",
+    "LEASE_EXPIRED",
+    "CLOCK_SKEW",
+}
 
 # For failures that the gateway's handlers did not report, such as a lost connection.
 _CODES_BY_GRPC_STATUS = {
@@ -37,6 +44,14 @@ def create_argument_error(message: str) -> GenlockError:
     return GenlockError("INVALID_ARGUMENT", message)
 
 
+def add_retry_advice(error: GenlockError, idempotency_key: str) -> GenlockError:
+    """Names ``idempotency_key`` if ``error`` leaves the outcome of a change unknown."""
+    if not error.is_retryable:
+        return error
+    advice = f". The change may have been applied; retry with idempotency_key={idempotency_key!r}"
+    return GenlockError(error.code, error.message + advice)
+
+
 def parse_http_error(body: bytes) -> GenlockError | None:
     """Returns None if ``body`` does not come from a gateway."""
     try:
@@ -51,6 +66,8 @@ def convert_rpc_error(error: Any, url: str, *, is_change: bool) -> GenlockError:
     for key, value in error.trailing_metadata() or ():
         if key == "genlock-error-code":
             return GenlockError(value, error.details())
+    if "status: 413" in (error.details() or ""):
+        return GenlockError("LIMIT_EXCEEDED", f"gateway {url}: the request exceeds 16 MiB")
     code = _CODES_BY_GRPC_STATUS.get(error.code().name, "INTERNAL")
     if is_change and code in _RETRYABLE_CODES:
         code = "OUTCOME_UNKNOWN"

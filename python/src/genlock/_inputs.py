@@ -4,7 +4,7 @@ Only the representation changes here. The gateway or the command converts each v
 declared type.
 """
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set, Sized
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from typing import Any, TypeAlias
@@ -47,10 +47,27 @@ def convert_columns(columns: Columns, names: Sequence[Any] | None = None) -> dic
             arrays[str(name)] = _convert_array(_create_array(columns[name]))
         except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
             raise create_argument_error(f"column {name}: {error}") from error
-    lengths = {name: len(array) for name, array in arrays.items()}
+    _check_lengths({name: len(array) for name, array in arrays.items()})
+    return arrays
+
+
+def count_rows(columns: Columns) -> int:
+    """Returns the length of the columns, whatever their values, or 1 for an empty mapping."""
+    if isinstance(columns, pd.DataFrame):
+        return len(columns)
+    for name, values in columns.items():
+        if isinstance(values, str | bytes | Mapping | Set) or not isinstance(values, Sized):
+            raise create_argument_error(
+                f"column {name}: expected a sequence with one value per row, not {values!r:.80}"
+            )
+    lengths = {name: len(values) for name, values in columns.items()}
+    _check_lengths(lengths)
+    return max(lengths.values(), default=1)
+
+
+def _check_lengths(lengths: dict[str, int]) -> None:
     if len(set(lengths.values())) > 1:
         raise create_argument_error(f"the columns differ in length: {lengths}")
-    return arrays
 
 
 def _create_array(values: Any) -> pa.Array:
@@ -83,6 +100,9 @@ def _convert_to_base_unit(times: Any) -> Any:
 
 def _convert_objects(values: list[Any], is_nan_missing: bool) -> pa.Array:
     value_types = set(map(type, values)) - {type(None)}
+    if value_types == {np.float32} and is_nan_missing:
+        # Arrow takes only the NaN of a Python float for null.
+        return pa.array([value if value == value else None for value in values], pa.float32())
     if len(value_types) == 1 and value_types <= {bool, int, float, np.float32, str, bytes}:
         return pa.array(values, from_pandas=is_nan_missing)
     values = [_convert_object(value, is_nan_missing) for value in values]
@@ -97,6 +117,9 @@ def _convert_objects(values: list[Any], is_nan_missing: bool) -> pa.Array:
     if not any(value_types <= set(group) for group in _COMPATIBLE_TYPES):
         names = " and ".join(sorted(value_type.__name__ for value_type in value_types))
         raise TypeError(f"values of type {names} are not supported in one column")
+    if Decimal in value_types:
+        # Arrow infers the precision from the decimals alone.
+        values = [Decimal(value) if type(value) is int else value for value in values]
     return pa.array(values)
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 
 from genlock._columns import pack_column
-from genlock._inputs import Columns, convert_columns
+from genlock._inputs import Columns, convert_columns, count_rows
 from genlock._proto import feature_service_pb2 as messages
 
 _INT64 = np.dtype("<i8")
@@ -35,11 +35,12 @@ class KeyEncoder:
                 request.vector_count = count
                 return request
         del request.keys[:]
-        # A manifest whose views are all global has no keys.
-        request.vector_count = len(entities) if isinstance(entities, pd.DataFrame) else 1
         for name, array in convert_columns(entities, self._key_names).items():
             pack_column(name, array, request.keys.add())
             request.vector_count = len(array)
+        # A manifest whose views are all global has no keys.
+        if not self._key_names:
+            request.vector_count = count_rows(entities)
         return request
 
 

@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
@@ -63,3 +65,22 @@ class Manifest:
     def write(self, path: str | os.PathLike[str]) -> None:
         """Writes the manifest file, to be shipped with the model."""
         Path(path).write_text(self.json_text, encoding="utf-8")
+
+
+def collect_fingerprints(manifest: Manifest, references: Sequence[str]) -> dict[str, str]:
+    """Returns the fingerprints by ``view@N`` of the views whose generations ``references`` name.
+
+    The cluster may have other numbers for them than the manifest's file.
+    """
+    views = {view for text in references for view in re.findall(r"([\w-]+)\s*@", text)}
+    if not views:
+        return {}
+    try:
+        return {
+            f"{binding['view']}@{generation['number']}": generation["fingerprint"]
+            for binding in json.loads(manifest.json_text)["views"]
+            if binding["view"] in views
+            for generation in binding["generations"]
+        }
+    except (KeyError, TypeError, ValueError) as error:
+        raise create_argument_error(f"the manifest's views are not valid: {error!r}") from error

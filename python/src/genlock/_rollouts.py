@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, TypeAlias
 
 from genlock._connection import Connection
-from genlock._errors import GenlockError, create_argument_error
+from genlock._errors import GenlockError, add_retry_advice, create_argument_error
 from genlock._manifest import Manifest
 
 DEFAULT_APPLY_TIMEOUT = 900.0
@@ -95,12 +95,14 @@ async def route_manifest(
     min_coverage: float | None,
     options: ChangeOptions,
 ) -> Rollout:
-    """Registers the manifest first, because it may come from another cluster."""
+    """Except in a dry run, registers the manifest first, as it may come from another cluster."""
     if not isinstance(manifest, Manifest):
         raise create_argument_error(f"manifest is {manifest!r:.80}; expected a Manifest")
-    body: dict[str, Any] = {"manifest": json.loads(manifest.json_text)}
-    registered = await connection.call_http("/v1/manifests", body, options.timeout)
-    body = {"deployments": {deployment: registered["id"]}, "min_coverage": min_coverage}
+    manifest_id = manifest.id
+    if not options.dry_run:
+        document = {"manifest": json.loads(manifest.json_text)}
+        manifest_id = (await connection.call_http("/v1/manifests", document, options.timeout))["id"]
+    body = {"deployments": {deployment: manifest_id}, "min_coverage": min_coverage}
     return await change_routes(connection, path, body, options)
 
 
@@ -120,10 +122,7 @@ async def _send_change(
         path += "?dry_run=true" if options.dry_run else ""
         return await connection.call_http(path, body, options.timeout, idempotency_key=key)
     except GenlockError as error:
-        if options.dry_run or not error.is_retryable:
-            raise
-        advice = f". The change may have been applied; retry with idempotency_key={key!r}"
-        raise GenlockError(error.code, error.message + advice) from None
+        raise (error if options.dry_run else add_retry_advice(error, key)) from None
 
 
 async def _poll_state(connection: Connection, view: dict[str, Any], deadline: float) -> str:

@@ -1,16 +1,19 @@
 """Splits a caller's rows into requests, and sends them."""
 
+import hashlib
 import re
+import uuid
 from collections.abc import Iterator
 from itertools import accumulate
 from typing import Any
 
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from genlock._columns import pack_column
 from genlock._connection import Connection
-from genlock._errors import GenlockError, create_argument_error
+from genlock._errors import GenlockError, add_retry_advice, create_argument_error
 from genlock._inputs import Columns, convert_columns
 from genlock._proto import feature_service_pb2 as messages
 
@@ -46,6 +49,7 @@ async def write_rows(
     rows: Columns,
     revision: str | None,
     overwrite: bool,
+    idempotency_key: str | None,
     timeout: float,
 ) -> WriteResult:
     name, generation = parse_source(source)
@@ -54,13 +58,18 @@ async def write_rows(
     )
     table = pa.table(convert_columns(rows))
     parts = list(_split_rows(table))
+    key = idempotency_key or (str(uuid.uuid4()) if overwrite else None)
 
     async def send_part(part: pa.Table, first_index: int, dry_run: bool) -> Any:
         request = _create_request(template, part, dry_run)
+        part_key = hashlib.sha256(f"{first_index}:{key!r}".encode()).hexdigest() if key else None
         try:
-            return await connection.call("WriteRows", request, timeout, is_change=not dry_run)
+            return await connection.call(
+                "WriteRows", request, timeout, is_change=not dry_run, idempotency_key=part_key
+            )
         except GenlockError as error:
-            raise _locate_write_error(error, first_index, dry_run) from None
+            located = _locate_write_error(error, first_index, dry_run)
+            raise (add_retry_advice(located, key) if key and not dry_run else located) from None
 
     first_indexes = list(accumulate((part.num_rows for part in parts[:-1]), initial=0))
     # The gateway validates one request as a whole, and resolves its ties. Several need a dry run.
@@ -74,23 +83,30 @@ async def write_rows(
             for part, first_index in zip(parts, first_indexes, strict=True)
         ]
     result = WriteResult(table.num_rows)
+    result.superseded_row_count = table.num_rows - sum(part.num_rows for part in parts)
     template.correction_row_count = table.num_rows if overwrite else 0
     for part, first_index in zip(parts, first_indexes, strict=True):
         reply = await send_part(part, first_index, dry_run=False)
         result.superseded_row_count += reply.superseded_row_count
-        template.correction_epoch = reply.correction_epoch
+        template.correction_epoch = reply.correction_epoch or template.correction_epoch
     return result
 
 
 def _split_rows(table: pa.Table) -> Iterator[pa.Table]:
     value_count = table.num_rows * table.num_columns
     if table.num_rows > 1 and (
-        value_count > _WRITE_VALUE_COUNT or table.nbytes > _WRITE_BYTE_COUNT
+        value_count > _WRITE_VALUE_COUNT or _measure_bytes(table) > _WRITE_BYTE_COUNT
     ):
         yield from _split_rows(table[: table.num_rows // 2])
         yield from _split_rows(table[table.num_rows // 2 :])
     else:
         yield table
+
+
+def _measure_bytes(table: pa.Table) -> int:
+    """Arrow keeps a bool in one bit, but a request has a byte for it."""
+    bool_lists = [column for column in table.columns if column.type == pa.list_(pa.bool_())]
+    return int(table.nbytes) + sum(len(pc.list_flatten(column)) for column in bool_lists)
 
 
 def _create_request(

@@ -44,22 +44,33 @@ class Column(_message.Message):
     def __init__(self, name: _Optional[str] = ..., values: _Optional[_Union[Values, _Mapping]] = ..., nulls: _Optional[bytes] = ...) -> None: ...
 
 class ReaderId(_message.Message):
-    __slots__ = ("deployment", "manifest_id", "features")
+    __slots__ = ("deployment", "manifest_id", "features", "fingerprints")
+    class FingerprintsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
     DEPLOYMENT_FIELD_NUMBER: _ClassVar[int]
     MANIFEST_ID_FIELD_NUMBER: _ClassVar[int]
     FEATURES_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINTS_FIELD_NUMBER: _ClassVar[int]
     deployment: str
     manifest_id: str
     features: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, deployment: _Optional[str] = ..., manifest_id: _Optional[str] = ..., features: _Optional[_Iterable[str]] = ...) -> None: ...
+    fingerprints: _containers.ScalarMap[str, str]
+    def __init__(self, deployment: _Optional[str] = ..., manifest_id: _Optional[str] = ..., features: _Optional[_Iterable[str]] = ..., fingerprints: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class DescribeReaderRequest(_message.Message):
-    __slots__ = ("reader", "manifest_json")
+    __slots__ = ("reader", "manifest_json", "active_manifest_only")
     READER_FIELD_NUMBER: _ClassVar[int]
     MANIFEST_JSON_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_MANIFEST_ONLY_FIELD_NUMBER: _ClassVar[int]
     reader: ReaderId
     manifest_json: str
-    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., manifest_json: _Optional[str] = ...) -> None: ...
+    active_manifest_only: bool
+    def __init__(self, reader: _Optional[_Union[ReaderId, _Mapping]] = ..., manifest_json: _Optional[str] = ..., active_manifest_only: bool = ...) -> None: ...
 
 class DescribeReaderResponse(_message.Message):
     __slots__ = ("keys", "features", "active_manifest_id", "serves_http_reads")

@@ -116,6 +116,14 @@ final class ClientEngine
         });
   }
 
+  void resolveRoute(RouteKey key, CompletableFuture<RouteState> future) {
+    RouteEntry entry = routes.acquire(key);
+    failAtTimeout(future, "cannot resolve the route of deployment " + key.deployment());
+    CompletableFuture<RouteState> unused =
+        future.whenComplete((state, error) -> context.loop.execute(() -> routes.release(entry)));
+    routes.resolve(entry, () -> future.complete(entry.state));
+  }
+
   /** Returns a reader of every feature of one generation. Thread-safe. */
   FeatureReader createViewReader(ViewGeneration view, long epoch) {
     ViewDefinition definition = view.definition();

@@ -8,6 +8,7 @@ import dev.genlock.client.read.ReadPlan;
 import dev.genlock.client.read.RouteBinding;
 import dev.genlock.client.read.RoutePlan;
 import dev.genlock.client.topology.RouteTable;
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.manifest.Manifest;
@@ -78,10 +79,23 @@ public final class FeatureReader implements AutoCloseable {
    * {@code alias=view@3:name}. It needs only the keys of those views, and is closed with this one.
    *
    * <p>Naming a generation outside the manifest throws GENERATION_NOT_IN_MANIFEST. Naming an
-   * accepted one makes reads fail with CONFLICT while the deployment serves another.
+   * accepted one makes reads fail with CONFLICT while the deployment serves another. The numbers
+   * are those of this reader's manifest, which may come from another cluster.
    */
   public FeatureReader select(List<String> features) {
-    return new FeatureReader(context, dispatcher, routes, binding.select(features), owner);
+    return select(features, plan::findFingerprint);
+  }
+
+  /** Like {@link #select(List)}, for the numbers of another copy of the manifest. */
+  public FeatureReader select(
+      List<String> features, Function<GenerationName, @Nullable String> findFingerprint) {
+    return new FeatureReader(
+        context, dispatcher, routes, binding.select(features, findFingerprint), owner);
+  }
+
+  /** Like {@link #select(List)}, for the cluster's present numbers, which each read checks. */
+  public FeatureReader selectByClusterNumbers(List<String> features) {
+    return new FeatureReader(context, dispatcher, routes, binding.select(features, null), owner);
   }
 
   /** Reads one vector. Entries of {@code keys} that are no key columns are ignored. */

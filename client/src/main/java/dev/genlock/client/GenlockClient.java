@@ -22,6 +22,7 @@ import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
+import dev.genlock.protocol.serving.RouteState;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.protocol.transport.Network;
 import java.util.Arrays;
@@ -130,6 +131,11 @@ public final class GenlockClient implements AutoCloseable {
     return context.clock.getClusterTimeMicros();
   }
 
+  /** Returns the least error of the wall clock against cluster time, positive if it is ahead. */
+  public long getClockSkewMicros() {
+    return context.clock.getSkewMicros();
+  }
+
   /**
    * Makes later reads use a route of at least {@code epoch}, which must be a committed one. A
    * change made through this client does so itself.
@@ -175,6 +181,25 @@ public final class GenlockClient implements AutoCloseable {
           return context.submit(
               ErrorCode.UNAVAILABLE, future -> engine.openReader(key, plan, future));
         });
+  }
+
+  /** Counts a failed read of the deployment, for a caller that opens readers on behalf of reads. */
+  public void recordUnopenedRead(String deployment, String manifestId) {
+    context.loop.execute(
+        () ->
+            engine.reads.completer.reporter.recordUnopenedRead(
+                new RouteKey(deployment, manifestId)));
+  }
+
+  /** Returns the deployment's active manifest or null, also if {@code manifestId} is revoked. */
+  public @Nullable String findActiveManifestId(String deployment, String manifestId) {
+    Names.checkName("deployment", deployment);
+    RouteKey key = new RouteKey(deployment, manifestId);
+    RouteState state =
+        context.await(
+            () ->
+                context.submit(ErrorCode.UNAVAILABLE, future -> engine.resolveRoute(key, future)));
+    return state.activeManifestId();
   }
 
   /** Opens a reader of all features of one generation. It is for debugging: nothing pins them. */

@@ -65,6 +65,18 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
+  void reportsOnlyTheSkewThatTheRoundTripDoesNotExplain() {
+    cluster.nodes.values().forEach(node -> node.pongDelayMillis = 600);
+    connect();
+    assertThat(client.getClockSkewMicros()).isZero();
+
+    loop.wallClockErrorMicros = 120_000_000;
+    assertThat(client.getClockSkewMicros()).isBetween(119_000_000L, 120_000_000L);
+    loop.wallClockErrorMicros = -120_000_000;
+    assertThat(client.getClockSkewMicros()).isBetween(-120_000_000L, -119_000_000L);
+  }
+
+  @Test
   void followsAStepOfClusterTimeInBothDirections() {
     connect();
     for (long errorMicros : List.of(5_000_000L, -5_000_000L)) {

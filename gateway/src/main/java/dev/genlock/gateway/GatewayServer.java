@@ -31,6 +31,7 @@ import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.http.TransferLimit;
 import dev.genlock.gateway.monitoring.MonitoringRoutes;
 import dev.genlock.gateway.read.ReaderCache;
+import dev.genlock.gateway.write.WriterCache;
 import dev.genlock.protocol.netty.NettyNetwork;
 import dev.genlock.protocol.security.NodeCredentials;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -136,16 +137,17 @@ public final class GatewayServer implements AutoCloseable {
     MemoryBudget budget = new MemoryBudget(HEAP_BYTES / 2, HEAP_BYTES / 4 * 3);
     Router router = new Router(builder, meters, budget);
     ReaderCache readers = new ReaderCache(client);
+    WriterCache writers = new WriterCache(client);
     new AdminRoutes(client).register(router);
-    new SourceRoutes(client).register(router);
+    new SourceRoutes(client, writers).register(router);
     new DataVersionRoutes(client).register(router);
     new ErasureRoutes(client).register(router);
     new VectorRoutes(client, readers).register(router);
     FeastReaders feastReaders = new FeastReaders(readers);
     new FeastReadRoutes(feastReaders).register(router);
-    new FeastWriteRoutes(client).register(router);
+    new FeastWriteRoutes(client, writers).register(router);
     GrpcCalls calls = new GrpcCalls(router);
-    FeatureService featureService = new FeatureService(client, readers, calls);
+    FeatureService featureService = new FeatureService(client, readers, writers, calls);
     featureService.register(router);
     builder.service(
         GrpcService.builder()

@@ -140,6 +140,10 @@ final class GatewayFixture implements AutoCloseable {
             new GatewaySettings(new Address("127.0.0.1", 0), List.of(storeAddress)));
   }
 
+  void stopRegistry() {
+    registry.close();
+  }
+
   /** Creates a source and a view from {@link #DEFINITIONS}. */
   void applyDefinitions(String name) {
     post("/v1/definitions", DEFINITIONS.replace("NAME", name)).expectSuccess();

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Each test uses one name of its own for its source, view and deployment. */
@@ -102,7 +102,6 @@ class GatewayServerTest {
   }
 
   @Test
-  @ExpectedToFail("gateway-keeps-retired-numbers")
   void selectionNamesTheServedNumberOfAReappliedDefinition() {
     apply("renumbered", DEFINITIONS);
     push("renumbered", "/rows", 540, "").expectSuccess();
@@ -308,6 +307,27 @@ class GatewayServerTest {
     push("atomic", "/rows", 4, ",'revision':'v2'")
         .expectError(409, "SOURCE_REVISION_MISMATCH", "v2");
     assertEquals(1, readView("atomic"));
+  }
+
+  @Test
+  void readWhoseReaderCannotBeOpenedCountsAsAFailure() {
+    apply("unopened", DEFINITIONS);
+    promote("unopened", "unopened@1:time");
+    String id = createManifest("other=unopened@1:time");
+
+    read("unopened", id).expectError(409, "MANIFEST_NOT_ADMITTED", id);
+    read("unopened", id).expectError(409, "MANIFEST_NOT_ADMITTED", id);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                gateway
+                        .get("/v1/status?deployment=unopened")
+                        .expectSuccess()
+                        .at("/deployments/0/reads/failure_count")
+                        .asInt(0)
+                    == 2);
   }
 
   @Test

@@ -204,7 +204,6 @@ class LastingFaultTest extends SourceClusterFixture {
 
   /** A gateway opens a writer for each request. */
   @Test
-  @ExpectedToFail("gateway-writes-wait-for-lease")
   void lookupLeavesANodeThatIsCutFromTheRegistry() {
     startCluster(3);
     for (SimulatedStoreServer store : cluster.storeServers) {

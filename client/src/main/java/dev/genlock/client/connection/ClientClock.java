@@ -53,19 +53,26 @@ public final class ClientClock {
         + (current == null ? initialOffsetMicros : current.lowerMicros());
   }
 
+  /** Returns the distance of the wall clock from the bounds, positive if it is ahead. */
+  public long getSkewMicros() {
+    Offset current = offset;
+    if (current == null) {
+      return 0;
+    }
+    long wallOffsetMicros = loop.getWallTimeMicros() - loop.getNanoTime() / 1000;
+    return Math.max(0, wallOffsetMicros - current.upperMicros())
+        + Math.min(0, wallOffsetMicros - current.lowerMicros());
+  }
+
   /**
    * Returns a created time that is later than all returned before. The wall clock is preferred
    * unless the bounds prove it wrong, because the estimate lags by a network delay.
    */
   public long reserveCreatedTime() {
-    Offset current = offset;
-    long monotonicMicros = loop.getNanoTime() / 1000;
-    long wallMicros = loop.getWallTimeMicros();
-    boolean isWallClockWrong =
-        current != null
-            && (wallMicros - monotonicMicros < current.lowerMicros() - MAX_CLOCK_SKEW_MICROS
-                || wallMicros - monotonicMicros > current.upperMicros() + MAX_CLOCK_SKEW_MICROS);
-    long nowMicros = isWallClockWrong ? getClusterTimeMicros() : wallMicros;
+    long nowMicros =
+        Math.abs(getSkewMicros()) > MAX_CLOCK_SKEW_MICROS
+            ? getClusterTimeMicros()
+            : loop.getWallTimeMicros();
     return lastCreatedMicros.updateAndGet(last -> Math.max(last + 1, nowMicros));
   }
 }

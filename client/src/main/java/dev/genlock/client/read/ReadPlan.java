@@ -3,6 +3,7 @@ package dev.genlock.client.read;
 import dev.genlock.client.FeatureInfo;
 import dev.genlock.client.KeyColumn;
 import dev.genlock.core.definition.EntityDefinition;
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.error.ErrorCode;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader reads, independent of the route: its features, and its views grouped by the key
@@ -41,8 +44,13 @@ public final class ReadPlan {
    * A selected feature.
    *
    * @param generations the only numbers that the caller takes, or empty for any in the manifest
+   * @param fingerprints those of {@code generations}, or null if the numbers are the cluster's
    */
-  record Selection(int bindingIndex, String name, List<Integer> generations) {}
+  record Selection(
+      int bindingIndex,
+      String name,
+      List<Integer> generations,
+      @Nullable List<String> fingerprints) {}
 
   public final Manifest manifest;
   final List<Selection> selections;
@@ -138,16 +146,26 @@ public final class ReadPlan {
         manifest,
         layouts,
         manifest.features().stream()
-            .map(f -> new Selection(manifest.getBindingIndex(f), f.name(), List.of()))
+            .map(f -> new Selection(manifest.getBindingIndex(f), f.name(), List.of(), null))
             .toList());
   }
 
-  /** Returns the plan of those features of this one that {@code references} name, in order. */
-  ReadPlan select(List<String> references) {
+  /**
+   * Returns the plan of those features of this one that {@code references} name, in order.
+   *
+   * @param findFingerprint resolves their generations, or is null if the numbers are the cluster's
+   */
+  ReadPlan select(
+      List<String> references,
+      @Nullable Function<GenerationName, @Nullable String> findFingerprint) {
     List<Selection> selected = new ArrayList<>();
     for (String text : references) {
       FeatureReference reference = FeatureReference.parse(text);
       int bindingIndex = getBindingIndex(reference);
+      List<String> fingerprints =
+          findFingerprint == null || bindingIndex < 0
+              ? null
+              : resolveFingerprints(reference, manifest.views().get(bindingIndex), findFingerprint);
       int previousCount = selected.size();
       for (Selection candidate : selections) {
         if (candidate.bindingIndex == bindingIndex
@@ -155,7 +173,8 @@ public final class ReadPlan {
           selected.add(
               reference.generations().isEmpty()
                   ? candidate
-                  : new Selection(bindingIndex, candidate.name, reference.generations()));
+                  : new Selection(
+                      bindingIndex, candidate.name, reference.generations(), fingerprints));
         }
       }
       if (selected.size() == previousCount) {
@@ -175,7 +194,6 @@ public final class ReadPlan {
 
   /** Returns the binding that {@code reference} names, or -1 if it names no generation either. */
   private int getBindingIndex(FeatureReference reference) {
-    List<Integer> acceptedNumbers = List.of();
     int bindingIndex = -1;
     for (int i = 0; i < manifest.views().size(); i++) {
       ViewBinding binding = manifest.views().get(i);
@@ -184,16 +202,46 @@ public final class ReadPlan {
           && (reference.keyFields().isEmpty()
               || reference.keyFields().equals(binding.keyFields()))) {
         bindingIndex = i;
-        acceptedNumbers = binding.generations().stream().map(AcceptedGeneration::number).toList();
       }
     }
-    if (!acceptedNumbers.containsAll(reference.generations())) {
-      throw new GenlockException(
-          ErrorCode.GENERATION_NOT_IN_MANIFEST,
-          "%s names a generation outside manifest %s, which accepts %s of that view"
-              .formatted(
-                  reference, manifest.id(), acceptedNumbers.isEmpty() ? "none" : acceptedNumbers));
+    if (bindingIndex < 0 && !reference.generations().isEmpty()) {
+      throw createOutsideError(reference, "none");
     }
     return bindingIndex;
+  }
+
+  private List<String> resolveFingerprints(
+      FeatureReference reference,
+      ViewBinding binding,
+      Function<GenerationName, @Nullable String> findFingerprint) {
+    List<String> fingerprints = new ArrayList<>();
+    for (int number : reference.generations()) {
+      String fingerprint = findFingerprint.apply(new GenerationName(binding.view(), number));
+      if (fingerprint == null || binding.findGeneration(fingerprint) == null) {
+        throw createOutsideError(
+            reference,
+            binding.generations().stream().map(AcceptedGeneration::number).toList().toString());
+      }
+      fingerprints.add(fingerprint);
+    }
+    return fingerprints;
+  }
+
+  private GenlockException createOutsideError(FeatureReference reference, String acceptedNumbers) {
+    return new GenlockException(
+        ErrorCode.GENERATION_NOT_IN_MANIFEST,
+        "%s names a generation outside manifest %s, which accepts %s of that view"
+            .formatted(reference, manifest.id(), acceptedNumbers));
+  }
+
+  /** Returns the fingerprint of the generation that the manifest calls {@code name}, or null. */
+  public @Nullable String findFingerprint(GenerationName name) {
+    return manifest.views().stream()
+        .filter(binding -> binding.view().equals(name.name()))
+        .flatMap(binding -> binding.generations().stream())
+        .filter(generation -> generation.number() == name.number())
+        .map(AcceptedGeneration::fingerprint)
+        .findFirst()
+        .orElse(null);
   }
 }

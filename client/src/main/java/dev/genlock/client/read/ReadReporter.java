@@ -3,9 +3,12 @@ package dev.genlock.client.read;
 import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.protocol.serving.RouteKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +22,14 @@ public final class ReadReporter {
   /** Many readers' reports are spread out, so that they do not delay reads. */
   private static final long MESSAGE_GAP_NANOS = 10_000_000L;
 
+  private static final int MAX_UNOPENED_ROUTE_COUNT = 4096;
+
+  /** {@code detach} makes later reads start a new report. {@code key} is null for a single view. */
+  private record Report(@Nullable RouteKey key, ReadRecorder recorder, Runnable detach) {}
+
   private final ClientContext context;
-  private final ArrayDeque<RouteBinding> recordedBindings = new ArrayDeque<>();
+  private final ArrayDeque<Report> reports = new ArrayDeque<>();
+  private final Map<RouteKey, ReadRecorder> unopenedRoutes = new HashMap<>();
   private Supplier<@Nullable NodeLink> linkFinder = () -> null;
   private boolean scheduled;
 
@@ -36,28 +45,47 @@ public final class ReadReporter {
     ReadRecorder recorder = binding.recorder;
     if (recorder == null) {
       recorder = binding.recorder = new ReadRecorder();
-      recordedBindings.add(binding);
+      reports.add(
+          new Report(
+              binding.route.fixed ? null : binding.route.state.key(),
+              recorder,
+              () -> binding.recorder = null));
       scheduleReport();
     }
     return recorder;
   }
 
+  /** Counts a read that failed because no reader of {@code key} could be opened. */
+  public void recordUnopenedRead(RouteKey key) {
+    ReadRecorder recorder = unopenedRoutes.get(key);
+    if (recorder == null) {
+      if (unopenedRoutes.size() >= MAX_UNOPENED_ROUTE_COUNT) {
+        return;
+      }
+      recorder = new ReadRecorder();
+      unopenedRoutes.put(key, recorder);
+      reports.add(new Report(key, recorder, () -> unopenedRoutes.remove(key)));
+      scheduleReport();
+    }
+    recorder.recordFailure();
+  }
+
   /** Sends what is left, before the client closes. */
   public void flushReports() {
-    while (!recordedBindings.isEmpty()) {
-      sendMessage(recordedBindings.size());
+    while (!reports.isEmpty()) {
+      sendMessage(reports.size());
     }
   }
 
   private void scheduleReport() {
-    if (!scheduled && !recordedBindings.isEmpty() && !context.isClosed()) {
+    if (!scheduled && !reports.isEmpty() && !context.isClosed()) {
       scheduled = true;
-      context.loop.schedule(INTERVAL_NANOS, () -> sendReports(recordedBindings.size()));
+      context.loop.schedule(INTERVAL_NANOS, () -> sendReports(reports.size()));
     }
   }
 
-  private void sendReports(int bindingCount) {
-    int remainingCount = bindingCount - sendMessage(bindingCount);
+  private void sendReports(int reportCount) {
+    int remainingCount = reportCount - sendMessage(reportCount);
     if (remainingCount > 0 && !context.isClosed()) {
       context.loop.schedule(MESSAGE_GAP_NANOS, () -> sendReports(remainingCount));
     } else {
@@ -66,23 +94,20 @@ public final class ReadReporter {
     }
   }
 
-  /** Returns how many of the first {@code maxCount} bindings it has reported. */
+  /** Returns how many of the first {@code maxCount} reports it has sent. */
   private int sendMessage(int maxCount) {
-    int count =
-        Math.min(Math.min(maxCount, recordedBindings.size()), ClientRequest.ReportReads.MAX_COUNT);
-    List<ClientRequest.RouteReads> reports = new ArrayList<>();
+    int count = Math.min(Math.min(maxCount, reports.size()), ClientRequest.ReportReads.MAX_COUNT);
+    List<ClientRequest.RouteReads> routes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      RouteBinding binding = recordedBindings.removeFirst();
-      if (binding.recorder != null && !binding.route.fixed) {
-        reports.add(
-            new ClientRequest.RouteReads(
-                binding.route.state.key(), binding.recorder.toStatistics()));
+      Report report = reports.removeFirst();
+      report.detach().run();
+      if (report.key() != null) {
+        routes.add(new ClientRequest.RouteReads(report.key(), report.recorder().toStatistics()));
       }
-      binding.recorder = null;
     }
     NodeLink link = linkFinder.get();
-    if (link != null && !reports.isEmpty()) {
-      link.sendNotification(new ClientRequest.ReportReads(reports), INTERVAL_NANOS);
+    if (link != null && !routes.isEmpty()) {
+      link.sendNotification(new ClientRequest.ReportReads(routes), INTERVAL_NANOS);
     }
     return count;
   }

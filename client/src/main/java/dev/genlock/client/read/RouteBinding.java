@@ -2,10 +2,12 @@ package dev.genlock.client.read;
 
 import dev.genlock.client.topology.RouteEntry;
 import dev.genlock.client.topology.Topology;
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.serving.RouteState;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The features and the route of one reader, and the {@link RoutePlan} that combines them. */
@@ -34,8 +36,9 @@ public final class RouteBinding {
     this.owner = owner == null ? this : owner;
   }
 
-  public RouteBinding select(List<String> features) {
-    return new RouteBinding(route, plan.select(features), owner);
+  public RouteBinding select(
+      List<String> features, @Nullable Function<GenerationName, @Nullable String> findFingerprint) {
+    return new RouteBinding(route, plan.select(features, findFingerprint), owner);
   }
 
   /** Returns the plan for {@code state}, or throws why it cannot be read. Loop only. */

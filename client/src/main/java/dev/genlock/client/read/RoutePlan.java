@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A {@link ReadPlan} bound to one route: where each key is sent and how each row is decoded. The
@@ -89,12 +90,8 @@ public final class RoutePlan {
       if (selection.bindingIndex() != bindingIndex) {
         continue;
       }
-      if (!selection.generations().isEmpty()
-          && !selection.generations().contains(generation.number())) {
-        throw new GenlockException(
-            ErrorCode.CONFLICT,
-            "the read names generation %s of %s, but the deployment serves generation %d"
-                .formatted(selection.generations(), binding.view(), generation.number()));
+      if (!selection.generations().isEmpty()) {
+        checkNamedGeneration(selection, binding, generation, served.number());
       }
       featureIndexes.add(i);
       featureColumns[i] = ReadPlan.getColumn(generation.definition(), selection.name());
@@ -116,5 +113,43 @@ public final class RoutePlan {
             featureColumns);
     featureIndexes.forEach(index -> featureDecoders[index] = decoder);
     return decoder;
+  }
+
+  /** A manifest's id omits its numbers, so {@code served} may have another than in the cluster. */
+  private void checkNamedGeneration(
+      ReadPlan.Selection selection,
+      ViewBinding binding,
+      AcceptedGeneration served,
+      int clusterNumber) {
+    List<String> fingerprints = selection.fingerprints();
+    List<Integer> numbers = selection.generations();
+    if (fingerprints == null
+        ? numbers.contains(clusterNumber)
+        : fingerprints.contains(served.fingerprint())) {
+      return;
+    }
+    boolean isAccepted =
+        fingerprints != null
+            || binding.generations().stream()
+                .anyMatch(
+                    other -> other.number() != served.number() && numbers.contains(other.number()));
+    if (!isAccepted) {
+      throw new GenlockException(
+          ErrorCode.GENERATION_NOT_IN_MANIFEST,
+          "%s@%s names a generation outside manifest %s; the deployment serves generation %d"
+              .formatted(
+                  binding.view(),
+                  numbers.stream().map(String::valueOf).collect(Collectors.joining(",")),
+                  readPlan.manifest.id(),
+                  clusterNumber));
+    }
+    throw new GenlockException(
+        ErrorCode.CONFLICT,
+        "the read names generation %s of %s, but the deployment serves generation %d%s"
+            .formatted(
+                numbers,
+                binding.view(),
+                clusterNumber,
+                fingerprints == null ? "" : ", whose definition is another"));
   }
 }

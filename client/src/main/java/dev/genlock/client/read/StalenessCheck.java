@@ -56,7 +56,7 @@ final class StalenessCheck {
   private static GenlockException createSkewError(ViewDecoder decoder, long skewMicros) {
     return new GenlockException(
         ErrorCode.CLOCK_SKEW,
-        "this machine's clock is %d ms %s cluster time, and the two disagree on whether a row of %s is stale"
+        "the clock of this Java client or gateway is %d ms %s cluster time, and the two disagree on whether a row of %s is stale"
             .formatted(
                 Math.abs(skewMicros) / 1000, skewMicros > 0 ? "ahead of" : "behind", decoder.name));
   }

@@ -4,7 +4,6 @@ import dev.genlock.client.connection.ClientContext;
 import dev.genlock.client.connection.NodeLink;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
-import dev.genlock.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
@@ -51,14 +50,11 @@ final class EpochLookup {
       return;
     }
     int waiterCount = waiters.size();
-    EventLoop.Timer epochCheck =
-        context.loop.schedule(
-            RouteResolver.EPOCH_CHECK_INTERVAL_NANOS, subscription::replaceIfOutdated);
-    link.sendRequest(
+    subscription.sendWatchedRequest(
+        link,
         new ClientRequest.RenewLease(),
         RouteResolver.REQUEST_TIMEOUT_NANOS,
         reply -> {
-          epochCheck.cancel();
           if (reply instanceof ClientReply.Pong pong) {
             for (int index = 0; index < waiterCount; index++) {
               waiters.remove().callback().accept(pong.epoch());

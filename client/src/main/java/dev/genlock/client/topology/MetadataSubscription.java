@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ public final class MetadataSubscription {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataSubscription.class);
   private static final long PING_INTERVAL_NANOS = 500_000_000L;
   private static final long PING_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long EPOCH_CHECK_INTERVAL_NANOS = 250_000_000L;
   private static final long CATCH_UP_TIMEOUT_NANOS = 100_000_000L;
   private static final long MAX_SUBSCRIBE_TIMEOUT_NANOS = 8_000_000_000L;
   private static final long SEED_DURATION_NANOS = 60_000_000_000L;
@@ -73,6 +75,12 @@ public final class MetadataSubscription {
 
   private int failureCount;
   private boolean requestingUpdate;
+
+  /** The ids of the unanswered requests of {@link #sendWatchedRequest}. */
+  private final TreeSet<Long> watchedRequestIds = new TreeSet<>();
+
+  private long lastWatchedRequestId;
+  private boolean epochCheckScheduled;
   private volatile boolean connected;
   private String lastFailure = "no store node has replied yet";
 
@@ -186,6 +194,51 @@ public final class MetadataSubscription {
             connected = true;
             listener.onSubscribed();
           }
+        });
+  }
+
+  /**
+   * Sends a request, and calls {@link #replaceIfOutdated} while it is unanswered. A node without
+   * contact to the registry holds such a request, but answers pings for 3 s more.
+   */
+  void sendWatchedRequest(
+      NodeLink target,
+      ClientRequest.Body body,
+      long timeoutNanos,
+      Consumer<ClientReply.Body> onReply) {
+    long id = ++lastWatchedRequestId;
+    watchedRequestIds.add(id);
+    try {
+      target.sendRequest(
+          body,
+          timeoutNanos,
+          reply -> {
+            watchedRequestIds.remove(id);
+            onReply.accept(reply);
+          });
+    } catch (RuntimeException e) {
+      watchedRequestIds.remove(id);
+      throw e;
+    }
+    scheduleEpochCheck();
+  }
+
+  private void scheduleEpochCheck() {
+    if (epochCheckScheduled || watchedRequestIds.isEmpty() || context.isClosed()) {
+      return;
+    }
+    epochCheckScheduled = true;
+    long lastId = lastWatchedRequestId;
+    context.loop.schedule(
+        EPOCH_CHECK_INTERVAL_NANOS,
+        () -> {
+          epochCheckScheduled = false;
+          if (watchedRequestIds.floor(lastId) != null
+              && !context.isClosed()
+              && !listener.isCongested()) {
+            replaceIfOutdated();
+          }
+          scheduleEpochCheck();
         });
   }
 

@@ -132,8 +132,8 @@ public final class RequestRetrier {
         } else {
           try {
             body = body == null ? createBody.get() : body;
-            link.sendRequest(
-                body, Math.min(remainingNanos, attemptTimeoutNanos), this::handleReply);
+            subscription.sendWatchedRequest(
+                link, body, Math.min(remainingNanos, attemptTimeoutNanos), this::handleReply);
           } catch (RuntimeException e) {
             future.completeExceptionally(e);
           }

@@ -5,13 +5,10 @@ import dev.genlock.client.connection.NodeLink;
 import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.protocol.serving.RouteKey;
-import dev.genlock.protocol.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves routes at the metadata node, with one request in flight at a time. Loop only.
@@ -22,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteResolver {
   static final long REQUEST_TIMEOUT_NANOS = 2_000_000_000L;
-
-  static final long EPOCH_CHECK_INTERVAL_NANOS = 250_000_000L;
 
   /** Each refusal costs the registry a barrier, so reads of a refused route must not spin. */
   static final long PAUSE_NANOS = 20_000_000L;
@@ -47,7 +42,6 @@ final class RouteResolver {
   private boolean busy;
 
   private long lastReadCount;
-  private EventLoop.@Nullable Timer epochCheckTimer;
 
   RouteResolver(
       ClientContext context,
@@ -102,31 +96,16 @@ final class RouteResolver {
     }
     List<RouteKey> keys = batch.stream().map(entry -> entry.key).toList();
     long requestId = table.allocateRequestId();
-    scheduleEpochCheck();
-    link.sendRequest(
+    subscription.sendWatchedRequest(
+        link,
         new ClientRequest.ResolveRoutes(keys, minimumEpoch),
         REQUEST_TIMEOUT_NANOS,
         reply -> handleReply(requestId, batch, paced, reply));
   }
 
-  /** A node without contact to the registry holds the request, but answers pings for 3 s more. */
-  private void scheduleEpochCheck() {
-    epochCheckTimer =
-        context.loop.schedule(
-            EPOCH_CHECK_INTERVAL_NANOS,
-            () -> {
-              if (!context.isClosed()) {
-                scheduleEpochCheck();
-                if (!listener.isCongested()) {
-                  subscription.replaceIfOutdated();
-                }
-              }
-            });
-  }
-
   private void handleReply(
       long requestId, List<RouteEntry> batch, boolean paced, ClientReply.Body reply) {
-    Objects.requireNonNull(epochCheckTimer).cancel();
+
     busy = false;
     if (!(reply instanceof ClientReply.Routes routes)) {
       scheduleRequest(context.computeBackoffNanos(0, 4 * PAUSE_NANOS, 4 * PAUSE_NANOS));

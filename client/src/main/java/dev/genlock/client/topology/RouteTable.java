@@ -27,8 +27,6 @@ public final class RouteTable {
     void onRoutesResolved();
 
     long getReadCount();
-
-    boolean isCongested();
   }
 
   private record Waiter(RouteEntry entry, long requestId, Runnable callback) {}

@@ -12,6 +12,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.write.WriterCache;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
@@ -58,9 +59,11 @@ public final class SourceRoutes {
       boolean full) {}
 
   private final GenlockClient client;
+  private final WriterCache writers;
 
-  public SourceRoutes(GenlockClient client) {
+  public SourceRoutes(GenlockClient client, WriterCache writers) {
     this.client = client;
+    this.writers = writers;
   }
 
   public void register(Router adminRouter) {
@@ -89,6 +92,7 @@ public final class SourceRoutes {
 
   private WriteResult writeRows(ApiRequest request, ClientRequest.WriteKind kind) {
     GenerationName source = authorizeSource(request);
+    request.getMemory().markAsWrite();
     AdminOptions options = request.getAdminOptions();
     RowsBody body = request.parseBody(RowsBody.class);
     List<Map<String, Object>> rows = requireField("rows", body.rows());
@@ -110,7 +114,11 @@ public final class SourceRoutes {
       client.requireEpoch(change.epoch());
       identity = ClientRequest.Writer.ofReplaceLoad(change.changeId());
     }
-    SourceWriter writer = client.openWriter(source.name(), source.number(), body.revision());
+    // A session's rows need the newest epoch, at which the primary knows every later session.
+    SourceWriter writer =
+        kind == ClientRequest.WriteKind.SESSION
+            ? client.openWriter(source.name(), source.number(), body.revision())
+            : writers.getWriter(source, body.revision());
     return body.overwrite()
         ? writer.overwrite(rows, options)
         : writer.write(rows, new WriteMode(kind, identity), options);

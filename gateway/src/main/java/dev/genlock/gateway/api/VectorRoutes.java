@@ -9,6 +9,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.Explainer;
+import dev.genlock.gateway.read.FeatureSelection;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReadLimits;
 import dev.genlock.gateway.read.ReaderCache;
@@ -51,10 +52,9 @@ public final class VectorRoutes {
     if (body.explain() && !mayBlock) {
       return null;
     }
-    FeatureReader reader =
-        mayBlock
-            ? readers.getReader(deployment, manifestId, body.features())
-            : readers.findReader(deployment, manifestId, body.features());
+    FeatureSelection selection =
+        body.features() == null ? null : new FeatureSelection(body.features(), Map.of());
+    FeatureReader reader = readers.findReader(deployment, manifestId, selection, mayBlock);
     return reader == null ? null : prepareRead(request, reader, entities, body.explain());
   }
 

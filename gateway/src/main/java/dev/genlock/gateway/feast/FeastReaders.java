@@ -1,27 +1,20 @@
 package dev.genlock.gateway.feast;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.gateway.read.ReaderCache;
+import dev.genlock.gateway.read.Selection;
 import dev.genlock.protocol.security.Principal;
 import dev.genlock.protocol.serving.RouteKey;
-import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the manifest and the features of Feast's read requests. Thread-safe. */
 public final class FeastReaders {
-  /** Bounds the cache by the total number of selected features. */
-  private static final int MAX_CACHED_FEATURE_COUNT = 500_000;
-
-  /** A reader is compared by identity, so the entries of a closed one are never used again. */
-  private record Key(FeatureReader reader, Features features) {}
-
   /** The features that a request names. Without references, they are the whole manifest. */
-  record Features(List<String> references, boolean fullNames) {
+  record Features(List<String> references, boolean fullNames) implements Selection<FeastSelection> {
     /** As in Feast, {@code featureService} takes precedence over {@code references}. */
     static Features of(
         RouteKey route,
@@ -36,15 +29,24 @@ public final class FeastReaders {
       }
       return new Features(featureService == null ? references : List.of(), fullNames);
     }
+
+    @Override
+    public FeastSelection select(FeatureReader reader) {
+      return FeastSelection.create(reader, references, fullNames);
+    }
+
+    @Override
+    public int countFeatures(FeastSelection result) {
+      return result.names().size();
+    }
+
+    @Override
+    public List<String> listStrings() {
+      return references;
+    }
   }
 
   private final ReaderCache readers;
-  private final Cache<Key, FeastSelection> selections =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_FEATURE_COUNT)
-          .expireAfterAccess(Duration.ofMinutes(1))
-          .<Key, FeastSelection>weigher((_, selection) -> selection.names().size())
-          .build();
 
   public FeastReaders(ReaderCache readers) {
     this.readers = readers;
@@ -74,15 +76,12 @@ public final class FeastReaders {
 
   /** Returns the selection of {@code features}, and opens the route's reader if necessary. */
   FeastSelection getSelection(RouteKey route, Features features) {
-    FeatureReader reader = readers.getReader(route.deployment(), route.manifestId(), null);
-    return selections.get(
-        new Key(reader, features),
-        _ -> FeastSelection.create(reader, features.references(), features.fullNames()));
+    return Objects.requireNonNull(
+        readers.findSelection(route.deployment(), route.manifestId(), features, true));
   }
 
   /** Like {@link #getSelection}, but returns null unless it is cached. Never blocks. */
   @Nullable FeastSelection findSelection(RouteKey route, Features features) {
-    FeatureReader reader = readers.findReader(route.deployment(), route.manifestId(), null);
-    return reader == null ? null : selections.getIfPresent(new Key(reader, features));
+    return readers.findSelection(route.deployment(), route.manifestId(), features, false);
   }
 }

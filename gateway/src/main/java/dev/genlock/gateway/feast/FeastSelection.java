@@ -67,7 +67,8 @@ record FeastSelection(FeatureReader reader, List<String> names, byte[] encodedNa
         names.add((fullNames ? getViewName(feature) + "__" : "") + feature.name());
       }
     }
-    FeatureReader selected = references.isEmpty() ? reader : reader.select(translated);
+    FeatureReader selected =
+        references.isEmpty() ? reader : reader.selectByClusterNumbers(translated);
     checkDistinct(selected, names, fullNames);
     return new FeastSelection(selected, List.copyOf(names), FeastJson.encodeNames(names));
   }

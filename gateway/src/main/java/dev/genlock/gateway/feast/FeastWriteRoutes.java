@@ -14,6 +14,7 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.write.WriterCache;
 import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Duration;
 import java.util.List;
@@ -43,14 +44,16 @@ public final class FeastWriteRoutes {
   private record ViewOfSource(String view, String source) {}
 
   private final GenlockClient client;
+  private final WriterCache writers;
   private final Cache<ViewOfSource, Boolean> knownViews =
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_VIEW_COUNT)
           .expireAfterWrite(Duration.ofMinutes(1))
           .build();
 
-  public FeastWriteRoutes(GenlockClient client) {
+  public FeastWriteRoutes(GenlockClient client, WriterCache writers) {
     this.client = client;
+    this.writers = writers;
   }
 
   public void register(Router adminRouter) {
@@ -133,11 +136,11 @@ public final class FeastWriteRoutes {
   }
 
   private WriteResult writeRows(ApiRequest request, Target target, Map<String, Object> df) {
+    request.getMemory().markAsWrite();
     FeastFrame frame = new FeastFrame(df);
     request.reserveMemory(
         frame.getRowCount() * (frame.getColumnCount() + 1L) * HEAP_BYTES_PER_VALUE);
-    SourceWriter writer =
-        client.openWriter(target.source().name(), target.source().number(), target.revision());
+    SourceWriter writer = writers.getWriter(target.source(), target.revision());
     return writer.write(
         frame.convertRows(writer.getSource().definition()), request.getAdminOptions());
   }

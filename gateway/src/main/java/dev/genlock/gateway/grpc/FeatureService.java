@@ -26,6 +26,7 @@ import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.gateway.http.ApiRequest;
 import dev.genlock.gateway.http.Router;
 import dev.genlock.gateway.read.Explainer;
+import dev.genlock.gateway.read.FeatureSelection;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.gateway.read.ReaderCache;
 import dev.genlock.gateway.v1.CancelReshardRequest;
@@ -44,6 +45,7 @@ import dev.genlock.gateway.v1.RollBackSourceRequest;
 import dev.genlock.gateway.v1.RollBackSourceResponse;
 import dev.genlock.gateway.v1.WriteRowsRequest;
 import dev.genlock.gateway.v1.WriteRowsResponse;
+import dev.genlock.gateway.write.WriterCache;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import io.grpc.stub.StreamObserver;
@@ -67,13 +69,16 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   private static final long HEAP_BYTES_PER_WRITTEN_VALUE = 128;
 
   private final GenlockClient client;
+  private final WriterCache writers;
   private final ReaderCache readers;
   private final GrpcCalls calls;
   private final LoadingCache<FeatureReader, VectorPacker> packers =
       Caffeine.newBuilder().weakKeys().build(reader -> new VectorPacker(reader.getFeatures()));
 
-  public FeatureService(GenlockClient client, ReaderCache readers, GrpcCalls calls) {
+  public FeatureService(
+      GenlockClient client, ReaderCache readers, WriterCache writers, GrpcCalls calls) {
     this.client = client;
+    this.writers = writers;
     this.readers = readers;
     this.calls = calls;
   }
@@ -151,17 +156,31 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
   /** Unless {@code mayBlock}, it returns null if the reader is not cached. */
   private @Nullable FeatureReader findReader(GrpcCalls.Call call, ReaderId id, boolean mayBlock) {
     call.principal().checkRead(id.getDeployment(), id.getManifestId());
-    List<String> features = id.getFeaturesCount() == 0 ? null : id.getFeaturesList();
-    return mayBlock
-        ? readers.getReader(id.getDeployment(), id.getManifestId(), features)
-        : readers.findReader(id.getDeployment(), id.getManifestId(), features);
+    FeatureSelection selection =
+        id.getFeaturesCount() == 0
+            ? null
+            : new FeatureSelection(id.getFeaturesList(), id.getFingerprintsMap());
+    return readers.findReader(id.getDeployment(), id.getManifestId(), selection, mayBlock);
   }
 
   private DescribeReaderResponse createDescription(
       GrpcCalls.Call call, DescribeReaderRequest request) {
-    FeatureReader reader = Objects.requireNonNull(findReader(call, request.getReader(), true));
+    ReaderId id = request.getReader();
+    if (request.getActiveManifestOnly()) {
+      FeatureReader cached = findReader(call, id, false);
+      String activeId =
+          cached != null
+              ? cached.getActiveManifestId()
+              : client.findActiveManifestId(id.getDeployment(), id.getManifestId());
+      return DescribeReaderResponse.newBuilder()
+          .setActiveManifestId(Objects.requireNonNullElse(activeId, ""))
+          .build();
+    }
+    FeatureReader reader = Objects.requireNonNull(findReader(call, id, true));
     if (!request.getManifestJson().isEmpty()) {
       checkManifest(request.getManifestJson(), reader.getManifest().id());
+      // The cached reader stays open after a revocation.
+      client.openReader(id.getDeployment(), reader.getManifest()).close();
     }
     DescribeReaderResponse.Builder response =
         DescribeReaderResponse.newBuilder()
@@ -244,9 +263,9 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     long valueCount =
         checkValueCount(request.getRowCount(), request.getColumnsCount(), MAX_WRITE_VALUE_COUNT);
     call.memory().growTo(valueCount * HEAP_BYTES_PER_WRITTEN_VALUE);
+    call.memory().markAsWrite();
     SourceWriter writer =
-        client.openWriter(
-            source.name(), source.number(), request.hasRevision() ? request.getRevision() : null);
+        writers.getWriter(source, request.hasRevision() ? request.getRevision() : null);
     List<Map<String, @Nullable Object>> rows = convertRows(request);
     WriteRowsResponse.Builder response =
         WriteRowsResponse.newBuilder().setRowCount(request.getRowCount());

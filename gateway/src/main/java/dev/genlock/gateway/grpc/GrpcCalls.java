@@ -9,6 +9,7 @@ import dev.genlock.gateway.http.Authentication;
 import dev.genlock.gateway.http.GrpcErrors;
 import dev.genlock.gateway.http.MemoryBudget;
 import dev.genlock.gateway.http.Router;
+import dev.genlock.gateway.http.TransferLimit;
 import dev.genlock.gateway.read.PreparedRead;
 import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -66,13 +67,13 @@ public final class GrpcCalls {
   }
 
   /** Answers a call with the result of {@code handler}, which may block. */
-  public <R> void run(StreamObserver<R> observer, Function<Call, R> handler) {
+  public <R extends MessageLite> void run(StreamObserver<R> observer, Function<Call, R> handler) {
     start(
         observer, (call, _) -> CompletableFuture.supplyAsync(() -> handler.apply(call), executor));
   }
 
   /** Answers a call that reads vectors. A small read needs no virtual thread. */
-  public <R> void runRead(
+  public <R extends MessageLite> void runRead(
       MessageLite request,
       StreamObserver<R> observer,
       Function<Call, PreparedRead.Preparer<R>> handler) {
@@ -83,7 +84,7 @@ public final class GrpcCalls {
                 request.getSerializedSize(), handler.apply(call), eventLoop, executor));
   }
 
-  private <R> void start(
+  private <R extends MessageLite> void start(
       StreamObserver<R> observer, BiFunction<Call, Executor, CompletableFuture<R>> handler) {
     ServiceRequestContext context = ServiceRequestContext.current();
     MemoryBudget.Reservation memory = GrpcMemoryLimit.takeReservation(context);
@@ -104,6 +105,11 @@ public final class GrpcCalls {
     var _ =
         CompletableFuture.completedFuture(call)
             .thenCompose(_ -> handler.apply(call, eventLoop))
+            .thenApply(
+                response -> {
+                  TransferLimit.reserveReply(context, response.getSerializedSize());
+                  return response;
+                })
             .whenCompleteAsync(
                 (response, error) -> finishCall(context, call, observer, response, error),
                 onEventLoop);

@@ -6,16 +6,19 @@ import java.util.concurrent.Semaphore;
 
 /**
  * Bounds the estimated heap use of the requests in progress. Large requests leave an eighth of the
- * capacity to the small ones, so they cannot make the gateway refuse those. Thread-safe.
+ * capacity to the small ones, so they cannot make the gateway refuse those. Writes of rows, which
+ * can wait for a shard until their timeout, leave a quarter to the other requests. Thread-safe.
  */
 public final class MemoryBudget {
   private static final int UNIT_BYTES = 1024;
 
   private final int maxSmallUnits;
   private final int maxLargeUnits;
+  private final int maxWriteUnits;
   private final long maxRequestBytes;
   private final Semaphore availableUnits;
   private final Semaphore availableLargeUnits;
+  private final Semaphore availableWriteUnits;
 
   MemoryBudget(long capacityBytes) {
     this(capacityBytes, Long.MAX_VALUE);
@@ -27,6 +30,8 @@ public final class MemoryBudget {
     int capacityUnits = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
     maxSmallUnits = capacityUnits / 128;
     maxLargeUnits = capacityUnits - capacityUnits / 8;
+    maxWriteUnits = capacityUnits - capacityUnits / 4;
+    availableWriteUnits = new Semaphore(maxWriteUnits);
     availableUnits = new Semaphore(capacityUnits);
     availableLargeUnits = new Semaphore(maxLargeUnits);
   }
@@ -36,6 +41,14 @@ public final class MemoryBudget {
     private long estimatedBytes;
     private long addedBytes;
     private int units;
+    private int writeUnits;
+    private boolean isWrite;
+
+    /** Counts the share, now and as it grows, against the part for writes, or throws OVERLOADED. */
+    public void markAsWrite() {
+      isWrite = true;
+      acquireUnits();
+    }
 
     /**
      * Raises the estimate to {@code byteCount}, or throws OVERLOADED. A share is capped at the part
@@ -60,6 +73,13 @@ public final class MemoryBudget {
                 .formatted(Math.ceilDiv(byteCount, 1 << 20), maxRequestBytes >> 20));
       }
       int requiredUnits = Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), units, maxLargeUnits);
+      if (isWrite) {
+        int requiredWriteUnits = Math.clamp(requiredUnits, writeUnits, maxWriteUnits);
+        if (!availableWriteUnits.tryAcquire(requiredWriteUnits - writeUnits)) {
+          throw createOverloadError();
+        }
+        writeUnits = requiredWriteUnits;
+      }
       int addedLargeUnits = getLargeUnits(requiredUnits) - getLargeUnits(units);
       if (addedLargeUnits > 0 && !availableLargeUnits.tryAcquire(addedLargeUnits)) {
         throw createOverloadError();
@@ -72,6 +92,11 @@ public final class MemoryBudget {
     }
 
     public void release() {
+      if (isWrite) {
+        availableWriteUnits.release(writeUnits);
+      }
+      isWrite = false;
+      writeUnits = 0;
       availableUnits.release(units);
       if (units > maxSmallUnits) {
         availableLargeUnits.release(units);

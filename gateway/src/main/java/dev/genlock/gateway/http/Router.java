@@ -188,7 +188,8 @@ public final class Router {
                               new ApiRequest(context, aggregated, reservation),
                               context.eventLoop().withoutContext())
                           .handle(
-                              (json, error) -> recordReply(createReply(json, error), startNanos)))
+                              (json, error) ->
+                                  recordReply(createReply(context, json, error), startNanos)))
               .whenComplete((_, _) -> reservation.release()));
     }
 
@@ -203,8 +204,17 @@ public final class Router {
       }
     }
 
-    private AggregatedHttpResponse createReply(byte[] json, @Nullable Throwable error) {
+    private AggregatedHttpResponse createReply(
+        ServiceRequestContext context, byte[] json, @Nullable Throwable error) {
       if (error == null) {
+        try {
+          TransferLimit.reserveReply(context, json.length);
+        } catch (GenlockException e) {
+          // A change has been applied, and its reply exists already.
+          if (!parameters.equals(CHANGE_PARAMETERS)) {
+            return ErrorReplies.create(e.getCode(), e.getMessage());
+          }
+        }
         return AggregatedHttpResponse.of(HttpStatus.OK, replyType, json);
       }
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;

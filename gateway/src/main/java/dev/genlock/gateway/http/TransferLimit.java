@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.netty.util.AttributeKey;
 import org.reactivestreams.Publisher;
 
 /**
@@ -19,10 +20,21 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
   /** Reserved first, so that a small reply to an applied change is never refused. */
   private static final int INITIAL_BYTES = 16 << 10;
 
+  private static final AttributeKey<Transfer> TRANSFER =
+      AttributeKey.valueOf(TransferLimit.class, "TRANSFER");
+
   private final MemoryBudget budget;
 
   public TransferLimit(long capacityBytes) {
     budget = new MemoryBudget(capacityBytes);
+  }
+
+  /** Throws OVERLOADED. Call it before the reply's headers are sent, so that it can be refused. */
+  public static void reserveReply(ServiceRequestContext context, long byteCount) {
+    Transfer transfer = context.attr(TRANSFER);
+    if (transfer != null) {
+      transfer.reserveBytes(byteCount);
+    }
   }
 
   @Override
@@ -32,6 +44,7 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
       return delegate.serve(context, request);
     }
     Transfer transfer = new Transfer();
+    context.setAttr(TRANSFER, transfer);
     context.log().whenComplete().thenRun(transfer::release);
     HttpRequest counted = request;
     if (request.headers().contentLength() >= 0) {
@@ -44,13 +57,13 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
       counted = HttpRequest.of(request.headers(), body);
       context.updateRequest(counted);
     }
-    return delegate.serve(context, counted).peekData(transfer::addReplyData);
+    return delegate.serve(context, counted);
   }
 
   private final class Transfer {
     private final MemoryBudget.Reservation reservation = budget.createReservation();
     private long requestBytes;
-    private long replyBytes;
+
     private boolean released;
 
     Transfer() {
@@ -60,11 +73,6 @@ public final class TransferLimit implements DecoratingHttpServiceFunction {
     synchronized void addRequestData(HttpData data) {
       requestBytes += data.length();
       reserveBytes(requestBytes);
-    }
-
-    synchronized void addReplyData(HttpData data) {
-      replyBytes += data.length();
-      reserveBytes(replyBytes);
     }
 
     synchronized void reserveBytes(long byteCount) {

@@ -25,6 +25,9 @@ public final class MonitoringRoutes {
   private static final MediaType PROMETHEUS_TEXT =
       MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
+  /** A gateway refuses the rows that are within its skew of their {@code max_staleness}. */
+  private static final long MAX_HEALTHY_SKEW_MILLIS = 5000;
+
   private final GenlockClient client;
   private final PrometheusMeterRegistry meters;
   private final ClusterMetrics clusterMetrics;
@@ -66,6 +69,14 @@ public final class MonitoringRoutes {
   }
 
   private HttpResponse getHealth() {
+    long skewMillis = client.getClockSkewMicros() / 1000;
+    if (Math.abs(skewMillis) > MAX_HEALTHY_SKEW_MILLIS) {
+      return ErrorReplies.create(
+              ErrorCode.CLOCK_SKEW,
+              "the gateway's clock is %d ms %s cluster time"
+                  .formatted(Math.abs(skewMillis), skewMillis > 0 ? "ahead of" : "behind"))
+          .toHttpResponse();
+    }
     return client.isConnected()
         ? HttpResponse.of(HttpStatus.OK, MediaType.JSON, "{\"status\":\"ready\"}")
         : ErrorReplies.create(ErrorCode.UNAVAILABLE, "no store node with a lease is connected")

@@ -28,12 +28,14 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,9 @@ public final class Explainer {
   private static final int MAX_ENTITY_COUNT = 100;
   private static final int MAX_VALUE_LENGTH = 200;
 
+  /** Covers a source row, and one of its values both decoded and as JSON. */
+  private static final long HEAP_BYTES_PER_ROW_BYTE = 16;
+
   private final GenlockClient client;
   private final FeatureReader reader;
   private final KeyBatch keys;
@@ -51,8 +56,10 @@ public final class Explainer {
   private final Map<GenerationName, ViewGeneration> views = new HashMap<>();
   private final Map<Integer, RowLayout> sourceLayouts = new HashMap<>();
 
-  /** The source rows of the current entity, by the index of their binding in the manifest. */
+  /** At most one source row, of the current entity, by the index of its binding in the manifest. */
   private final Map<Integer, ClientReply.Inputs> inputsByBinding = new HashMap<>();
+
+  private int maxRowLength;
 
   /** {@code addMemory} reserves heap for the messages, or throws. */
   public Explainer(
@@ -71,12 +78,19 @@ public final class Explainer {
   /** Returns a list for each vector, with null for each value that is present. */
   public List<List<@Nullable Explanation>> explainBatch(FeatureBatch batch) {
     long nowMicros = client.getClusterTimeMicros();
+    List<Integer> bindingIndexes =
+        reader.getFeatures().stream().map(this::getBindingIndex).toList();
+    List<Integer> featuresByBinding =
+        IntStream.range(0, bindingIndexes.size())
+            .boxed()
+            .sorted(Comparator.comparing(bindingIndexes::get))
+            .toList();
     List<List<@Nullable Explanation>> vectors = new ArrayList<>();
     for (int index = 0; index < batch.getVectorCount(); index++) {
       inputsByBinding.clear();
       FeatureVector vector = batch.getVector(index);
       @Nullable Explanation[] explanations = new Explanation[vector.getFeatureCount()];
-      for (int feature = 0; feature < explanations.length; feature++) {
+      for (int feature : featuresByBinding) {
         if (!vector.isPresent(feature)) {
           Explanation explanation = explainValue(vector, index, feature, nowMicros);
           addMemory.accept(4L * explanation.message().length());
@@ -110,14 +124,7 @@ public final class Explainer {
     if (definition.expression() == null && status == FeatureStatus.NULL) {
       return new Explanation(Reason.NULL, "column " + info.name() + " is null", null);
     }
-    int bindingIndex =
-        reader
-            .getManifest()
-            .getBindingIndex(new ManifestFeature(info.alias(), info.view(), info.name()));
-    ClientReply.Inputs inputs =
-        inputsByBinding.computeIfAbsent(
-            bindingIndex,
-            index -> client.getBulkClient().readInputs(view, encodeKey(index, vectorIndex)));
+    ClientReply.Inputs inputs = fetchInputs(view, getBindingIndex(info), vectorIndex);
     return new Explanation(
         status == FeatureStatus.NULL ? Reason.NULL : Reason.EXPRESSION_FAILED,
         "the expression `%s` %s%s"
@@ -126,6 +133,27 @@ public final class Explainer {
                 status == FeatureStatus.NULL ? "is null" : "failed",
                 formatInputs(view, featureIndex, inputs, vector.getEventTimeMicros(feature))),
         null);
+  }
+
+  private int getBindingIndex(FeatureInfo info) {
+    return reader
+        .getManifest()
+        .getBindingIndex(new ManifestFeature(info.alias(), info.view(), info.name()));
+  }
+
+  private ClientReply.Inputs fetchInputs(ViewGeneration view, int bindingIndex, int vectorIndex) {
+    ClientReply.Inputs inputs = inputsByBinding.get(bindingIndex);
+    if (inputs == null) {
+      inputsByBinding.clear();
+      inputs = client.getBulkClient().readInputs(view, encodeKey(bindingIndex, vectorIndex));
+      byte[] row = inputs.row();
+      if (row != null && row.length > maxRowLength) {
+        addMemory.accept(HEAP_BYTES_PER_ROW_BYTE * (row.length - maxRowLength));
+        maxRowLength = row.length;
+      }
+      inputsByBinding.put(bindingIndex, inputs);
+    }
+    return inputs;
   }
 
   private static Explanation explainAbsence(SourceDefinition source, long deletionMicros) {

@@ -24,15 +24,17 @@ import org.jspecify.annotations.Nullable;
  * The open readers of a gateway, bounded in number and in bytes. Thread-safe; a miss blocks the
  * caller.
  *
- * <p>Nothing cached here can be out of date: a manifest is immutable, and a reader checks its route
- * on every read. Idle readers are closed because each counts as a process that uses its manifest.
+ * <p>A manifest is immutable but for its generation numbers, which no selection relies on, and a
+ * reader checks its route on every read. Idle readers are closed because each counts as a process
+ * that uses its manifest.
  */
 public final class ReaderCache {
   private static final int MAX_READER_COUNT = 4096;
   private static final long MAX_MANIFEST_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long MAX_READER_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final int READER_BYTES_PER_FEATURE = 256;
-  private static final int MAX_SELECTION_COUNT = 16;
+
+  private static final int MAX_REPORTED_ID_LENGTH = 64;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   /** Longer than a read's deadline, so that eviction fails no read in progress. */
@@ -40,24 +42,24 @@ public final class ReaderCache {
 
   private record Key(String deployment, String manifestId) {}
 
-  private record Entry(FeatureReader reader, Cache<List<String>, FeatureReader> selections) {}
-
   private final GenlockClient client;
   private final Map<String, CompletableFuture<Manifest>> manifestFetches =
       new ConcurrentHashMap<>();
+  private final SelectionCache selections =
+      new SelectionCache(Runtime.getRuntime().maxMemory() / 8);
   private final Cache<String, Manifest> manifests =
       Caffeine.newBuilder()
           .maximumWeight(MAX_MANIFEST_BYTES)
           .<String, Manifest>weigher((id, manifest) -> (int) RetainedSize.measureBytes(manifest))
           .evictionListener((id, manifest, cause) -> closeReaders(id))
           .build();
-  private final Cache<Key, Entry> entries =
+  private final Cache<Key, FeatureReader> readers =
       Caffeine.newBuilder()
           .maximumWeight(MAX_READER_BYTES)
-          .<Key, Entry>weigher((key, entry) -> estimateReaderBytes(entry.reader()))
+          .<Key, FeatureReader>weigher((key, reader) -> estimateReaderBytes(reader))
           .expireAfterAccess(IDLE_TIMEOUT)
           .scheduler(Scheduler.systemScheduler())
-          .evictionListener((key, entry, cause) -> scheduleClose(entry))
+          .evictionListener((key, reader, cause) -> scheduleClose(reader))
           .build();
 
   public ReaderCache(GenlockClient client) {
@@ -65,38 +67,46 @@ public final class ReaderCache {
   }
 
   /**
-   * Returns a reader for one request. The caller must not close it.
+   * Returns a reader for one request. The caller must not close it. Unless {@code mayBlock}, it
+   * returns null instead of opening or selecting.
    *
-   * @param features the argument of {@link FeatureReader#select}, or null for all features
+   * @param selection null for all features
    */
-  public FeatureReader getReader(
-      String deployment, String manifestId, @Nullable List<String> features) {
+  public @Nullable FeatureReader findReader(
+      String deployment,
+      String manifestId,
+      @Nullable FeatureSelection selection,
+      boolean mayBlock) {
+    if (selection != null) {
+      return findSelection(deployment, manifestId, selection, mayBlock);
+    }
     Key key = new Key(deployment, manifestId);
-    Entry cached = entries.getIfPresent(key);
-    Entry entry = cached != null ? cached : openEntry(key);
-    return features == null
-        ? entry.reader()
-        : entry.selections().get(features, entry.reader()::select);
+    FeatureReader cached = readers.getIfPresent(key);
+    return cached != null || !mayBlock ? cached : openReader(key);
   }
 
-  /** Like {@link #getReader}, but returns null instead of opening or selecting. Never blocks. */
-  public @Nullable FeatureReader findReader(
-      String deployment, String manifestId, @Nullable List<String> features) {
-    Entry entry = entries.getIfPresent(new Key(deployment, manifestId));
-    if (entry == null) {
-      return null;
-    }
-    return features == null ? entry.reader() : entry.selections().getIfPresent(features);
+  /** Like {@link #findReader}, for any kind of selection. */
+  public <T> @Nullable T findSelection(
+      String deployment, String manifestId, Selection<T> selection, boolean mayBlock) {
+    FeatureReader reader = findReader(deployment, manifestId, null, mayBlock);
+    return reader == null ? null : selections.findResult(reader, selection, mayBlock);
   }
 
   /** Opens outside the cache's lock, so that a slow registry delays no other deployment. */
-  private Entry openEntry(Key key) {
+  private FeatureReader openReader(Key key) {
     Names.checkName("deployment", key.deployment());
-    FeatureReader reader = client.openReader(key.deployment(), getManifest(key));
-    Entry entry = new Entry(reader, Caffeine.newBuilder().maximumSize(MAX_SELECTION_COUNT).build());
-    Entry concurrent = entries.asMap().putIfAbsent(key, entry);
+    FeatureReader reader;
+    try {
+      reader = client.openReader(key.deployment(), getManifest(key));
+    } catch (GenlockException e) {
+      if (key.manifestId().length() <= MAX_REPORTED_ID_LENGTH) {
+        client.recordUnopenedRead(key.deployment(), key.manifestId());
+      }
+      throw e;
+    }
+    FeatureReader concurrent = readers.asMap().putIfAbsent(key, reader);
     if (concurrent == null) {
-      return entry;
+      return reader;
     }
     reader.close();
     return concurrent;
@@ -140,9 +150,9 @@ public final class ReaderCache {
 
   /** A reader retains its manifest. */
   private void closeReaders(@Nullable String manifestId) {
-    for (Key key : entries.asMap().keySet()) {
+    for (Key key : readers.asMap().keySet()) {
       if (key.manifestId().equals(manifestId)) {
-        scheduleClose(entries.asMap().remove(key));
+        scheduleClose(readers.asMap().remove(key));
       }
     }
   }
@@ -154,10 +164,14 @@ public final class ReaderCache {
             (long) READER_BYTES_PER_FEATURE * reader.getFeatures().size());
   }
 
-  private static void scheduleClose(@Nullable Entry entry) {
-    if (entry != null) {
+  private void scheduleClose(@Nullable FeatureReader reader) {
+    if (reader != null) {
       CompletableFuture.delayedExecutor(CLOSE_DELAY_SECONDS, TimeUnit.SECONDS)
-          .execute(entry.reader()::close);
+          .execute(
+              () -> {
+                reader.close();
+                selections.removeReader(reader);
+              });
     }
   }
 }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -38,6 +40,23 @@ class MemoryBudgetTest {
       budget.createReservation().growTo(1024);
     }
     assertRefused(ErrorCode.OVERLOADED, () -> budget.createReservation().growTo(1));
+  }
+
+  @Test
+  void writesLeaveAQuarterToOtherRequests() {
+    List<MemoryBudget.Reservation> writes = new ArrayList<>();
+    for (int total = 0; total < CAPACITY_BYTES / 4 * 3; total += 1024) {
+      MemoryBudget.Reservation write = budget.createReservation();
+      write.markAsWrite();
+      write.growTo(1024);
+      writes.add(write);
+    }
+    MemoryBudget.Reservation request = budget.createReservation();
+
+    request.growTo(CAPACITY_BYTES / 4);
+    assertRefused(ErrorCode.OVERLOADED, request::markAsWrite);
+    writes.forEach(MemoryBudget.Reservation::release);
+    assertDoesNotThrow(() -> request.growTo(1 << 30));
   }
 
   @Test
