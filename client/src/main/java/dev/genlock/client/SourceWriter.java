@@ -222,8 +222,16 @@ public final class SourceWriter {
     encodeRows(rows, 0);
   }
 
+  /**
+   * Returns a created time for {@link #encodeRows(List, long)}, later than all this client has
+   * used. The rows of a block share it, so {@code rowCount} has no effect.
+   */
+  public long reserveCreatedTimes(int rowCount) {
+    return context.clock.reserveCreatedTime();
+  }
+
   byte[] encodeRows(List<? extends Map<String, ?>> rows) {
-    return encodeRows(rows, context.clock.reserveCreatedTime());
+    return encodeRows(rows, reserveCreatedTimes(rows.size()));
   }
 
   private byte[] encodeRows(
