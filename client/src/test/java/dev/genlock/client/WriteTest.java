@@ -80,6 +80,14 @@ class WriteTest extends ClientFixture {
   }
 
   @Test
+  void writeCompletesAlthoughEveryReplyOutlastsTheFirstAttempt() {
+    SourceWriter writer = openWriter();
+    cluster.nodes.values().forEach(node -> node.replyDelayMillis = 7000);
+
+    assertThat(loop.runUntilDone(writer.writeAsync(createRows(1)))).isCompleted();
+  }
+
+  @Test
   void splitsALargeCallIntoBoundedMessagesPerShard() {
     awaitResult(openWriter().writeAsync(createRows(30_000)));
 

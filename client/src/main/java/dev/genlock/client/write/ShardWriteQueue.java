@@ -29,6 +29,8 @@ public final class ShardWriteQueue {
   /** Longer than the stall while a failed reader's lease runs out. */
   private static final long ATTEMPT_TIMEOUT_NANOS = 5_000_000_000L;
 
+  private static final long MAX_ATTEMPT_TIMEOUT_NANOS = 3 * ATTEMPT_TIMEOUT_NANOS;
+
   private static final long MIN_BACKOFF_NANOS = 10_000_000L;
   private static final long MAX_BACKOFF_NANOS = 250_000_000L;
 
@@ -42,6 +44,10 @@ public final class ShardWriteQueue {
   private final WriteWindow window;
   private final BacklogMeter backlog = new BacklogMeter();
   private @Nullable NodeLink primaryLink;
+
+  /** Grows after a timeout, or a shard that always answers later would never complete a write. */
+  private long attemptTimeoutNanos = ATTEMPT_TIMEOUT_NANOS;
+
   private long nextMessageNumber;
   private long progressNanos;
   private int unflushedBytes;
@@ -166,6 +172,7 @@ public final class ShardWriteQueue {
     dispatcher.messageCount++;
     WriteWindow.InFlightMessage inFlight =
         window.recordMessage(byteCount, context.loop.getNanoTime());
+    long timeoutNanos = attemptTimeoutNanos;
     link.sendRequest(
         new ClientRequest.Write(
             shard.id,
@@ -175,8 +182,16 @@ public final class ShardWriteQueue {
             key.mode().writer(),
             key.costlySourceId() == 0,
             rows.array()),
-        ATTEMPT_TIMEOUT_NANOS,
-        reply -> handleReply(messageNumber, inFlight, reply));
+        timeoutNanos,
+        reply -> {
+          if (reply instanceof ClientReply.Written) {
+            attemptTimeoutNanos = ATTEMPT_TIMEOUT_NANOS;
+          } else if (reply instanceof ClientReply.Failure failure
+              && failure.code() == ErrorCode.TIMEOUT) {
+            attemptTimeoutNanos = Math.min(MAX_ATTEMPT_TIMEOUT_NANOS, 2 * timeoutNanos);
+          }
+          handleReply(messageNumber, inFlight, reply);
+        });
   }
 
   private void handleReply(
