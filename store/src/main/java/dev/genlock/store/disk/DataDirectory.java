@@ -76,7 +76,7 @@ final class DataDirectory {
                   DiskException.forCorruption(
                       file, "its size is wrong or no copy matches its checksum"));
     } catch (IOException e) {
-      throw DiskException.forIoError(file, e);
+      throw DiskException.forReadError(file, e);
     }
   }
 

@@ -1,6 +1,11 @@
 package dev.genlock.store.disk;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,21 @@ public final class DiskException extends RuntimeException {
     return cause instanceof NoSuchFileException
         ? new DiskException(file + " is missing", true, cause)
         : new DiskException("I/O error on " + file + ": " + cause, false, cause);
+  }
+
+  /**
+   * A file that opens, but repeatedly cannot be read to its end, has a bad sector. A failure to
+   * open it, such as a lack of permissions or descriptors, says nothing about its data.
+   */
+  static DiskException forReadError(Path file, IOException cause) {
+    try (InputStream input = Files.newInputStream(file)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    } catch (FileSystemException | ClosedChannelException e) {
+      return forIoError(file, cause);
+    } catch (IOException e) {
+      return new DiskException(file + " is unreadable: " + e.getMessage(), true, cause);
+    }
+    return forIoError(file, cause);
   }
 
   /**

@@ -118,7 +118,7 @@ final class DurableFiles {
     try {
       return Files.readAllBytes(file);
     } catch (IOException e) {
-      throw DiskException.forIoError(file, e);
+      throw DiskException.forReadError(file, e);
     }
   }
 }

@@ -57,7 +57,7 @@ final class RecordFileReader implements AutoCloseable {
       }
       return record;
     } catch (IOException e) {
-      throw DiskException.forIoError(file.path(), e);
+      throw DiskException.forReadError(file.path(), e);
     }
   }
 
@@ -66,7 +66,7 @@ final class RecordFileReader implements AutoCloseable {
     try {
       input.skipNBytes(Math.min(recordOffset, size) - offset);
     } catch (IOException e) {
-      throw DiskException.forIoError(file.path(), e);
+      throw DiskException.forReadError(file.path(), e);
     }
     offset = recordOffset;
     DiskRecord record = tryReadRecord();

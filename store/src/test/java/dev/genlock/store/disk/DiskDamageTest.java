@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskDamageTest {
   @TempDir Path directory;
@@ -174,7 +173,6 @@ class DiskDamageTest {
   /** Reading the unmapped first page of this process's memory gives EIO. */
   @Test
   @EnabledOnOs(OS.LINUX)
-  @ExpectedToFail("unreadable-sector")
   void lastingReadErrorIsCorruption(@TempDir Path disk) throws IOException {
     DiskFixture.recoverState(disk);
     Path identity = disk.resolve("data/identity");
