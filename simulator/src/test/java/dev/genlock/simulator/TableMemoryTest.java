@@ -8,13 +8,11 @@ import dev.genlock.protocol.admin.AdminRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableMemoryTest extends SourceClusterFixture {
   private static final long LIMIT_BYTES = 24 << 20;
 
   @Test
-  @ExpectedToFail("known-stream-fills-all-memory")
   void oneStreamLeavesMemoryForASmallSource() {
     startCluster(3, LIMIT_BYTES, 3);
     SourceWriter smallSource = createSource("small");

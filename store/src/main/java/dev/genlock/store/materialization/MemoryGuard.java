@@ -8,6 +8,10 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.Table;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,13 +22,20 @@ public final class MemoryGuard {
   /** Tombstones of absent keys may exceed the limit by this factor. */
   private static final double TOMBSTONE_FRACTION = 1.05;
 
+  /** The end of the memory is kept for the sources that take less than this fraction of it. */
+  private static final double SMALL_SOURCE_FRACTION = 0.03;
+
   private static final byte[] NO_OUTPUT = new byte[0];
 
   private final String nodeId;
   private final LongSupplier usedBytes;
+  private final IntToLongFunction getSourceBytes;
   private final long limitBytes;
 
-  public MemoryGuard(String nodeId, LongSupplier usedBytes, long limitBytes) {
+  /** {@code getSourceBytes} gives the size of a source generation in all replicas of the node. */
+  public MemoryGuard(
+      String nodeId, LongSupplier usedBytes, IntToLongFunction getSourceBytes, long limitBytes) {
+    this.getSourceBytes = getSourceBytes;
     this.nodeId = nodeId;
     this.usedBytes = usedBytes;
     this.limitBytes = limitBytes;
@@ -56,7 +67,8 @@ public final class MemoryGuard {
           case LOAD, RESTORE -> true;
           case REPLACE -> throw createBackgroundFailure();
         };
-    if ((isLoad || usedBytes.getAsLong() >= limitBytes) && needsMemory(state, write.rows())) {
+    if ((isLoad || usedBytes.getAsLong() >= limitBytes)
+        && needsMemory(state, write.rows(), _ -> true)) {
       throw isLoad
           ? createBackgroundFailure()
           : new GenlockException(
@@ -64,9 +76,22 @@ public final class MemoryGuard {
               "the tables of node %s have reached its memory limit; add nodes, retire generations or set a retention"
                   .formatted(nodeId));
     }
+    if (usedBytes.getAsLong() >= (1 - SMALL_SOURCE_FRACTION) * limitBytes) {
+      Map<Integer, Long> bytesBySourceId = new HashMap<>();
+      IntPredicate isLarge =
+          sourceId ->
+              bytesBySourceId.computeIfAbsent(sourceId, getSourceBytes::applyAsLong)
+                  > SMALL_SOURCE_FRACTION * limitBytes;
+      if (needsMemory(state, write.rows(), isLarge)) {
+        throw new GenlockException(
+            ErrorCode.INSUFFICIENT_MEMORY,
+            "the tables of node %s have reached its memory limit, except for the %.0f%% that are reserved for small sources; add nodes, retire generations or set a retention"
+                .formatted(nodeId, 100 * SMALL_SOURCE_FRACTION));
+      }
+    }
   }
 
-  private boolean needsMemory(ShardState state, byte[] block) {
+  private boolean needsMemory(ShardState state, byte[] block, IntPredicate isRestrictedSource) {
     boolean allowsTombstones = usedBytes.getAsLong() < TOMBSTONE_FRACTION * limitBytes;
     for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
       Table rows = state.findRows(row.getTableId());
@@ -81,6 +106,7 @@ public final class MemoryGuard {
                   NO_OUTPUT,
                   0);
       if (row.getRowLength() > storedLength
+          && isRestrictedSource.test(row.getTableId())
           && !(allowsTombstones && RowHeader.isTombstone(block, row.getRowOffset()))) {
         return true;
       }

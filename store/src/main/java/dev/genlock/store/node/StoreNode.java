@@ -151,7 +151,10 @@ public final class StoreNode {
             settings.batchLimits(),
             congestion.entryBudget,
             new MemoryGuard(
-                settings.nodeId(), host.tables::getUsedBytes, settings.memoryLimitBytes()));
+                settings.nodeId(),
+                host.tables::getUsedBytes,
+                replicas::getSourceBytes,
+                settings.memoryLimitBytes()));
     resharding =
         new ReshardParticipant(
             materializer, session, links, host.loop.getRandom(), settings.batchLimits());

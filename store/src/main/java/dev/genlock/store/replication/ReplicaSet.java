@@ -75,6 +75,14 @@ public final class ReplicaSet {
     return replicas.values();
   }
 
+  /** Returns the length of a source generation's served keys and records in all replicas. */
+  public long getSourceBytes(int sourceId) {
+    return replicas.values().stream()
+        .map(replica -> replica.getState().findRows(sourceId))
+        .mapToLong(rows -> rows == null ? 0 : rows.getByteCount())
+        .sum();
+  }
+
   /** Returns the nodes that have stalled the commits of this node's primaries. */
   public List<String> getSuspects() {
     return List.copyOf(suspects);

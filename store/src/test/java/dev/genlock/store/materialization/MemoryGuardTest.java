@@ -57,7 +57,7 @@ class MemoryGuardTest {
             Map.of("id", key, "event_time", Instant.EPOCH, "x", 2.0, "_delete", isDelete),
             0);
     try {
-      new MemoryGuard("test", () -> usedPercent, 100)
+      new MemoryGuard("test", () -> usedPercent, _ -> 0, 100)
           .checkWrite(
               shard.state,
               new ClientRequest.Write(1, 1, 0, kind, null, false, block.toByteArray()));
