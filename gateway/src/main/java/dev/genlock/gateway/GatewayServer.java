@@ -79,6 +79,7 @@ public final class GatewayServer implements AutoCloseable {
             ClientOptions.DEFAULT,
             network,
             network.createLoop("genlock-gateway-client"));
+    NodeCredentials.useClusterTime(settings.credentials(), client::getClusterTimeMicros);
     server = createServer(address, settings.credentials());
     long intervalMillis = LatencyHistory.SAMPLE_INTERVAL.toMillis();
     var _ =

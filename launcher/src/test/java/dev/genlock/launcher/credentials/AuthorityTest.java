@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.security.NodeCredentials;
 import dev.genlock.protocol.security.PemFiles;
 import dev.genlock.protocol.security.Principal;
@@ -90,6 +91,20 @@ class AuthorityTest {
     assertThat(verifier.authenticate(token).getName()).isEqualTo("ana");
     now = now.plus(Duration.ofHours(2));
     assertRefused(token, "expired");
+  }
+
+  @Test
+  void tokenExpiresByClusterTime() {
+    String token = issueToken("monitor").text();
+    NodeCredentials credentials = NodeCredentials.read(authority.getNodeDirectory());
+    NodeCredentials.useClusterTime(credentials, () -> Timestamps.toMicros(now));
+    assertThat(NodeCredentials.getAuthenticator(credentials).authenticate(token).getName())
+        .isEqualTo("ana");
+
+    now = now.plus(Duration.ofHours(2));
+
+    assertThatThrownBy(() -> NodeCredentials.getAuthenticator(credentials).authenticate(token))
+        .hasMessageContaining("expired");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.genlock.protocol.security;
 
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.row.Timestamps;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -36,6 +38,7 @@ public final class NodeCredentials {
   private final KeyManagerFactory keyManagers;
   private final TokenVerifier verifier;
   private final Instant expiry;
+  private volatile InstantSource clock = InstantSource.system();
 
   private NodeCredentials(Path directory) throws GeneralSecurityException, IOException {
     caFile = directory.resolve(CA_FILE);
@@ -65,7 +68,7 @@ public final class NodeCredentials {
         new TokenVerifier(
             directory.resolve(TOKEN_KEYS_FILE),
             directory.resolve(REVOKED_TOKENS_FILE),
-            InstantSource.system());
+            () -> clock.instant());
   }
 
   public static NodeCredentials read(Path directory) {
@@ -80,6 +83,14 @@ public final class NodeCredentials {
   /** Returns the authenticator of a node whose {@code credentials} may be absent. */
   public static Authenticator getAuthenticator(@Nullable NodeCredentials credentials) {
     return credentials == null ? Authenticator.NONE : credentials.verifier;
+  }
+
+  /** Makes tokens expire by cluster time, which one wrong wall clock does not change. */
+  public static void useClusterTime(
+      @Nullable NodeCredentials credentials, LongSupplier getTimeMicros) {
+    if (credentials != null) {
+      credentials.clock = () -> Timestamps.toInstant(getTimeMicros.getAsLong());
+    }
   }
 
   /** Reads the token keys and revocations once a second until the process exits. */

@@ -10,6 +10,7 @@ import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.archive.MemoryArchiveFiles;
 import dev.genlock.store.disk.ArchiveDirectory;
 import dev.genlock.store.disk.DiskStorage;
+import dev.genlock.store.lease.Lease;
 import dev.genlock.store.node.StoreNode;
 import dev.genlock.store.scheduling.ThreadPriority;
 import dev.genlock.store.serving.JitWarmup;
@@ -82,6 +83,8 @@ final class StoreIncarnation implements AutoCloseable {
         readLoops,
         created::acceptClient);
     node = created;
+    NodeCredentials.useClusterTime(
+        settings.credentials(), () -> getClusterTimeMicros(created.getLease()));
     RegistryPosition savedPosition = storage.readRegistryPosition();
     LayoutSaver saver =
         new LayoutSaver(
@@ -99,6 +102,13 @@ final class StoreIncarnation implements AutoCloseable {
     loop.execute(() -> created.start(savedPosition, warmedUp::join));
     // After a restart of all nodes, this overlaps the registry's start.
     var _ = warmedUp.thenRun(workers::loadCompiler);
+  }
+
+  /** Returns the wall clock's time before the first lease. */
+  private long getClusterTimeMicros(Lease lease) {
+    return lease.epoch() == 0
+        ? loop.getWallTimeMicros()
+        : lease.getClusterTimeMicros(loop.getNanoTime());
   }
 
   /** The warm-up's node is never started, so it reads only the ids of {@code storage}. */
