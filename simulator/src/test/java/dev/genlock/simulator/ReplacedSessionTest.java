@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another client replaces a session, whose next write must be refused. */
 class ReplacedSessionTest extends SourceClusterFixture {
@@ -28,14 +27,12 @@ class ReplacedSessionTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("replaced-session-still-writes")
   void sessionIsFencedOnceItsSuccessorHasOpened() {
     callAdmin(new AdminRequest.OpenWriter("orders", 1, "task"));
     assertAllWritesAreFenced();
   }
 
   @Test
-  @ExpectedToFail("replaced-session-writes-at-cut-primary")
   void sessionIsFencedAtAPrimaryThatIsCutFromTheRegistry() {
     String primaryId = cluster.getImage().rosters().values().iterator().next().primary();
     cluster.storeServers.stream()
@@ -50,7 +47,6 @@ class ReplacedSessionTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("fenced-token-accepted-after-eviction")
   void sessionStaysFencedAfterItsWriterIsEvicted() {
     for (int index = 0; index <= 256; index++) {
       String name = index == 0 ? "task" : "job" + index;
@@ -72,5 +68,11 @@ class ReplacedSessionTest extends SourceClusterFixture {
           .extracting("code")
           .isEqualTo(ErrorCode.WRITER_FENCED);
     }
+  }
+
+  @Test
+  void sessionIsFencedOnceAnOperatorHasClosedIt() {
+    callAdmin(new AdminRequest.CloseWriter("orders", 1, "task", 0));
+    assertAllWritesAreFenced();
   }
 }

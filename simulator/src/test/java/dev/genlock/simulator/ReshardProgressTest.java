@@ -2,14 +2,15 @@ package dev.genlock.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.client.SourceWriter;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.GarbageReply;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReshardProgressTest extends SourceClusterFixture {
   @Test
-  @ExpectedToFail("reshard-loses-push-progress")
   void pushShortlyBeforeTheSwitchIsProgress() {
     startCluster(3);
     for (int shardCount = 4; shardCount <= 7; shardCount++) {
@@ -21,6 +22,30 @@ class ReshardProgressTest extends SourceClusterFixture {
 
       assertThat(callAdmin(AdminRequest.GetStatus.ALL).sources().getFirst().lastProgress())
           .isAfter(pushTime.minusSeconds(1));
+    }
+  }
+
+  @Test
+  void gcKeepsAGenerationThatWasWrittenShortlyBeforeTheSwitch() {
+    startCluster(3);
+    for (int shardCount = 4; shardCount <= 7; shardCount++) {
+      String name = "source" + shardCount;
+      SourceWriter superseded = createSource(name);
+      String definition =
+          """
+          entities: [{name: customer, key: id, type: int64}]
+          sources: [{name: %s, entities: [customer], timestamp_field: time, max_lag: never, columns: [{name: text, type: int64}]}]
+          """
+              .formatted(name);
+      callAdmin(
+          new AdminRequest.Apply(List.of(new AdminRequest.DefinitionFile("b.yaml", definition))));
+      callAdmin(new AdminRequest.RetireView(name + "_view", 1, false));
+      callAdmin(new AdminRequest.ReshardKeyspace(1, shardCount));
+      awaitResult(superseded.writeAsync(createRows(0, KEY_COUNT, "value")));
+      runUntil(() -> cluster.getImage().keyspaces().get(1).reshard() == null);
+
+      assertThat(callAdmin(new AdminRequest.CollectGarbage()).generations())
+          .noneMatch(GarbageReply.Generation::retired);
     }
   }
 }

@@ -10,12 +10,10 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.serving.ClientRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnknownWriterTest extends SourceClusterFixture {
   /** A restored catalog does not know the writers that were first opened after its backup. */
   @Test
-  @ExpectedToFail("restore-unfences-later-writer")
   void tokenOfAnUnknownWriterIsFenced() {
     startCluster(3);
     SourceGeneration source = cluster.getImage().sources().get(1);

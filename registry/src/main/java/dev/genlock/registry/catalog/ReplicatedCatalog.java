@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.coordinator.AdmissionFence;
 import dev.genlock.registry.catalog.coordinator.Coordinator;
@@ -132,6 +133,11 @@ public final class ReplicatedCatalog implements Catalog {
   @Override
   public void onWorkFailed(NodeMessage.WorkFailed failure) {
     Objects.requireNonNull(coordinator).onWorkFailed(failure);
+  }
+
+  @Override
+  public boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded) {
+    return coordinator != null && coordinator.tryRecordSealedShards(keyspace, onRecorded);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.genlock.registry.host;
 
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.protocol.control.NodeMessage;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,12 @@ public interface Catalog {
   void onDataVersionReady(NodeMessage.DataVersionReady report);
 
   void onWorkFailed(NodeMessage.WorkFailed failure);
+
+  /**
+   * Returns whether the log has all progress of the sealed shards of {@code keyspace}. If not, it
+   * starts to record that, and runs {@code onRecorded} if it succeeds.
+   */
+  boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded);
 
   /** Returns the memory that running backfills and loads still need on each store node. */
   Map<String, Long> getReservedBytes();

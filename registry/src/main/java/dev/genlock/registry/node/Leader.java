@@ -8,6 +8,7 @@ import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.protocol.transport.EventLoop;
+import dev.genlock.registry.host.Catalog;
 import dev.genlock.registry.membership.FailureDetector;
 import dev.genlock.registry.membership.NodeDirectory;
 import dev.genlock.registry.membership.ProcessRef;
@@ -29,7 +30,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +61,7 @@ final class Leader {
   private final EventLoop loop;
   private final RegistryState state;
   private final Proposer proposer;
+  private final Catalog catalog;
   private final ConnectedNodes connectedNodes;
   private final long replacementDelayNanos;
 
@@ -85,13 +86,14 @@ final class Leader {
       RegistryState state,
       Proposer proposer,
       ConnectedNodes connectedNodes,
-      Supplier<Map<String, Long>> getCatalogReservedBytes,
+      Catalog catalog,
       Duration replacementDelay,
       Map<String, Long> earlierFailedNanosByNodeId) {
     this.earlierFailedNanosByNodeId = new HashMap<>(earlierFailedNanosByNodeId);
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
+    this.catalog = catalog;
     this.connectedNodes = connectedNodes;
     this.replacementDelayNanos = replacementDelay.toNanos();
     this.planner =
@@ -100,7 +102,7 @@ final class Leader {
             connectedNodes::requestStatus,
             connectedNodes::getMemoryUsedBytes,
             () -> state.getNodeDirectory().getMinHeapBytes(state.getImage().nodes().keySet()),
-            getCatalogReservedBytes);
+            catalog::getReservedBytes);
     connectedNodes.clearMemoryUse();
     this.tickNanos = loop.getNanoTime();
   }
@@ -314,7 +316,10 @@ final class Leader {
     }
     if (!isPending(Command.ChangeShards.class)) {
       submitReshardStep(
-          planner.planReshardAdvance(state.getImage(), acknowledgements::hasAcknowledged));
+          planner.planReshardAdvance(
+              state.getImage(),
+              acknowledgements::hasAcknowledged,
+              keyspace -> catalog.tryRecordSealedShards(keyspace, this::scheduleFlush)));
     }
     registrations
         .values()

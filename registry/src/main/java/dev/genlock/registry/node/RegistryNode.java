@@ -389,7 +389,7 @@ public final class RegistryNode implements LogListener {
             state,
             proposer,
             connectedNodes,
-            catalog::getReservedBytes,
+            catalog,
             settings.replacementDelay(),
             history.getFailedDurationsNanos());
     readerFencer.startLeading();

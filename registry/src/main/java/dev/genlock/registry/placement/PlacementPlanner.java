@@ -3,6 +3,7 @@ package dev.genlock.registry.placement;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.NodeInfo;
 import dev.genlock.core.image.Roster;
 import dev.genlock.protocol.control.NodeMessage;
@@ -155,10 +156,14 @@ public final class PlacementPlanner {
    * Returns the next phase change of a running reshard, if one is due.
    *
    * @param hasAcknowledged true if a process reads only what it may read at that epoch or later
+   * @param isProgressRecorded asked once all sealed shards of a keyspace are ready for the switch
    */
   public @Nullable ReshardStep planReshardAdvance(
-      ClusterImage image, BiPredicate<Roster.Reader, Long> hasAcknowledged) {
-    return reshardPlanner.planAdvance(image, hasAcknowledged, loop.getNanoTime());
+      ClusterImage image,
+      BiPredicate<Roster.Reader, Long> hasAcknowledged,
+      Predicate<Keyspace> isProgressRecorded) {
+    return reshardPlanner.planAdvance(
+        image, hasAcknowledged, isProgressRecorded, loop.getNanoTime());
   }
 
   /** Returns the start of a reshard, or null. One starts only while the membership is settled. */

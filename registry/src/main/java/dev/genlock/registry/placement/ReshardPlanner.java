@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,10 @@ final class ReshardPlanner {
 
   /** Returns the next phase change of a running reshard, if one is due. */
   @Nullable ReshardStep planAdvance(
-      ClusterImage image, BiPredicate<Roster.Reader, Long> hasAcknowledged, long nowNanos) {
+      ClusterImage image,
+      BiPredicate<Roster.Reader, Long> hasAcknowledged,
+      Predicate<Keyspace> isProgressRecorded,
+      long nowNanos) {
     for (Keyspace keyspace : image.keyspaces().values()) {
       Reshard reshard = keyspace.reshard();
       if (reshard == null) {
@@ -62,7 +66,7 @@ final class ReshardPlanner {
           switch (reshard.phase()) {
             case COPYING -> ready ? Reshard.Phase.SEALED : Reshard.Phase.COPYING;
             case SEALED ->
-                ready
+                ready && isProgressRecorded.test(keyspace)
                     ? Reshard.Phase.SWITCHED
                     : elapsedNanos
                             > SEAL_TIMEOUT_NANOS

@@ -9,7 +9,6 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gates follow the data version that is served. */
 class DataVersionContinuityTest extends DataVersionFixture {
@@ -175,7 +174,6 @@ class DataVersionContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("rollback-onto-rows-removed-by-retention")
   void viewThatWouldServeRowsWhichARetentionRemovedIsNotMaintained() {
     String settings = "initial_load: none, max_lag: never";
     apply(formatSource(settings + ", retention: 1h"));
@@ -207,5 +205,33 @@ class DataVersionContinuityTest extends DataVersionFixture {
   private void assertGateClosed(String reason) {
     assertRefused(ErrorCode.GENERATION_NOT_MAINTAINED, createPromotion("eta", manifest))
         .contains(reason);
+  }
+
+  @Test
+  void onlyASnapshotFromAfterALongerRetentionBringsBackTheRemovedRows() {
+    String settings = "initial_load: none, max_lag: never";
+    apply(formatSource(settings + ", retention: 1h"));
+    replace(1, getNow());
+    advanceTime(MINUTE);
+    applySource(settings);
+    assertGateClosed("--mode replace");
+
+    replace(1, getNow());
+    assertGateOpen();
+
+    rollBackSource(1, null);
+    assertGateClosed("earlier retention");
+  }
+
+  @Test
+  void longerRetentionLeavesAViewOpenForWhichTheRemovedRowsAreStale() {
+    String settings = "initial_load: none, max_lag: never, retention: ";
+    apply(formatSource(settings + "1h"));
+    push(1);
+    advanceTime(DAY);
+
+    applyAndBackfill(formatSource(settings + "2h") + formatView("prep", 1, "1h"));
+
+    promote("eta", createManifest("prep@1:*"));
   }
 }

@@ -203,6 +203,11 @@ public final class TestRegistry {
       }
 
       @Override
+      public boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded) {
+        return true;
+      }
+
+      @Override
       public Map<String, Long> getReservedBytes() {
         return catalogReservedBytes;
       }

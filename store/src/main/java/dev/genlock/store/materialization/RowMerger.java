@@ -49,6 +49,9 @@ final class RowMerger {
     } else if (write.kind == Write.Kind.RESTORE) {
       WriteValidator.checkRestore(generations, write.readRemainingRows());
     }
+    if (write.session != null) {
+      WriteValidator.checkSession(generations, write.readRemainingRows(), write.session);
+    }
     if (!write.isCopy()) {
       checkSources(expandedRows);
     }

@@ -31,6 +31,9 @@ final class Write {
 
   int rowIndex;
 
+  /** The session whose token must still be the newest when the rows enter an entry. */
+  ClientRequest.@Nullable Writer session;
+
   /** Where the rows go. */
   enum Kind {
     /** To every data version that accepts their time. A newer event time proves progress. */
@@ -91,7 +94,9 @@ final class Write {
     // A backup has the rows of the older generations too.
     IntFunction<@Nullable TransformPlan> plans =
         kind == Kind.RESTORE ? generations::findPlanWithoutProjections : generations::findPlan;
-    return new Write(request.rows(), kind, argument, plans, nowNanos, callback);
+    Write write = new Write(request.rows(), kind, argument, plans, nowNanos, callback);
+    write.session = kind == Kind.SNAPSHOT ? null : request.writer();
+    return write;
   }
 
   /** Creates a write of rows whose table ids are those of data versions. */

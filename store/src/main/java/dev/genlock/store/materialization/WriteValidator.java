@@ -166,16 +166,33 @@ final class WriteValidator {
     }
   }
 
+  /** Checks the token again for the remaining rows of a write that has waited in a queue. */
+  static void checkSession(
+      GenerationIndex generations, RowBlockReader rows, ClientRequest.Writer writer) {
+    for (int checkedId = 0; rows.next(); checkedId = rows.getTableId()) {
+      if (rows.getTableId() != checkedId) {
+        checkWriter(getSource(generations, rows.getTableId()), writer);
+      }
+    }
+  }
+
+  /** The node has renewed its image if the token is above its epoch, so it knows every session. */
   private static void checkWriter(IndexedSource source, ClientRequest.@Nullable Writer writer) {
     if (writer == null) {
       return;
     }
-    long newestToken = source.generation().writerTokens().getOrDefault(writer.name(), 0L);
-    if (writer.token() < newestToken) {
+    Long newestToken = source.generation().writerTokens().get(writer.name());
+    if (newestToken == null || writer.token() != newestToken) {
       throw new GenlockException(
           ErrorCode.WRITER_FENCED,
-          "writer %s of %s has token %d, but a newer session holds token %d"
-              .formatted(writer.name(), source.getName(), writer.token(), newestToken));
+          "writer %s of %s has token %d, but %s"
+              .formatted(
+                  writer.name(),
+                  source.getName(),
+                  writer.token(),
+                  newestToken != null && newestToken > writer.token()
+                      ? "a newer session holds token " + newestToken
+                      : "no open session has that token"));
     }
   }
 }

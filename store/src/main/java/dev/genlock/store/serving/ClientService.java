@@ -156,7 +156,9 @@ public final class ClientService {
   void handleRequest(ClientConnection client, ClientRequest request, Runnable onDone) {
     if (needsRenewal(request.body())) {
       session.runAfterRenewal(
-          request.body() instanceof ClientRequest.Write write ? write.epoch() : Long.MAX_VALUE,
+          request.body() instanceof ClientRequest.Write write
+              ? getRequiredEpoch(write)
+              : Long.MAX_VALUE,
           renewed -> {
             if (renewed) {
               answerRequest(client, request, onDone);
@@ -171,11 +173,18 @@ public final class ClientService {
     }
   }
 
+  /** A session's token is the epoch that issued it. */
+  private static long getRequiredEpoch(ClientRequest.Write write) {
+    return write.writer() == null || write.kind() == ClientRequest.WriteKind.REPLACE
+        ? write.epoch()
+        : Math.max(write.epoch(), write.writer().token());
+  }
+
   /** Returns whether the answer could differ because of a change that was already acknowledged. */
   private boolean needsRenewal(ClientRequest.Body body) {
     long epoch = session.getImage().epoch();
     return switch (body) {
-      case ClientRequest.Write write -> write.epoch() > epoch;
+      case ClientRequest.Write write -> getRequiredEpoch(write) > epoch;
       case ClientRequest.ResolveRoutes resolve ->
           resolve.minimumEpoch() > epoch
               || resolve.keys().stream()

@@ -106,6 +106,28 @@ public record Continuity(
             gap.reason());
   }
 
+  /**
+   * Describes the rows that an earlier retention has removed, or returns null if they are older
+   * than {@code maxStaleness} or a later snapshot has brought them back.
+   */
+  public @Nullable String describeRemovedRows(@Nullable Duration maxStaleness) {
+    Long floorMicros = source.expiredBeforeMicros();
+    Deliveries deliveries = progress.deliveries();
+    if (floorMicros == null
+        || deliveries == null
+        || progress.snapshotMicros() >= deliveries.retentionChangeMicros()
+        || (maxStaleness != null
+            && nowMicros - floorMicros >= TimeUnit.MICROSECONDS.convert(maxStaleness))) {
+      return null;
+    }
+    return ("an earlier retention of source %s has removed the rows before %s, which would not be stale;"
+            + " load a snapshot as of %s or later with --mode replace, or shorten max_staleness")
+        .formatted(
+            getName(),
+            Timestamps.format(floorMicros),
+            Timestamps.format(deliveries.retentionChangeMicros()));
+  }
+
   /** Describes one late input of each set of writers. */
   private void describeLateInputs(List<String> lags) {
     Set<Set<WriterId>> describedWriters = new HashSet<>();

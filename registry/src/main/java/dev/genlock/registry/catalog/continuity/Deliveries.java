@@ -9,26 +9,47 @@ import java.util.List;
  *
  * @param pushMicros the last progress by a push, to this generation or one that feeds it
  * @param directWriteMicros the last write of any kind that named this generation
+ * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
  */
 public record Deliveries(
-    List<InputState> inputs, long pushMicros, long directWriteMicros, ComparisonState comparison) {
+    List<InputState> inputs,
+    long pushMicros,
+    long directWriteMicros,
+    ComparisonState comparison,
+    long retentionChangeMicros) {
   public static final Deliveries EMPTY =
-      new Deliveries(List.of(), NONE, NONE, ComparisonState.EMPTY);
+      new Deliveries(List.of(), NONE, NONE, ComparisonState.EMPTY, NONE);
 
   Deliveries withInputs(List<InputState> newInputs) {
-    return new Deliveries(newInputs, pushMicros, directWriteMicros, comparison);
+    return new Deliveries(
+        newInputs, pushMicros, directWriteMicros, comparison, retentionChangeMicros);
   }
 
   Deliveries withPush(long timeMicros) {
-    return new Deliveries(inputs, Math.max(pushMicros, timeMicros), directWriteMicros, comparison);
+    return new Deliveries(
+        inputs,
+        Math.max(pushMicros, timeMicros),
+        directWriteMicros,
+        comparison,
+        retentionChangeMicros);
   }
 
   Deliveries withDirectWrite(long timeMicros) {
-    return new Deliveries(inputs, pushMicros, Math.max(directWriteMicros, timeMicros), comparison);
+    return new Deliveries(
+        inputs,
+        pushMicros,
+        Math.max(directWriteMicros, timeMicros),
+        comparison,
+        retentionChangeMicros);
   }
 
   Deliveries withComparison(ComparisonState newComparison) {
-    return new Deliveries(inputs, pushMicros, directWriteMicros, newComparison);
+    return new Deliveries(
+        inputs, pushMicros, directWriteMicros, newComparison, retentionChangeMicros);
+  }
+
+  Deliveries withRetentionChange(long timeMicros) {
+    return new Deliveries(inputs, pushMicros, directWriteMicros, comparison, timeMicros);
   }
 
   /** Returns whether all streamed rows after a time came from partitions that are still read. */

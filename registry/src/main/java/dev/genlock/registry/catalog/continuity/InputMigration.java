@@ -39,7 +39,8 @@ public final class InputMigration {
         List.copyOf(migration.inputs.values()),
         wasPushed ? progress.streamMicros() : NONE,
         progress.getLastProgressMicros(),
-        ComparisonState.EMPTY);
+        ComparisonState.EMPTY,
+        NONE);
   }
 
   private void addWriter(int generation, WriterState writer) {

@@ -127,6 +127,11 @@ public final class ProgressEditor {
     deliveries = deliveries == null ? null : deliveries.withDirectWrite(timeMicros);
   }
 
+  /** Records that the retention was lengthened. No earlier snapshot has all rows any more. */
+  public void recordRetentionChange(long timeMicros) {
+    deliveries = deliveries == null ? null : deliveries.withRetentionChange(timeMicros);
+  }
+
   /** Switches to the rules of cluster version 3. */
   public void setDeliveries(Deliveries converted) {
     deliveries = converted;

@@ -1,10 +1,12 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ErasureHasher;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.protocol.admin.AccessPolicy;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminEnvelope;
@@ -74,6 +76,7 @@ public final class Coordinator {
   private final ErasureTracker erasures;
   private final Set<List<?>> endingWork = new HashSet<>();
   private final CatalogQuota quota;
+  private final WriterFence writerFence;
   private final IdempotencyKeys keys;
 
   /** A client repeats a slow apply under the same key. */
@@ -95,6 +98,7 @@ public final class Coordinator {
     leader = new Leader(host, stateMachine, rollbackWindow);
     keys = new IdempotencyKeys(leader, hasAuthenticatedCallers);
     quota = new CatalogQuota(leader);
+    writerFence = new WriterFence(leader);
     erasures = new ErasureTracker(leader);
     ledger = new MemoryLedger(leader);
     admission = new MemoryAdmission(leader, ledger);
@@ -128,6 +132,11 @@ public final class Coordinator {
                   new Command.FailWork(failure), leader.createEmptyEvidence(), Leader.INTERNAL, "")
               .whenComplete((_, _) -> endingWork.remove(List.of(failure.kind(), failure.id())));
     }
+  }
+
+  /** See {@link ShardMonitor#tryRecordSealedShards}. */
+  public boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded) {
+    return monitor.tryRecordSealedShards(keyspace, onRecorded);
   }
 
   public Map<String, Long> getReservedBytes() {
@@ -251,9 +260,21 @@ public final class Coordinator {
           leader
               .awaitBarrier()
               .thenCompose(_ -> admitGrowth(reshard, () -> startReshard(reshard, call.options())));
-      case AdminRequest.Change _, AdminRequest.DataChangeStep _, AdminRequest.OpenWriter _ ->
+      case AdminRequest.OpenWriter open ->
+          endSession(call, open.source(), open.generation(), open.writer());
+      case AdminRequest.CloseWriter close when close.token() == 0 ->
+          endSession(call, close.source(), close.generation(), close.writer());
+      case AdminRequest.Change _, AdminRequest.DataChangeStep _ ->
           execute(call, leader.createEmptyEvidence());
     };
+  }
+
+  private CompletableFuture<byte[]> endSession(
+      AdminEnvelope call, String source, int generation, String writer) {
+    return writerFence.executeAndFence(
+        new GenerationName(source, generation),
+        writer,
+        () -> execute(call, leader.createEmptyEvidence()));
   }
 
   private CompletableFuture<byte[]> answerQuery(AdminRequest.Query<?> query, AdminOptions options) {

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.coordinator;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.control.NodeStatus;
@@ -45,6 +46,11 @@ final class ShardMonitor {
 
   /** The keyspaces whose sources are being surveyed, with the survey that is due afterwards. */
   private final Map<Set<Integer>, SourceSurvey> nextSurveys = new HashMap<>();
+
+  /** The epoch of the last seal of a reshard whose survey is committed. */
+  private long recordedSealEpoch;
+
+  private boolean isRecordingSeal;
 
   private static final class SourceSurvey {
     final Set<Integer> sourceIds = new TreeSet<>();
@@ -166,6 +172,38 @@ final class ShardMonitor {
                             Leader.INTERNAL,
                             "")
                         .thenApply(_ -> !leader.isClosed()));
+  }
+
+  /**
+   * Returns whether the log has all progress of the sealed shards of {@code keyspace}, which a
+   * reshard does not copy. If not, it starts a survey, and runs {@code onRecorded} after its
+   * commit.
+   */
+  boolean tryRecordSealedShards(Keyspace keyspace, Runnable onRecorded) {
+    long sealEpoch = Objects.requireNonNull(keyspace.reshard()).phaseEpoch();
+    if (recordedSealEpoch != sealEpoch && !isRecordingSeal) {
+      isRecordingSeal = true;
+      List<Integer> sourceIds =
+          leader.host.getImage().sources().values().stream()
+              .filter(source -> source.keyspaceId() == keyspace.id())
+              .map(SourceGeneration::id)
+              .toList();
+      var _ =
+          survey(ShardSurvey.Scope.ofSources(sourceIds))
+              .thenCompose(
+                  evidence ->
+                      recordEvidence(evidence)
+                          .thenApply(_ -> evidence.uncoveredShardIds().isEmpty()))
+              .whenComplete(
+                  (isCovered, failure) -> {
+                    isRecordingSeal = false;
+                    if (failure == null && isCovered && !leader.isClosed()) {
+                      recordedSealEpoch = sealEpoch;
+                      onRecorded.run();
+                    }
+                  });
+    }
+    return recordedSealEpoch == sealEpoch;
   }
 
   private CompletableFuture<Evidence> surveyUntil(ShardSurvey.Scope scope, long deadlineNanos) {

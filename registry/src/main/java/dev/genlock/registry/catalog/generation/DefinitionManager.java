@@ -109,6 +109,7 @@ public final class DefinitionManager {
       requireInitialLoad(editor.getSource(existingId), definition);
       source =
           RetentionRules.redefineSource(editor.getSource(existingId), definition, editor.nowMicros);
+      RetentionRules.recordChange(editor, source);
     } else {
       List<Integer> projectionIds = new ArrayList<>();
       for (int olderId : editor.sources.getUnretiredIds(name)) {

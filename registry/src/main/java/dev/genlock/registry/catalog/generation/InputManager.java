@@ -30,6 +30,10 @@ public final class InputManager {
             Deliveries deliveries =
                 InputMigration.createDeliveries(progress, collectWrittenProgress(editor, id));
             editor.editProgress(id, converted -> converted.setDeliveries(deliveries));
+            Long floorMicros = editor.getSource(id).expiredBeforeMicros();
+            if (floorMicros != null) {
+              editor.editProgress(id, converted -> converted.recordRetentionChange(floorMicros));
+            }
             // Earlier versions did not record whether a deployment has been routed to it.
             ComparisonManager.requireOlderRows(editor, id);
           }

@@ -183,11 +183,13 @@ public final class RestoreManager {
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
       AdminRequest.RetentionChange change = request.retentions().get(source.definition().name());
       SourceGeneration restoring = source.withRestoring(true);
-      editor.image.sources.put(
+      SourceGeneration redefined =
           change == null
               ? restoring
               : RetentionRules.lengthenRetention(
-                  restoring, change.retention(), change.timeMicros()));
+                  restoring, change.retention(), change.timeMicros());
+      RetentionRules.recordChange(editor, redefined);
+      editor.image.sources.put(redefined);
     }
   }
 

@@ -6,11 +6,13 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the rules that a source's {@code retention} adds to an apply. */
@@ -42,6 +44,17 @@ final class RetentionRules {
             < source.getRetentionFloorMicros(timeMicros)
         ? redefineSource(source, definition, timeMicros)
         : source;
+  }
+
+  /** Records a lengthened retention of a source that has been written. It precedes the change. */
+  static void recordChange(CatalogEditor editor, SourceGeneration redefined) {
+    SourceProgress progress = editor.getProgress(redefined.id());
+    if (!Objects.equals(
+            editor.getSource(redefined.id()).expiredBeforeMicros(), redefined.expiredBeforeMicros())
+        && (progress.getLastProgressMicros() != SourceProgress.NONE
+            || progress.newestEventMicros() != SourceProgress.NONE)) {
+      editor.editProgress(redefined.id(), edited -> edited.recordRetentionChange(editor.nowMicros));
+    }
   }
 
   /** Refuses an unretired view generation that would serve rows which its source has removed. */

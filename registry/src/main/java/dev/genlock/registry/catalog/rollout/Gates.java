@@ -14,11 +14,13 @@ import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.Evidence;
 import dev.genlock.registry.catalog.state.Messages;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,10 +124,10 @@ public final class Gates {
     }
     Continuity continuity = editor.getContinuity(view.sourceId(), evidence.gatheredMicros());
     List<String> problems = new ArrayList<>(continuity.describeLags());
-    String gap = continuity.describeGap(view.definition().maxStaleness());
-    if (gap != null) {
-      problems.add(gap);
-    }
+    Duration maxStaleness = view.definition().maxStaleness();
+    Stream.of(continuity.describeGap(maxStaleness), continuity.describeRemovedRows(maxStaleness))
+        .filter(Objects::nonNull)
+        .forEach(problems::add);
     for (String problem : problems) {
       refusals.add(
           new Refusal(

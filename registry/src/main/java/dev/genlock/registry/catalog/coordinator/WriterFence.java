@@ -1,0 +1,116 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.protocol.control.NodeStatus;
+import dev.genlock.protocol.control.RegistryMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays the reply to a command that ends another process's writer session, until no primary
+ * accepts that session's writes: each has the new token, or its lease has ended.
+ */
+final class WriterFence {
+  private static final long POLL_INTERVAL_NANOS = 50_000_000L;
+
+  private record WriterKey(GenerationName source, String writer) {}
+
+  private final Leader leader;
+  private final Map<WriterKey, Integer> uncommittedCounts = new HashMap<>();
+  private final Set<String> polledNodeIds = new HashSet<>();
+
+  /** The epoch of each shard's established primary. A later primary has a later image. */
+  private final Map<Integer, Long> epochsByShardId = new HashMap<>();
+
+  WriterFence(Leader leader) {
+    this.leader = leader;
+  }
+
+  /** Runs {@code command}, which issues a token to {@code writer}, and returns its reply. */
+  CompletableFuture<byte[]> executeAndFence(
+      GenerationName name, String writer, Supplier<CompletableFuture<byte[]>> command) {
+    WriterKey key = new WriterKey(name, writer);
+    SourceGeneration before = findSource(name);
+    boolean mayEndSession =
+        uncommittedCounts.containsKey(key)
+            || before == null
+            || before.writerTokens().containsKey(writer);
+    CompletableFuture<byte[]> committed = command.get();
+    uncommittedCounts.merge(key, 1, Integer::sum);
+    return committed
+        .whenComplete(
+            (_, _) ->
+                uncommittedCounts.compute(
+                    key, (_, count) -> count == null || count == 1 ? null : count - 1))
+        .thenCompose(
+            reply -> {
+              CompletableFuture<byte[]> fenced = new CompletableFuture<>();
+              SourceGeneration source = findSource(name);
+              if (!mayEndSession || source == null) {
+                return CompletableFuture.completedFuture(reply);
+              }
+              awaitPrimaries(
+                  source.keyspaceId(),
+                  source.writerTokens().getOrDefault(writer, 0L),
+                  leader.host.getLoop().getNanoTime() + LeaseTimes.FENCE_NANOS,
+                  () -> fenced.complete(reply));
+              return fenced;
+            });
+  }
+
+  private @Nullable SourceGeneration findSource(GenerationName name) {
+    Integer id = leader.stateMachine.getState().sources().unretiredIds().get(name);
+    return id == null ? null : leader.host.getImage().sources().get(id);
+  }
+
+  private void awaitPrimaries(int keyspaceId, long epoch, long deadlineNanos, Runnable onFenced) {
+    Set<String> primaryIds = new TreeSet<>();
+    for (Roster roster : leader.host.getImage().rosters().values()) {
+      if (roster.keyspaceId() == keyspaceId
+          && epochsByShardId.getOrDefault(roster.shardId(), 0L) < epoch) {
+        primaryIds.add(roster.primary());
+      }
+    }
+    if (primaryIds.isEmpty() || leader.host.getLoop().getNanoTime() - deadlineNanos >= 0) {
+      onFenced.run();
+      return;
+    }
+    for (String nodeId : primaryIds) {
+      if (!leader.isClosed() && polledNodeIds.add(nodeId)) {
+        leader.host.requestStatus(
+            nodeId,
+            RegistryMessage.StatusRequest.SHARDS_ONLY,
+            status -> recordStatus(nodeId, status));
+      }
+    }
+    leader
+        .host
+        .getLoop()
+        .schedule(
+            POLL_INTERVAL_NANOS, () -> awaitPrimaries(keyspaceId, epoch, deadlineNanos, onFenced));
+  }
+
+  private void recordStatus(String nodeId, @Nullable NodeStatus status) {
+    polledNodeIds.remove(nodeId);
+    if (status == null) {
+      return;
+    }
+    Map<Integer, Roster> rosters = leader.host.getImage().rosters();
+    epochsByShardId.keySet().retainAll(rosters.keySet());
+    for (NodeStatus.Shard shard : status.shards()) {
+      Roster roster = rosters.get(shard.shardId());
+      if (shard.leading() && roster != null && roster.term() == shard.term()) {
+        epochsByShardId.merge(shard.shardId(), status.epoch(), Math::max);
+      }
+    }
+  }
+}
