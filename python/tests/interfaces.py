@@ -3,11 +3,15 @@
 import base64
 import csv
 import json
+import os
 import struct
+import subprocess
 import urllib.error
 import urllib.request
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from pathlib import Path
+from unittest import mock
 
 import grpc
 import numpy as np
@@ -17,6 +21,7 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.unknown_fields import UnknownFieldSet
 
 import genlock
+from local_cluster import COMMAND, ROOT
 
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -70,6 +75,40 @@ def write_arrow(cluster, client, source, table):
 
 def write_objects(cluster, client, source, table):
     client.write_rows(f"{source}@1", create_object_frame(table))
+
+
+def write_split_requests(cluster, client, source, table):
+    with mock.patch("genlock._writes._WRITE_VALUE_COUNT", 7 * table.num_columns):
+        write_arrow(cluster, client, source, table)
+
+
+def run_java_client(cluster, **request):
+    """Runs JavaInterface.java on the libraries of the genlock command."""
+    environment = os.environ | {"GENLOCK_PRINT_DISTRIBUTION": "1"}
+    distribution = subprocess.check_output([COMMAND], env=environment, text=True).strip()
+    with urllib.request.urlopen(cluster.url + "/v1/cluster") as response:
+        request["stores"] = json.load(response)["store_nodes"][0]["address"]
+    script = 'source "$1" && exec "$JAVA_HOME/bin/java" -Xmx512m -cp "$2/lib/*" "$3"'
+    program = Path(__file__).with_name("JavaInterface.java")
+    command = ["bash", "-c", script, "bash", ROOT / "scripts/find-jdk.sh", distribution, program]
+    return subprocess.check_output(command, input=json.dumps(request).encode())
+
+
+def write_java(cluster, source, rows, types):
+    def format_texts(value):
+        if value is None or isinstance(value, list):
+            return value and [format_texts(element) for element in value]
+        text = format_json(value)
+        return json.loads(text) if text.startswith('"') else text
+
+    texts = [{name: format_texts(value) for name, value in row.items()} for row in rows]
+    run_java_client(cluster, source=source, types=types, rows=texts)
+
+
+def read_java(cluster, deployment, manifest, entities):
+    return json.loads(
+        run_java_client(cluster, deployment=deployment, manifest=manifest, rows=entities)
+    )
 
 
 def write_push_command(cluster, client, source, table):

@@ -14,15 +14,30 @@ import pytest
 
 import genlock
 import interfaces
+import local_cluster
 from interfaces import EPOCH
-from local_cluster import TYPES_BY_COLUMN, convert_to_bits, define_source, define_view
+from local_cluster import convert_to_bits, define_source, define_view
 
 SOURCE = "sample_rows"
 KEY_COUNT = 48
+KEY_SUFFIX = "\u00e9\u5e97\U0001f600"
 EVENT_TIME = datetime(2020, 1, 1, tzinfo=UTC)
 UTC_MICROS = pa.timestamp("us", "UTC")
 UTC_NANOS = pa.timestamp("ns", "UTC")
 NAN, INFINITY = float("nan"), float("inf")
+
+# Columns whose names also mean something in expressions or in SQL. Expressions read them.
+KEYWORD_COLUMNS = {
+    "type": "string",
+    "int": "int64",
+    "bool": "bool",
+    "math": "int32",
+    "map": "timestamp",
+    "list": "list<string>",
+    "select": "string",
+    "order": "int64",
+}
+TYPES_BY_COLUMN = local_cluster.TYPES_BY_COLUMN | KEYWORD_COLUMNS
 
 REQUEST_WRITERS = [
     interfaces.write_http,
@@ -43,7 +58,18 @@ def manifest(cluster):
     cluster.apply(
         entities=[{"name": "sample", "key": "sample_id", "type": "string"}],
         sources=[define_source(SOURCE, ["sample"], TYPES_BY_COLUMN)],
-        views=[define_view("samples", SOURCE, TYPES_BY_COLUMN, max_staleness="never")],
+        views=[
+            define_view(
+                "samples",
+                SOURCE,
+                local_cluster.TYPES_BY_COLUMN,
+                *(
+                    (name, type_name, f"true ? {name} : {name}")
+                    for name, type_name in KEYWORD_COLUMNS.items()
+                ),
+                max_staleness="never",
+            )
+        ],
     )
     return cluster.promote("sample_model", "samples@1:*")
 
@@ -186,7 +212,7 @@ def test_every_interface_writes_and_reads_the_same_bits(
     keys, expected = [], {name: [] for name in TYPES_BY_COLUMN}
 
     def add_keys(writer_name):
-        new_keys = [f"{seed}-{writer_name}-{index}" for index in range(KEY_COUNT)]
+        new_keys = [f"{seed}-{writer_name}-{index}{KEY_SUFFIX}" for index in range(KEY_COUNT)]
         keys.extend(new_keys)
         for name, values in list_expected_values(table, writer_name).items():
             expected[name] += values
@@ -195,14 +221,27 @@ def test_every_interface_writes_and_reads_the_same_bits(
     files = [save(add_keys(name), tmp_path / f"a.{name}") for name, save in FILE_WRITERS.items()]
     assert_same_bits(build_features(cluster, manifest, keys, files), expected, keys, "training-set")
     cluster.run("load", f"{SOURCE}@1", *files)
-    for write in [*REQUEST_WRITERS, interfaces.write_push_command]:
+    for write in [*REQUEST_WRITERS, interfaces.write_split_requests, interfaces.write_push_command]:
         write(cluster, client, SOURCE, add_keys(write.__name__))
+    types = TYPES_BY_COLUMN | {
+        "sample_id": "string",
+        "event_time": "timestamp",
+        "_created_time": "timestamp",
+    }
+    java_rows = [
+        {name: convert_exactly(types[name], value) for name, value in row.items()}
+        for row in add_keys("java").to_pylist()
+    ]
+    interfaces.write_java(cluster, SOURCE, java_rows, types)
 
     columns = {"sample_id": keys}
     body = {"deployment": "sample_model", "manifest": manifest.id}
     replies = {
         "HTTP": interfaces.post_json(
             cluster, "/v1/vectors", body | {"entities": [{"sample_id": key} for key in keys]}
+        ),
+        "Java": interfaces.read_java(
+            cluster, **body, entities=[{"sample_id": key} for key in keys]
         ),
         "get": cluster.run("get", "samples@1", *(f"sample_id={key}" for key in keys)),
     }
@@ -223,7 +262,7 @@ def test_every_interface_writes_and_reads_the_same_bits(
     labels = pd.DataFrame({"sample_id": keys[-KEY_COUNT:], "event_time": EVENT_TIME})
     history = interfaces.create_object_frame(table).assign(sample_id=keys[-KEY_COUNT:] * 2)
     online = client.open_reader("sample_model", manifest).get_vectors(
-        {"sample_id": [f"{seed}-write_objects-{index}" for index in range(KEY_COUNT)]}
+        {"sample_id": [f"{seed}-write_objects-{index}{KEY_SUFFIX}" for index in range(KEY_COUNT)]}
     )
     offline = genlock.build_training_set(manifest, labels, {f"{SOURCE}@1": history})
     pd.testing.assert_frame_equal(

@@ -100,6 +100,11 @@ def test_nan_among_numpy_scalars_is_null(scalar_type):
     assert convert_columns({"x": values})["x"].to_pylist() == [None, 1.5, None]
 
 
+@pytest.mark.parametrize(("scalar_type", "value"), [(np.bytes_, b"a\0"), (np.str_, "a\0")])
+def test_numpy_scalar_keeps_its_trailing_zeros(scalar_type, value):
+    assert convert_columns({"x": [scalar_type(value)]})["x"].to_pylist() == [value]
+
+
 def test_column_mixes_long_integers_with_decimals(client, read_values):
     client.write_rows("parcels@1", create_rows([4, 5], [123456, Decimal("1.5")]))
 

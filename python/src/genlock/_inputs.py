@@ -131,9 +131,12 @@ def _convert_object(value: Any, is_nan_missing: bool) -> Any:
         return value.tolist()
     if isinstance(value, _SEQUENCE_TYPES):
         return list(value)
+    if isinstance(value, np.bytes_):
+        # item() would drop trailing zeros, as it would from a np.str_.
+        return bytes.__getitem__(value, slice(None))
     if isinstance(value, np.datetime64):
         value = pd.Timestamp(_convert_to_base_unit(value))
-    elif isinstance(value, np.generic) and not isinstance(value, np.timedelta64):
+    elif isinstance(value, np.generic) and not isinstance(value, np.timedelta64 | np.str_):
         value = value.item()
     if value is pd.NaT or value is pd.NA:
         return None
