@@ -47,6 +47,6 @@ A replica that was down during an erasure served the erased rows from its recove
 leaves the shard out of its serving view while it lacks an erasure from before that epoch. The read path is unchanged. Requiring every erasure of the image would have made all
 shards unreadable during each sweep, and recording the required erasure's epoch would have blocked a shard for ever after `erasures drop`.
 
-## Open
-- The replay of a row that was dated in the future when it was erased is accepted. A correction keeps such times in the key's row, but an erasure must keep no row. The registry would have to learn each
-  such time from the shards before they remove it.
+## Future rows
+
+The erasure's time now also covers the stored rows; see [known-erased-future-row-returns](bug-known-erased-future-row-returns.md).

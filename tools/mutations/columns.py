@@ -53,7 +53,7 @@ MUTATIONS = [
     ),
     Mutation(
         "column-order",
-        [("RowOrder", "DerivedColumns.getStart(a, aOffset, aLength)", "aOffset + aLength")],
+        [("RowOrder", "RowTrailer.getValueLength(a, aOffset, aLength)", "aLength")],
         "core",
         "DerivedColumnsTest",
     ),

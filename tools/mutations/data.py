@@ -275,8 +275,8 @@ MUTATIONS = [
         [
             (
                 "RowMerger",
-                "addTrailer(epoch, barrierMicros, nowMicros);",
-                "addTrailer(epoch, RowHeader.getEventTimeMicros(row, offset), nowMicros);",
+                "barrierMicros = Math.max(barrierMicros, currentMicros);",
+                "revokedTimes = new SupersededTimes(currentMicros, 0);",
             )
         ],
     ),
@@ -284,15 +284,23 @@ MUTATIONS = [
         "correction-replay",
         [
             (
-                "RowMerger",
-                "eventTimeMicros <= barrierMicros && mayBeReplay",
-                "false",
+                "TrailerMerger",
+                "RowTrailer.getSupersededTimes(lost, lostOffset, lostLength).stream()",
+                "LongStream.empty()",
             )
         ],
     ),
     Mutation(
         "correction-future-replay",
-        [("RowMerger", "if (replayMicros != Long.MAX_VALUE)", "if (false)")],
+        [
+            (
+                "TrailerMerger",
+                "isLostInFuture ? LongStream.of(lostMicros)",
+                "false ? LongStream.of(lostMicros)",
+            )
+        ],
+        "store",
+        "CorrectionTest",
     ),
     Mutation(
         "retention-removal-lag",
@@ -358,7 +366,7 @@ MUTATIONS = [
     ),
     Mutation(
         "retention-archive-floor",
-        [("VersionMerge", "orderMicros < expiredBeforeMicros ||", "")],
+        [("VersionMerge", "< expiredBeforeMicros", "< Long.MIN_VALUE")],
         "store",
         "SweeperTest#rollbackAfterALongerRetentionRestoresNoLoadedRowWhoseTombstoneExpired",
     ),
@@ -408,7 +416,13 @@ MUTATIONS = [
     ),
     Mutation(
         "erasure-later-write",
-        [("RowMerger", "addTrailer(erasure.epoch(), Long.MIN_VALUE, Long.MIN_VALUE);", "")],
+        [("RowMerger", "setTrailer(erasure.epoch(), Long.MIN_VALUE, SupersededTimes.NONE);", "")],
+        "store",
+        "SweeperTest",
+    ),
+    Mutation(
+        "erasure-survey",
+        [("ShardState", "Math.max(latestRowMicros, rowMicros)", "0")],
     ),
     Mutation(
         "erasure-reshard-wait",

@@ -1,26 +1,45 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Erased keys of one entity, as keyed hashes. Shards remove the rows that were written under these
- * keys before {@code epoch}, and ignore later writes that are dated up to {@code timeMicros}.
+ * Erased keys of one entity, as keyed hashes. Shards remove the rows of these keys that are dated
+ * up to {@code timeMicros}, and ignore later writes of such rows.
  *
  * @param id unique, because one command may add several records
  * @param hashKey the key of the {@link ErasureHasher}. Each distinct one costs a hash per row.
  * @param digests at most {@link #MAX_KEY_COUNT} digests in sequence
+ * @param coversStoredRows whether the time alone decides. Otherwise, as always below cluster
+ *     version 3, shards also remove the rows with a later date that were written before {@code
+ *     epoch}.
  */
 public record Erasure(
-    long id, long epoch, long timeMicros, String entityName, byte[] hashKey, byte[] digests) {
+    long id,
+    long epoch,
+    long timeMicros,
+    String entityName,
+    byte[] hashKey,
+    byte[] digests,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean coversStoredRows) {
   public static final int MAX_KEY_COUNT = 4096;
+
+  public Erasure(
+      long id, long epoch, long timeMicros, String entityName, byte[] hashKey, byte[] digests) {
+    this(id, epoch, timeMicros, entityName, hashKey, digests, false);
+  }
 
   public int getKeyCount() {
     return digests.length / ErasureHasher.DIGEST_LENGTH;
   }
 
   public Erasure withIdAndEpoch(long newId, long newEpoch) {
-    return new Erasure(newId, newEpoch, timeMicros, entityName, hashKey, digests);
+    return new Erasure(newId, newEpoch, timeMicros, entityName, hashKey, digests, coversStoredRows);
+  }
+
+  public Erasure withCoversStoredRows(boolean newCoversStoredRows) {
+    return new Erasure(id, epoch, timeMicros, entityName, hashKey, digests, newCoversStoredRows);
   }
 
   @Override
@@ -29,6 +48,7 @@ public record Erasure(
         && id == erasure.id
         && epoch == erasure.epoch
         && timeMicros == erasure.timeMicros
+        && coversStoredRows == erasure.coversStoredRows
         && entityName.equals(erasure.entityName)
         && Arrays.equals(hashKey, erasure.hashKey)
         && Arrays.equals(digests, erasure.digests);

@@ -7,8 +7,8 @@ import java.util.Arrays;
  * greatest row wins, so writes commute. With equal times a tombstone is the greatest. {@link
  * DerivedColumns} do not count.
  *
- * <p>A correction takes the position of the row that it replaced, just above it: see {@link
- * RowTrailer}.
+ * <p>A correction takes the position of the row that it replaced, just above it. If that is in the
+ * future, it takes the present position and {@linkplain #isRevoked revokes} the row.
  */
 public final class RowOrder {
   private RowOrder() {}
@@ -39,24 +39,31 @@ public final class RowOrder {
       order = Boolean.compare(RowHeader.isTombstone(a, aOffset), RowHeader.isTombstone(b, bOffset));
     }
     if (order == 0) {
-      // Equal values have equal lengths, so a trailer decides only between equal values.
       int valueOffset = RowHeader.FLAGS_OFFSET + 1;
       order =
           Arrays.compareUnsigned(
               a,
               aOffset + valueOffset,
-              DerivedColumns.getStart(a, aOffset, aLength),
+              aOffset + RowTrailer.getValueLength(a, aOffset, aLength),
               b,
               bOffset + valueOffset,
-              DerivedColumns.getStart(b, bOffset, bLength));
+              bOffset + RowTrailer.getValueLength(b, bOffset, bLength));
     }
     return order;
   }
 
+  /** Returns whether the trailer of {@code holder} shows that a correction replaced {@code row}. */
+  public static boolean isRevoked(
+      byte[] row, int offset, int length, byte[] holder, int holderOffset, int holderLength) {
+    return RowTrailer.getEpoch(row, offset, length)
+            < RowTrailer.getEpoch(holder, holderOffset, holderLength)
+        && RowTrailer.getSupersededTimes(holder, holderOffset, holderLength)
+            .contains(RowTrailer.getOrderMicros(row, offset, length));
+  }
+
   /** Returns the epoch of the correction that gives the row its position, or 0. */
   private static long getBarrierEpoch(byte[] row, int offset, int length) {
-    return RowTrailer.getBarrierMicros(row, offset, length)
-            >= RowHeader.getEventTimeMicros(row, offset)
+    return RowTrailer.isCorrection(row, offset, length)
         ? RowTrailer.getEpoch(row, offset, length)
         : 0;
   }

@@ -1,7 +1,5 @@
 package dev.genlock.core.row;
 
-import java.util.Arrays;
-
 /**
  * The fields that store nodes append to the source rows of a key that was corrected or erased, or
  * has several rows that are dated in the future. {@link RowHeader#TRAILER_FLAG} announces them.
@@ -10,12 +8,12 @@ import java.util.Arrays;
  * <pre>
  * long  epoch of the newest correction or erasure that preceded the row
  * long  barrier time: the row is ordered as if it were dated no earlier
- * long  correction time: later rows dated between it and the replay time compete with this one
- * long  replay time: no row that this one superseded while that was dated in the future is earlier
+ * long  Long.MAX_VALUE minus the latest of the {@link SupersededTimes}
+ * long  Long.MAX_VALUE minus the second
  * </pre>
  *
- * A row without a trailer has the epoch 0, the replay time {@code Long.MAX_VALUE}, and the other
- * times {@code Long.MIN_VALUE}.
+ * A row without a trailer has the epoch 0, the barrier time {@code Long.MIN_VALUE}, and no
+ * superseded times. Release 0.2.0 kept other values in the last two fields, which are ignored.
  */
 public final class RowTrailer {
   public static final int SIZE = 4 * Long.BYTES;
@@ -40,43 +38,72 @@ public final class RowTrailer {
     return getField(row, offset, length, 1, Long.MIN_VALUE);
   }
 
-  public static long getCorrectionMicros(byte[] row, int offset, int length) {
-    return getField(row, offset, length, 2, Long.MIN_VALUE);
+  public static SupersededTimes getSupersededTimes(byte[] row, int offset, int length) {
+    long latestMicros = Long.MAX_VALUE - getField(row, offset, length, 2, Long.MAX_VALUE);
+    if (latestMicros <= 0 || !Timestamps.isInRange(latestMicros)) {
+      return SupersededTimes.NONE;
+    }
+    long secondMicros = Long.MAX_VALUE - getField(row, offset, length, 3, Long.MAX_VALUE);
+    return new SupersededTimes(
+        latestMicros, secondMicros > 0 && secondMicros < latestMicros ? secondMicros : 0);
   }
 
-  public static long getReplayMicros(byte[] row, int offset, int length) {
-    return Long.MAX_VALUE - Long.reverseBytes(getField(row, offset, length, 3, 0));
-  }
-
-  /** Returns a copy of a row with another replay time. An earlier time makes the row greater. */
-  public static byte[] setReplayMicros(byte[] row, int offset, int length, long replayMicros) {
-    byte[] result =
-        isPresent(row, offset)
-            ? Arrays.copyOfRange(row, offset, offset + length)
-            : addTrailer(row, offset, length, 0, Long.MIN_VALUE, Long.MIN_VALUE);
-    int fieldOffset = getValueLength(result, 0, result.length) + 3 * Long.BYTES;
-    LittleEndian.putLong(result, fieldOffset, Long.reverseBytes(Long.MAX_VALUE - replayMicros));
-    return result;
-  }
-
-  /** Returns the time by which the row is ordered, assigned to a data version and expired. */
+  /** Returns the time by which the row is ordered, and assigned to a data version. */
   public static long getOrderMicros(byte[] row, int offset, int length) {
     return Math.max(
         RowHeader.getEventTimeMicros(row, offset), getBarrierMicros(row, offset, length));
   }
 
-  /** Returns a copy of a row that has no trailer, with one. */
-  public static byte[] addTrailer(
-      byte[] row, int offset, int length, long epoch, long barrierMicros, long correctionMicros) {
-    byte[] result = new byte[length + SIZE];
+  /**
+   * Returns the latest time of the row and of those that it supersedes. It expires by this time.
+   */
+  public static long getLatestMicros(byte[] row, int offset, int length) {
+    long orderMicros = getOrderMicros(row, offset, length);
+    long supersededMicros = getSupersededTimes(row, offset, length).latestMicros();
+    return supersededMicros > 0 ? Math.max(orderMicros, supersededMicros) : orderMicros;
+  }
+
+  /** Returns whether the row is a correction, which has the position of its barrier. */
+  public static boolean isCorrection(byte[] row, int offset, int length) {
+    return getBarrierMicros(row, offset, length) >= RowHeader.getEventTimeMicros(row, offset);
+  }
+
+  /** Returns a copy of a row with the given trailer. */
+  public static byte[] setTrailer(
+      byte[] row, int offset, int length, long epoch, long barrierMicros, SupersededTimes times) {
+    int valueLength = getValueLength(row, offset, length);
     int end = DerivedColumns.getSourceLength(row, offset, length);
-    System.arraycopy(row, offset, result, 0, end);
+    byte[] result = new byte[valueLength + SIZE + length - end];
+    System.arraycopy(row, offset, result, 0, valueLength);
     result[RowHeader.FLAGS_OFFSET] |= RowHeader.TRAILER_FLAG;
-    LittleEndian.putLong(result, end, epoch);
-    LittleEndian.putLong(result, end + Long.BYTES, barrierMicros);
-    LittleEndian.putLong(result, end + 2 * Long.BYTES, correctionMicros);
-    System.arraycopy(row, offset + end, result, end + SIZE, length - end);
+    LittleEndian.putLong(result, valueLength, epoch);
+    LittleEndian.putLong(result, valueLength + Long.BYTES, barrierMicros);
+    LittleEndian.putLong(
+        result, valueLength + 2 * Long.BYTES, Long.MAX_VALUE - times.latestMicros());
+    LittleEndian.putLong(
+        result, valueLength + 3 * Long.BYTES, Long.MAX_VALUE - times.secondMicros());
+    System.arraycopy(row, offset + end, result, valueLength + SIZE, length - end);
     return result;
+  }
+
+  /**
+   * Returns a tombstone that precedes every row of its key. With a trailer, it holds the superseded
+   * times of a key that a data version lacks.
+   */
+  public static byte[] createPlaceholder(int tag) {
+    byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
+    LittleEndian.putInt(row, RowHeader.TAG_OFFSET, tag);
+    LittleEndian.putLong(row, RowHeader.EVENT_TIME_OFFSET, Timestamps.MIN_MICROS);
+    row[RowHeader.FLAGS_OFFSET] = RowHeader.TOMBSTONE_FLAG | RowHeader.SOURCE_FLAG;
+    LittleEndian.putLong(row, RowHeader.CREATED_TIME_OFFSET, Timestamps.MIN_MICROS);
+    return row;
+  }
+
+  public static boolean isPlaceholder(byte[] row, int offset) {
+    return isPresent(row, offset)
+        && RowHeader.isTombstone(row, offset)
+        && RowHeader.getEventTimeMicros(row, offset) == Timestamps.MIN_MICROS
+        && RowHeader.getCreatedTimeMicros(row, offset) == Timestamps.MIN_MICROS;
   }
 
   /** Returns a copy of an untrusted row without its trailer, if it is long enough to have one. */

@@ -18,6 +18,7 @@ public final class Timestamps {
   private static final long MICROS_PER_SECOND = 1_000_000;
   private static final long MIN_SECONDS = Instant.parse("0001-01-01T00:00:00Z").getEpochSecond();
   private static final long MAX_SECONDS = Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
+  public static final long MIN_MICROS = MIN_SECONDS * MICROS_PER_SECOND;
   private static final Pattern SYNTAX =
       Pattern.compile(
           "(\\d{4})[-/](\\d{1,2})[-/](\\d{1,2})"
@@ -28,8 +29,7 @@ public final class Timestamps {
   private Timestamps() {}
 
   public static boolean isInRange(long micros) {
-    return micros >= MIN_SECONDS * MICROS_PER_SECOND
-        && micros < (MAX_SECONDS + 1) * MICROS_PER_SECOND;
+    return micros >= MIN_MICROS && micros < (MAX_SECONDS + 1) * MICROS_PER_SECOND;
   }
 
   /** Truncates {@code instant} to microseconds, and rejects it if it is out of range. */

@@ -74,7 +74,8 @@ class DerivedColumnsTest {
     begin(plain);
     addLabel(7, "aa");
     byte[] derived = finish();
-    byte[] corrected = RowTrailer.addTrailer(derived, 0, derived.length, 3, 2000, 1500);
+    byte[] corrected =
+        RowTrailer.setTrailer(derived, 0, derived.length, 3, 2000, SupersededTimes.NONE);
 
     assertThat(RowOrder.compare(derived, 0, derived.length, plain, 0, plain.length)).isZero();
     assertThat(RowTrailer.getEpoch(corrected, 0, corrected.length)).isEqualTo(3);
@@ -87,7 +88,7 @@ class DerivedColumnsTest {
     block.append(1, new byte[0], 0, 0, corrected, 0, corrected.length);
     assertThat(DerivedColumns.removeColumns(block))
         .hasSize(RowBlockWriter.ENTRY_HEADER_SIZE + plain.length + RowTrailer.SIZE)
-        .endsWith(RowTrailer.addTrailer(plain, 0, plain.length, 3, 2000, 1500));
+        .endsWith(RowTrailer.setTrailer(plain, 0, plain.length, 3, 2000, SupersededTimes.NONE));
   }
 
   @Test

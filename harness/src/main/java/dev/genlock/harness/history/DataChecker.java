@@ -70,6 +70,13 @@ final class DataChecker {
     boolean linearizable = true;
     for (var source : models.entrySet()) {
       for (var key : source.getValue().entrySet()) {
+        Operation erasure = key.getValue().findEarlyErasure();
+        if (erasure != null) {
+          String message =
+              "it is dated before a stored row of key %d of %s"
+                  .formatted(key.getKey(), source.getKey());
+          report.accept(new Violation(Promise.P3, message, erasure));
+        }
         Mismatch<KeyState> mismatch = key.getValue().findMismatch();
         if (mismatch != null) {
           linearizable = false;
@@ -197,6 +204,7 @@ final class DataChecker {
   private KeyModel createModel(GenerationName source, long key) {
     KeyModel model = new KeyModel(history, oracle, getRetention(source));
     erasuresByKey.getOrDefault(key, List.of()).forEach(model::addErasure);
+    getRetention(source).getChanges().forEach(model::addRetentionChange);
     for (SourceSwitch each : switchesBySource.getOrDefault(source, List.of())) {
       model.addSwitch(each.change, each.fileRows.get(key));
     }

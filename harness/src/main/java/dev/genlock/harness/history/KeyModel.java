@@ -3,7 +3,6 @@ package dev.genlock.harness.history;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.harness.history.DataCall.Correction;
 import dev.genlock.harness.history.DataCall.Erase;
-import dev.genlock.harness.history.DataCall.Replace;
 import dev.genlock.harness.history.KeyState.StoredRow;
 import dev.genlock.harness.history.KeyState.Version;
 import dev.genlock.harness.history.Operation.RowRead;
@@ -15,9 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +61,10 @@ final class KeyModel {
   void addErasure(Operation operation) {
     erasures.add(operation);
     int count = erasures.size();
-    addAction(operation, null, (state, _) -> List.of(state.erase(count)));
+    addAction(
+        operation,
+        null,
+        (state, _) -> List.of(state.erase(count, ((Erase) operation.call()).timeMicros())));
   }
 
   /** Corrections are added before the writes. */
@@ -72,26 +72,59 @@ final class KeyModel {
     correctionsByNumber.put(correction.number(), operation);
     RowWrite row = correction.row();
     sentRows.add(new SentRow(operation, row.eventTimeMicros()));
-    boolean overlapsErasure =
-        erasures.stream()
-            .anyMatch(
-                erasure ->
-                    getStartNanos(erasure) <= getDeadlineNanos(operation)
-                        && getStartNanos(operation) <= getDeadlineNanos(erasure));
+    boolean overlapsErasure = erasures.stream().anyMatch(erasure -> overlap(erasure, operation));
     long highestFloorMicros = retention.getHighestFloorMicros(operation.completeNanos());
     addAction(
         operation,
         operation.succeeded() ? null : operation.completeNanos() + MAX_CORRECTION_DELAY_NANOS,
-        (state, _) -> {
+        (state, nowNanos) -> {
           if (state.correctionNumber() >= correction.number() || isErased(state, row)) {
             return List.of(state);
           }
-          KeyState corrected = state.addCorrection(row, correction.number());
-          boolean mayBeIgnored =
-              Objects.requireNonNull(corrected.served()).orderMicros() < highestFloorMicros
-                  || overlapsErasure;
-          return mayBeIgnored ? List.of(state, corrected) : List.of(corrected);
+          List<KeyState> results = new ArrayList<>();
+          for (long orderMicros : listCorrectionPositions(state, operation, row, nowNanos)) {
+            KeyState corrected = state.addCorrection(row, correction.number(), orderMicros);
+            results.add(corrected);
+            if (orderMicros < highestFloorMicros || overlapsErasure) {
+              results.add(state);
+            }
+            // The archive that keeps it may be one whose rows an earlier retention has expired.
+            if (orderMicros < highestFloorMicros
+                && orderMicros <= state.version().asOfMicros()
+                && !corrected.servesWrittenRowIn(state.version())) {
+              results.add(corrected.dropWrittenRow());
+            }
+          }
+          return results;
         });
+  }
+
+  /**
+   * Returns the positions that a correction can get. Instead of a future row's, it gets the node's
+   * time. One time stands for all that the key's rows and versions do not tell apart.
+   */
+  private List<Long> listCorrectionPositions(
+      KeyState state, Operation operation, RowWrite row, long nowNanos) {
+    long eventMicros = row.eventTimeMicros();
+    long servedMicros = state.served() == null ? Long.MIN_VALUE : state.served().orderMicros();
+    long earliestMicros = operation.invokeNanos() / 1000 - history.getClusterTimeErrorMicros();
+    long latestMicros = nowNanos / 1000 + history.getClusterTimeErrorMicros();
+    if (servedMicros <= Math.max(eventMicros, earliestMicros)) {
+      return List.of(Math.max(eventMicros, servedMicros));
+    }
+    return Stream.of(
+            Stream.of(earliestMicros, servedMicros),
+            sentRows.stream().map(SentRow::eventTimeMicros),
+            switches.stream()
+                .map(change -> change.version().asOfMicros())
+                .flatMap(micros -> Stream.of(micros, micros + 1)))
+        .flatMap(times -> times)
+        .filter(
+            micros -> micros >= earliestMicros && micros <= Math.min(latestMicros, servedMicros))
+        .map(micros -> Math.max(micros, eventMicros))
+        .filter(micros -> micros == servedMicros || micros > state.version().asOfMicros())
+        .distinct()
+        .toList();
   }
 
   /** The result is complete after {@link #findMismatch}. */
@@ -109,146 +142,92 @@ final class KeyModel {
           WriteOutcomes outcomes =
               nowNanos <= getDeadlineNanos(operation) ? reportedOutcomes : new WriteOutcomes();
           List<KeyState> results = new ArrayList<>();
-          for (StoredRow stored : listPositions(state, row)) {
-            boolean mustIgnore =
-                stored.orderMicros() < lowestFloorMicros
-                    || stored.orderMicros() <= state.expiredThroughMicros()
-                    || isErased(state, row);
-            if (mustIgnore || mayBeErased || stored.orderMicros() < highestFloorMicros) {
-              results.add(state);
-              outcomes.canBeSuperseded = true;
-            }
-            KeyState next = mustIgnore ? state : state.addWrite(stored);
-            results.add(next);
-            boolean isServed = next.served() != null && next.served().row().equals(row);
-            outcomes.canBeStored |= isServed;
-            outcomes.canBeSuperseded |= !isServed;
+          StoredRow stored = new StoredRow(row);
+          Operation revocation = correctionsByNumber.get(state.revocationNumber());
+          boolean mustIgnore =
+              stored.orderMicros() < lowestFloorMicros
+                  || stored.orderMicros() <= state.expiredThroughMicros()
+                  || isErased(state, row)
+                  || (revocation != null && isSavedBefore(row, revocation));
+          if (mustIgnore
+              || mayBeErased
+              || stored.orderMicros() < highestFloorMicros
+              || (revocation != null && mayBeSavedBefore(row, revocation))) {
+            results.add(state);
+            outcomes.canBeSuperseded = true;
           }
+          KeyState next = mustIgnore ? state : state.addWrite(stored);
+          results.add(next);
+          boolean isServed = next.served() != null && next.served().row().equals(row);
+          outcomes.canBeStored |= isServed;
+          outcomes.canBeSuperseded |= !isServed;
           return results;
         });
     return reportedOutcomes;
   }
 
   /**
-   * Returns the positions that a written row can get. If a correction replaced a row from the
-   * future, the rows that are dated between the correction and that row share its position, unless
-   * they may be replays.
+   * Returns whether a write with the row's event time preceded the correction. One that overlapped
+   * an erasure of the key does not count, because that may have removed the correction but not
+   * covered the write.
    */
-  private List<StoredRow> listPositions(KeyState state, RowWrite row) {
-    StoredRow own = new StoredRow(row);
-    StoredRow served = state.served();
-    if (served == null
-        || served.correctionNumber() == 0
-        || row.eventTimeMicros() >= served.orderMicros()) {
-      return List.of(own);
-    }
-    Operation correction =
-        Objects.requireNonNull(correctionsByNumber.get(served.correctionNumber()));
-    StoredRow shared = new StoredRow(row, served.orderMicros(), served.correctionNumber());
-    long errorMicros = history.getClusterTimeErrorMicros();
-    if (row.eventTimeMicros() <= correction.invokeNanos() / 1000 - errorMicros
-        || isSavedBefore(row, correction)) {
-      return List.of(own);
-    }
-    return row.eventTimeMicros() > getDeadlineNanos(correction) / 1000 + errorMicros
-            && !mayResembleReplay(row, correction)
-        ? List.of(shared)
-        : List.of(own, shared);
-  }
-
-  /** Returns whether a write with the row's event time preceded the correction, and no erasure. */
   private boolean isSavedBefore(RowWrite row, Operation correction) {
-    return sentRows.stream()
-        .filter(sent -> sent.eventTimeMicros == row.eventTimeMicros())
-        .map(SentRow::operation)
+    return listWritesAtTime(row).stream()
         .anyMatch(
             write ->
                 write.call() instanceof DataCall.Push
                     && getDeadlineNanos(write) < getStartNanos(correction)
-                    && erasures.stream()
-                        .noneMatch(
-                            erasure ->
-                                getStartNanos(write) <= getDeadlineNanos(erasure)
-                                    && getStartNanos(erasure) <= getDeadlineNanos(correction)));
+                    && erasures.stream().noneMatch(erasure -> overlap(write, erasure)));
+  }
+
+  private boolean mayBeSavedBefore(RowWrite row, Operation correction) {
+    return listWritesAtTime(row).stream()
+        .anyMatch(write -> getStartNanos(write) <= getDeadlineNanos(correction));
+  }
+
+  private List<Operation> listWritesAtTime(RowWrite row) {
+    return sentRows.stream()
+        .filter(sent -> sent.eventTimeMicros == row.eventTimeMicros())
+        .map(SentRow::operation)
+        .toList();
+  }
+
+  private boolean overlap(Operation first, Operation second) {
+    return getStartNanos(first) <= getDeadlineNanos(second)
+        && getStartNanos(second) <= getDeadlineNanos(first);
   }
 
   /**
-   * The store knows only the range of a key's future rows. Returns whether that can include the
-   * row: before the correction, a later row met one that is not later and was dated in the future,
-   * another correction, or a data version that was dated in the future.
+   * Returns an erasure that is dated before a row which was acknowledged before it began, or null.
    */
-  private boolean mayResembleReplay(RowWrite row, Operation correction) {
-    List<SentRow> earlierRows =
-        sentRows.stream()
-            .filter(sent -> !sent.operation.equals(correction))
-            .filter(sent -> getStartNanos(sent.operation) <= getDeadlineNanos(correction))
-            .toList();
-    long firstArrivalNanos =
-        earlierRows.stream()
-            .filter(sent -> sent.eventTimeMicros >= row.eventTimeMicros())
-            .mapToLong(sent -> getStartNanos(sent.operation))
-            .min()
-            .orElse(Long.MAX_VALUE);
-    long errorMicros = history.getClusterTimeErrorMicros();
-    return mayServeFutureVersion(
-            Math.min(firstArrivalNanos, getStartNanos(correction)), getDeadlineNanos(correction))
-        || earlierRows.stream()
-            .anyMatch(
-                sent ->
-                    (sent.eventTimeMicros + errorMicros
-                                > Math.max(firstArrivalNanos, getStartNanos(sent.operation)) / 1000
-                            && sent.eventTimeMicros <= row.eventTimeMicros())
-                        || (sent.operation.call() instanceof Correction
-                            && getDeadlineNanos(sent.operation) >= firstArrivalNanos));
+  @Nullable Operation findEarlyErasure() {
+    return erasures.stream()
+        .filter(
+            erasure ->
+                sentRows.stream()
+                    .anyMatch(
+                        sent ->
+                            getDeadlineNanos(sent.operation) < getStartNanos(erasure)
+                                && sent.eventTimeMicros > ((Erase) erasure.call()).timeMicros()))
+        .findFirst()
+        .orElse(null);
   }
 
-  /**
-   * Returns whether, at some time in the interval, the served version's as-of time may be later.
-   */
-  private boolean mayServeFutureVersion(long startNanos, long endNanos) {
-    int firstChangeId =
-        switches.stream()
-            .filter(change -> getDeadlineNanos(change.operation()) < startNanos)
-            .mapToInt(change -> change.version().changeId())
-            .max()
-            .orElse(0);
-    return switches.stream()
-        .filter(change -> change.version().changeId() >= firstChangeId)
-        .filter(change -> getStartNanos(change.operation()) <= endNanos)
-        .anyMatch(
-            change ->
-                change.version().asOfMicros() + history.getClusterTimeErrorMicros()
-                    > Math.max(startNanos, getStartNanos(change.operation())) / 1000);
+  /** Adds a point at which rows can expire under a retention that has just been replaced. */
+  void addRetentionChange(Operation change) {
+    long nanos = RetentionTimeline.getPropagatedNanos(change);
+    actions.add(new Action<>(change, nanos, nanos, null, (state, _) -> List.of(state)));
   }
 
   /** {@code fileRow} is the row that the load of the new version has for the key. */
   void addSwitch(VersionTimeline.Switch change, @Nullable RowWrite fileRow) {
     Operation operation = change.operation();
-    Operation load = change.load();
     Version version = change.version();
     switches.add(change);
     lastChangeIdsByVersion.merge(version.number(), version.changeId(), Math::max);
     IntPredicate isRestoredLater =
         number -> lastChangeIdsByVersion.getOrDefault(number, 0) > version.changeId();
-    Function<KeyState, List<KeyState>> switchVersion =
-        state -> {
-          KeyState withoutRow = state.switchVersion(version, null, isRestoredLater);
-          if (load == null || fileRow == null || isErased(state, fileRow)) {
-            return List.of(withoutRow);
-          }
-          KeyState withRow = state.switchVersion(version, fileRow, isRestoredLater);
-          if (state.erasureCount() == 0) {
-            return List.of(withRow);
-          }
-          // The row is dated after the last erasure, which removed it only if it was written first.
-          Operation erasure = getLastErasure(state);
-          if (history.isBefore(load.invokeNanos(), erasure.invokeNanos())) {
-            return List.of(withoutRow);
-          }
-          return history.isBefore(erasure.completeNanos(), ((Replace) load.call()).beginNanos())
-              ? List.of(withRow)
-              : List.of(withRow, withoutRow);
-        };
+    long floorMicros = retention.getRemovalFloorMicros(operation.completeNanos());
     addAction(
         operation,
         null,
@@ -256,7 +235,18 @@ final class KeyModel {
           if (state.version().changeId() >= version.changeId()) {
             return List.of(state);
           }
-          return switchVersion.apply(state);
+          KeyState next =
+              state.switchVersion(
+                  version,
+                  fileRow == null || isErased(state, fileRow) ? null : fileRow,
+                  isRestoredLater);
+          // The version's own row may have expired while it was loaded, served or archived.
+          StoredRow served = next.served();
+          return served != null
+                  && served.orderMicros() <= version.asOfMicros()
+                  && served.orderMicros() < floorMicros
+              ? List.of(next, next.expireThrough(served.orderMicros()))
+              : List.of(next);
         });
   }
 
@@ -287,7 +277,7 @@ final class KeyModel {
   private List<KeyState> expireRows(KeyState state, long nowNanos) {
     List<KeyState> results = new ArrayList<>(0);
     StoredRow served = state.served();
-    if (served != null && served.orderMicros() < retention.getRemovalFloorMicros(nowNanos)) {
+    if (served != null && served.orderMicros() < retention.getCurrentFloorMicros(nowNanos)) {
       results.add(state.expireThrough(served.orderMicros()));
     }
     if (mayDropWrittenRow(state, nowNanos)) {
@@ -301,7 +291,7 @@ final class KeyModel {
     StoredRow written = state.written();
     return written != null
         && !state.servesWrittenRowIn(state.version())
-        && written.orderMicros() < retention.getRemovalFloorMicros(nowNanos);
+        && written.orderMicros() < retention.getCurrentFloorMicros(nowNanos);
   }
 
   /** A shard ignores the writes that an erasure covers before it has removed the stored row. */
@@ -311,10 +301,6 @@ final class KeyModel {
             erasure ->
                 !history.isBefore(write.completeNanos(), erasure.invokeNanos())
                     && row.eventTimeMicros() <= ((Erase) erasure.call()).timeMicros());
-  }
-
-  private Operation getLastErasure(KeyState state) {
-    return erasures.get(state.erasureCount() - 1);
   }
 
   private boolean isErased(KeyState state, RowWrite row) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     serves it if it is ordered after the version's as-of time, and otherwise its own row.
  * @param correctedRowsByVersion the corrections that replaced a version's own row
  * @param correctionNumber that of the newest correction that has taken effect
+ * @param revocationNumber that of the newest correction that was ordered before the row that it
+ *     replaced
  * @param erasureCount the erasures of the key that have taken effect
  * @param expiredThroughMicros the highest order time of a row that has expired
  */
@@ -24,17 +27,19 @@ record KeyState(
     @Nullable StoredRow written,
     Map<Integer, StoredRow> correctedRowsByVersion,
     long correctionNumber,
+    long revocationNumber,
     int erasureCount,
     long expiredThroughMicros) {
   static final KeyState EMPTY =
-      new KeyState(new Version(0, Long.MIN_VALUE, 0), null, null, Map.of(), 0, 0, Long.MIN_VALUE);
+      new KeyState(
+          new Version(0, Long.MIN_VALUE, 0), null, null, Map.of(), 0, 0, 0, Long.MIN_VALUE);
 
   /** A served data version. {@code changeId} grows with each switch. */
   record Version(int number, long asOfMicros, int changeId) {}
 
   /**
    * A row with its position in the row order. A correction has the position of the row that it
-   * replaced, if that is later than its own.
+   * replaced, if that is later than its own, but none in the future.
    *
    * @param correctionNumber the correction that gives it that position, or 0
    */
@@ -57,13 +62,13 @@ record KeyState(
         selectNewer(written, row),
         correctedRowsByVersion,
         correctionNumber,
+        revocationNumber,
         erasureCount,
         expiredThroughMicros);
   }
 
-  KeyState addCorrection(RowWrite row, long number) {
-    long orderMicros =
-        Math.max(row.eventTimeMicros(), served == null ? Long.MIN_VALUE : served.orderMicros);
+  KeyState addCorrection(RowWrite row, long number, long orderMicros) {
+    boolean revokes = served != null && served.orderMicros > orderMicros;
     StoredRow stored = new StoredRow(row, orderMicros, number);
     Map<Integer, StoredRow> corrected = new HashMap<>(correctedRowsByVersion);
     if (orderMicros <= version.asOfMicros) {
@@ -72,9 +77,10 @@ record KeyState(
     return new KeyState(
         version,
         stored,
-        selectNewer(written, stored),
+        revokes ? stored : selectNewer(written, stored),
         corrected,
         number,
+        revokes ? number : revocationNumber,
         erasureCount,
         expiredThroughMicros);
   }
@@ -92,16 +98,35 @@ record KeyState(
             : correctedRowsByVersion.getOrDefault(
                 next.number, fileRow == null ? null : new StoredRow(fileRow));
     return new KeyState(
-        next, row, written, corrected, correctionNumber, erasureCount, expiredThroughMicros);
+        next,
+        row,
+        written,
+        corrected,
+        correctionNumber,
+        revocationNumber,
+        erasureCount,
+        expiredThroughMicros);
   }
 
   boolean servesWrittenRowIn(Version other) {
     return written != null && written.orderMicros > other.asOfMicros;
   }
 
-  KeyState erase(int newErasureCount) {
+  /** Returns the state without the rows that are dated up to {@code timeMicros}. */
+  KeyState erase(int newErasureCount, long timeMicros) {
+    Predicate<@Nullable StoredRow> isErased =
+        stored -> stored == null || stored.row.eventTimeMicros() <= timeMicros;
+    Map<Integer, StoredRow> corrected = new HashMap<>(correctedRowsByVersion);
+    corrected.values().removeIf(isErased);
     return new KeyState(
-        version, null, null, Map.of(), correctionNumber, newErasureCount, expiredThroughMicros);
+        version,
+        isErased.test(served) ? null : served,
+        isErased.test(written) ? null : written,
+        corrected,
+        correctionNumber,
+        revocationNumber,
+        newErasureCount,
+        expiredThroughMicros);
   }
 
   /**
@@ -116,6 +141,7 @@ record KeyState(
         written != null && written.orderMicros > timeMicros ? written : null,
         correctedRowsByVersion,
         isServedKept ? correctionNumber : 0,
+        revocationNumber,
         erasureCount,
         Math.max(expiredThroughMicros, timeMicros));
   }
@@ -128,6 +154,7 @@ record KeyState(
         null,
         correctedRowsByVersion,
         correctionNumber,
+        revocationNumber,
         erasureCount,
         expiredThroughMicros);
   }

@@ -23,22 +23,41 @@ final class RetentionTimeline {
     }
   }
 
+  /** Returns the time from which every node acts on {@code change}. */
+  static long getPropagatedNanos(Operation change) {
+    return change.completeNanos() + PROPAGATION_MICROS * 1000;
+  }
+
+  List<Operation> getChanges() {
+    return changes;
+  }
+
   /**
-   * Returns the floor below which served and archived rows may be gone at {@code timeNanos}. It
-   * stops rising when a longer retention is acknowledged.
+   * Returns the floor below which rows may have been removed up to {@code timeNanos}. It stops
+   * rising when a longer retention is acknowledged.
    */
   long getRemovalFloorMicros(long timeNanos) {
-    return getHighestFloorMicros(timeNanos, 0);
+    return getHighestFloorMicros(timeNanos, 0, 0);
+  }
+
+  /** Returns the floor below which a node may remove rows at {@code timeNanos}. */
+  long getCurrentFloorMicros(long timeNanos) {
+    int firstIndex = 0;
+    while (firstIndex + 1 < changes.size()
+        && getPropagatedNanos(changes.get(firstIndex + 1)) < timeNanos) {
+      firstIndex++;
+    }
+    return getHighestFloorMicros(timeNanos, 0, firstIndex);
   }
 
   /** Returns the floor below which a node may ignore writes at {@code timeNanos}. */
   long getHighestFloorMicros(long timeNanos) {
-    return getHighestFloorMicros(timeNanos, PROPAGATION_MICROS);
+    return getHighestFloorMicros(timeNanos, PROPAGATION_MICROS, 0);
   }
 
-  private long getHighestFloorMicros(long timeNanos, long propagationMicros) {
+  private long getHighestFloorMicros(long timeNanos, long propagationMicros, int firstIndex) {
     long floorMicros = Long.MIN_VALUE;
-    for (int index = 0; index < changes.size(); index++) {
+    for (int index = firstIndex; index < changes.size(); index++) {
       long endMicros = timeNanos / 1000;
       if (index + 1 < changes.size()) {
         long lastMicros = changes.get(index + 1).completeNanos() / 1000 + propagationMicros;

@@ -165,8 +165,10 @@ class DataCheckerTest {
     add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
     push(22, createRow(200), 1);
     push(24, createRow(18), 1);
+    assertThat(checkWithRead(26, createRow(15))).isEmpty();
     load(30, 31, 1, 29, createRow(3));
-    assertThat(checkWithRead(32, createRow(15))).isEmpty();
+    assertThat(checkWithRead(32, createRow(3))).isEmpty();
+    assertThat(checkWithRead(32, createRow(15))).containsExactly(Promise.P3);
     assertThat(checkWithRead(32, createRow(200))).containsExactly(Promise.P3);
     assertThat(checkWithRead(32, createRow(18))).containsExactly(Promise.P3);
   }
@@ -182,14 +184,25 @@ class DataCheckerTest {
   }
 
   @Test
-  void acceptsThatACorrectionSupersedesNewRowsUnderAFutureVersion() {
-    load(5, 6, 1, 100, createRow(100));
+  void expectsANewRowBetweenTwoFutureRowsToReplaceTheirCorrection() {
+    push(8, createRow(100), 0);
     push(10, createRow(200), 0);
     add(20, 21, new Correction(SOURCE, 1, createRow(15)), null);
-    push(30, createRow(150), 1);
-    assertThat(checkWithRead(32, createRow(15))).isEmpty();
-    push(40, createRow(250), 0);
-    assertThat(checkWithRead(42, createRow(15))).containsExactly(Promise.P3);
+    add(30, 31, new Push(SOURCE, List.of(createRow(150)), 0), null);
+    assertThat(checkWithRead(32, createRow(150))).isEmpty();
+    assertThat(checkWithRead(32, createRow(15))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void expectsARollbackToRestoreARowThatWasServedAfterALongerRetention() {
+    add(0, 1, new SetRetention(SOURCE, 20 * SECOND_MICROS), null);
+    push(10, createRow(10), 0);
+    add(32, 33, new SetRetention(SOURCE, null), null);
+    read(40, createRow(10));
+    load(42, 43, 1, 41);
+    add(44, 45, new Revert(SOURCE, null, 2, Map.of(1, 0)), null);
+    assertThat(checkWithRead(46, createRow(10))).isEmpty();
+    assertThat(checkWithRead(46, NO_ROW)).containsExactly(Promise.P3);
   }
 
   @Test
@@ -225,9 +238,13 @@ class DataCheckerTest {
   }
 
   @Test
-  void expectsAnErasureToRemoveFutureRowsAndToKeepLaterWrites() {
-    push(10, createRow(200), 0);
+  void expectsAnErasureToCoverFutureRowsAndToKeepLaterWrites() {
+    push(10, createRow(25), 0);
     add(20, 21, new Erase(List.of(KEY), 20 * SECOND_MICROS), null);
+    assertThat(check()).containsExactly(Promise.P3);
+    operations.removeLast();
+    add(20, 26, new Erase(List.of(KEY), 25 * SECOND_MICROS), null);
+    assertThat(checkWithRead(28, createRow(25))).containsExactly(Promise.P3);
     push(30, createRow(30), 0);
     assertThat(checkWithRead(32, createRow(30))).isEmpty();
     assertThat(checkWithRead(32, NO_ROW)).containsExactly(Promise.P3);

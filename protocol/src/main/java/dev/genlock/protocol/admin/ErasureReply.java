@@ -50,6 +50,9 @@ public record ErasureReply(
     if (!pendingShardIds.isEmpty()) {
       return "shards " + formatIds(pendingShardIds) + " to remove the rows";
     }
+    if (state == State.RECORDED) {
+      return "the erasure's time, " + time;
+    }
     return state == State.EXECUTED && !pendingNodeIds.isEmpty()
         ? "nodes " + formatIds(pendingNodeIds) + " to purge their directories"
         : "the registry's confirmation";

@@ -94,6 +94,7 @@ public record NodeStatus(
    * @param rowCount the rows of all its tables
    * @param byteCount the length of their keys and values
    * @param erasedEpoch the newest erasure that the replica has applied, or 0
+   * @param latestRowMicros no stored row is dated after this time; null below cluster version 3
    * @param report null unless the request names the shard as {@code recoveredShardId}
    */
   public record Shard(
@@ -105,7 +106,8 @@ public record NodeStatus(
       long readKeyCount,
       long writtenRowCount,
       long erasedEpoch,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReplicaReport report) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReplicaReport report,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latestRowMicros) {
     public Shard(
         int shardId,
         long term,
@@ -124,6 +126,7 @@ public record NodeStatus(
           readKeyCount,
           writtenRowCount,
           erasedEpoch,
+          null,
           null);
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.image.Reshard;
@@ -201,6 +202,42 @@ class ErasureTest extends CatalogFixture {
     assertThat(getNewestRecord().digests())
         .containsSequence(
             new ErasureHasher(getNewestRecord().hashKey()).computeDigest("zone", 4711L));
+  }
+
+  @Test
+  void erasureIsDatedAfterTheStoredRowsAndEndsAfterThatTime() {
+    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+    host.latestRowMicros = host.getClusterTimeMicros() + 120_000_000;
+    ErasureReply erasure = call(createErase("7"));
+    assertThat(getNewestRecord().timeMicros()).isEqualTo(host.latestRowMicros);
+    assertThat(getNewestRecord().coversStoredRows()).isTrue();
+
+    FakeHost.NODE_IDS.forEach(id -> host.erasedEpochs.put(id, erasure.epoch()));
+    advanceTime(MINUTE);
+    assertThat(call(new AdminRequest.GetErasure(erasure.epoch())).describePendingWork())
+        .contains(erasure.time().toString());
+    advanceTime(MINUTE.plusSeconds(1));
+    assertThat(call(new AdminRequest.GetErasure(erasure.epoch())).state())
+        .isEqualTo(ErasureReply.State.EXECUTED);
+  }
+
+  @Test
+  void erasureIsRefusedWhileAShardOfItsEntityDoesNotAnswer() {
+    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+    FakeHost.NODE_IDS.forEach(id -> host.reportedTerms.put(id, -1L));
+
+    assertRefused(ErrorCode.UNAVAILABLE, createErase("7")).contains("shards");
+    assertThat(host.getImage().erasures()).isEmpty();
+  }
+
+  @Test
+  void importedErasureDecidesByItsTimeAlone() {
+    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+    call(
+        new AdminRequest.ImportErasures(
+            List.of(new Erasure(1, 1, 0, "restaurant", new byte[32], new byte[16]))));
+
+    assertThat(getNewestRecord().coversStoredRows()).isTrue();
   }
 
   private static AdminRequest.Erase createErase(String... keys) {

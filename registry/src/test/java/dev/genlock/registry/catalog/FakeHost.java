@@ -63,6 +63,7 @@ final class FakeHost implements CatalogHost {
   final Map<String, Long> reportedTerms = new HashMap<>();
   final Map<String, Long> reportedEpochs = new HashMap<>();
   final Map<String, Long> erasedEpochs = new HashMap<>();
+  long latestRowMicros;
   final Map<String, Long> purgedEpochs = new HashMap<>();
   final List<byte[]> log = new ArrayList<>();
   final ArrayDeque<Runnable> heldCommits = new ArrayDeque<>();
@@ -275,7 +276,9 @@ final class FakeHost implements CatalogHost {
     for (Roster roster : image.rosters().values()) {
       long term = reportedTerms.getOrDefault(nodeId, roster.term());
       boolean leading = roster.primary().equals(nodeId);
-      shards.add(new NodeStatus.Shard(roster.shardId(), term, leading, 0, 0, 0, 0, erasedEpoch));
+      shards.add(
+          new NodeStatus.Shard(
+              roster.shardId(), term, leading, 0, 0, 0, 0, erasedEpoch, null, latestRowMicros));
     }
     List<NodeStatus.Source> sources = new ArrayList<>();
     List<NodeStatus.View> views = new ArrayList<>();

@@ -49,9 +49,13 @@ final class ErasureIndex {
 
   /** Returns whether {@code erasure} removes the row, given that it names the row's key. */
   static boolean isErased(Erasure erasure, byte[] row, int offset, int length) {
-    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
+    long eventTimeMicros =
+        RowTrailer.isPlaceholder(row, offset)
+            ? RowTrailer.getLatestMicros(row, offset, length)
+            : RowHeader.getEventTimeMicros(row, offset);
     return eventTimeMicros <= erasure.timeMicros()
-        || (mayPrecede(eventTimeMicros, erasure.timeMicros())
+        || (!erasure.coversStoredRows()
+            && mayPrecede(eventTimeMicros, erasure.timeMicros())
             && RowTrailer.getEpoch(row, offset, length) < erasure.epoch());
   }
 

@@ -90,6 +90,11 @@ final class GenerationIndex {
     return sourcesByVersionId.get(versionId);
   }
 
+  /** Returns whether every possible primary recognizes the rows that a correction has revoked. */
+  boolean revokesRows() {
+    return hasClusterVersion3;
+  }
+
   /** Returns whether every replica understands the DIRECT_WRITE command. */
   boolean recordsDirectWrites() {
     return hasClusterVersion3;

@@ -72,6 +72,18 @@ record IndexedSource(
         : TableIds.toArchive(versionId);
   }
 
+  /** Returns the as-of time of the served or staged version that a {@link TableIds id} names. */
+  long getAsOfMicros(int tableId) {
+    return (staged != null && TableIds.isStaged(tableId) ? staged : served).asOfMicros();
+  }
+
+  long getNewestAsOfMicros() {
+    return generation.dataVersions().stream()
+        .mapToLong(DataVersion::asOfMicros)
+        .max()
+        .orElseThrow();
+  }
+
   /**
    * Returns the archive that keeps a written row which the served version ignores. It outlives
    * every other archived version that would accept the row.

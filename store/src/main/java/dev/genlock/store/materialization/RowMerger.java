@@ -1,5 +1,7 @@
 package dev.genlock.store.materialization;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.SourceGeneration;
@@ -8,6 +10,8 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowOrder;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.core.row.SupersededTimes;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.TableIds;
 import dev.genlock.store.table.Table;
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is dropped if it is erased or expired. Otherwise each version that accepts its time
  * keeps the greater of it and the current row. If the served version does not accept its time, an
  * archive keeps it for a rollback.
+ *
+ * <p>A correction of a written row that is dated in the future revokes that row. The key's served
+ * row keeps the revoked times in every data version, so neither a replay nor a merge restores it.
  */
 final class RowMerger {
   private final GenerationIndex generations;
@@ -31,6 +38,7 @@ final class RowMerger {
   private int offset;
   private int length;
   private long keyHash;
+  private long nowMicros;
   private @Nullable Erasure erasure;
   private boolean isInServedTable;
 
@@ -42,10 +50,12 @@ final class RowMerger {
 
   /** {@code nowMicros} must not be below the time of any entry of the shard. */
   void addRows(ShardState state, Write write, RowBlockWriter expandedRows, long nowMicros) {
+    this.nowMicros = nowMicros;
     if (write.kind == Write.Kind.SNAPSHOT) {
       WriteValidator.checkLoad(generations, write.argument);
     } else if (write.kind == Write.Kind.CORRECTION) {
       WriteValidator.checkCorrection(generations, write.readRemainingRows(), write.argument);
+      checkFutureRows(state, expandedRows, write.argument);
     } else if (write.kind == Write.Kind.RESTORE) {
       WriteValidator.checkRestore(generations, write.readRemainingRows());
     }
@@ -67,9 +77,7 @@ final class RowMerger {
       // A copied or fed generation may have been retired since the row was expanded.
       IndexedSource source = findSource(write, id);
       boolean isSuperseded =
-          source != null
-              && next.getRowLength() > 0
-              && !addSourceRow(state, write, source, next, nowMicros);
+          source != null && next.getRowLength() > 0 && !addSourceRow(state, write, source, next);
       if (!RowExpander.isProjection(next.getTableId())) {
         write.supersededRows.set(write.rowIndex++, isSuperseded);
         if (source != null && isDirectWrite) {
@@ -92,9 +100,8 @@ final class RowMerger {
     int tableId = getOwnTableId(write, source, id);
     return !TableIds.isArchive(tableId)
         && entry.findCurrentRow(state, tableId, expandedRow.computeKeyHash(), expandedRow)
-        && compareToCurrentRow(
-                expandedRow.getBuffer(), expandedRow.getRowOffset(), expandedRow.getRowLength())
-            == 0;
+        && isCurrentRow(
+            expandedRow.getBuffer(), expandedRow.getRowOffset(), expandedRow.getRowLength());
   }
 
   /**
@@ -113,6 +120,67 @@ final class RowMerger {
                 expiredRow.getBuffer(), expiredRow.getRowOffset(), expiredRow.getRowLength())
             > 0) {
       entry.removeRow(tableId, expiredRow);
+    }
+  }
+
+  /**
+   * Passes the times that {@code servedRow} has revoked to the staged version, whose as-of time
+   * hides the row itself.
+   */
+  void copyRevokedTimes(
+      ShardState state, IndexedSource source, RowBlockReader servedRow, long nowMicros) {
+    if (!RowTrailer.isPresent(servedRow.getBuffer(), servedRow.getRowOffset())) {
+      return;
+    }
+    this.nowMicros = nowMicros;
+    loadRow(source, servedRow);
+    long orderMicros = getOrderMicros();
+    long afterMicros =
+        Math.max(
+            source.generation().getOldestAsOfMicros(),
+            orderMicros > source.served().asOfMicros() ? orderMicros : Long.MIN_VALUE);
+    SupersededTimes times =
+        SupersededTimes.of(
+            RowTrailer.getSupersededTimes(row, offset, length).stream()
+                .filter(micros -> micros > afterMicros));
+    if (!times.equals(SupersededTimes.NONE) && isRetained(Long.MIN_VALUE)) {
+      long epoch = RowTrailer.getEpoch(row, offset, length);
+      setRow(RowTrailer.createPlaceholder(RowHeader.getTag(row, offset)));
+      setTrailer(epoch, Long.MIN_VALUE, times);
+      addToTable(state, source, TableIds.toStaged(source.getId()), servedRow);
+    }
+  }
+
+  /**
+   * Refuses a correction until it can recognize the replay of every row that it precedes. A trailer
+   * holds two such times, and none of the rows that a future as-of time hides.
+   */
+  private void checkFutureRows(ShardState state, RowBlockWriter expandedRows, long epoch) {
+    for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
+      IndexedSource source = generations.findSource(RowExpander.getTableId(next.getTableId()));
+      if (source == null || next.getRowLength() == 0) {
+        continue;
+      }
+      loadRow(source, next);
+      if (!findCurrentRow(state, source.getId(), next) || getCurrentEpoch() >= epoch) {
+        continue;
+      }
+      long currentMicros = getCurrentOrderMicros();
+      long unknownMicros =
+          generations.revokesRows()
+              ? Math.max(getCurrentTimes().secondMicros(), source.getNewestAsOfMicros() + 1)
+              : currentMicros;
+      long earliestMicros = Math.min(currentMicros, unknownMicros);
+      if (earliestMicros > Math.max(nowMicros, getOrderMicros())) {
+        throw new GenlockException(
+            ErrorCode.UNAVAILABLE,
+            ("a corrected key of %s has rows that are dated up to %s, whose replays the correction could not recognize;"
+                    + " stop their producer and repeat the correction after %s, or date it no earlier than that")
+                .formatted(
+                    source.getName(),
+                    Timestamps.format(currentMicros),
+                    Timestamps.format(earliestMicros)));
+      }
     }
   }
 
@@ -151,53 +219,57 @@ final class RowMerger {
     state.getPrefetcher().flush();
   }
 
-  /** Returns false if the row is superseded in the table that it is meant for. */
-  private boolean addSourceRow(
-      ShardState state, Write write, IndexedSource source, RowBlockReader key, long nowMicros) {
+  private void loadRow(IndexedSource source, RowBlockReader key) {
     row = key.getBuffer();
     offset = key.getRowOffset();
     length = key.getRowLength();
     keyHash = key.computeKeyHash();
     erasure = erasures.findErasure(source, key);
+  }
+
+  /** Returns false if the row is superseded in the table that it is meant for. */
+  private boolean addSourceRow(
+      ShardState state, Write write, IndexedSource source, RowBlockReader key) {
+    loadRow(source, key);
     long floorMicros = source.generation().getRemovalFloorMicros(nowMicros);
     int tableId = getOwnTableId(write, source, RowExpander.getTableId(key.getTableId()));
     return switch (write.kind) {
-      case IMPORT -> isRetained(Long.MIN_VALUE) && addToTable(state, tableId, key);
+      case IMPORT -> isRetained(Long.MIN_VALUE) && addToTable(state, source, tableId, key);
       case COPY -> {
-        if (RowTrailer.getOrderMicros(row, offset, length) < floorMicros) {
+        if (RowTrailer.getLatestMicros(row, offset, length) < floorMicros) {
           removeSupersededStagedRow(state, source, key);
-        } else if (RowHeader.getEventTimeMicros(row, offset) > nowMicros) {
-          refreshReplayTime(state, source, key);
         }
-        yield isRetained(floorMicros) && addToTable(state, tableId, key);
+        // A revoked row would replace the loaded one, also where the as-of time hides its
+        // correction.
+        yield isRetained(floorMicros)
+            && !(getOrderMicros() > source.getAsOfMicros(tableId)
+                && findCurrentRow(state, source.getId(), key)
+                && isRevokedByCurrentRow())
+            && addToTable(state, source, tableId, key);
       }
-      case RESTORE -> isRetained(floorMicros) && addToTable(state, tableId, key);
+      case RESTORE -> isRetained(floorMicros) && addToTable(state, source, tableId, key);
       case SNAPSHOT -> {
         markAsWrittenAfterErasure();
-        yield source.staged() != null && isRetained(floorMicros) && addToTable(state, tableId, key);
+        yield source.staged() != null
+            && isRetained(floorMicros)
+            && addToTable(state, source, tableId, key);
       }
-      default -> addWrittenRow(state, write, source, key, nowMicros);
+      default -> addWrittenRow(state, write, source, key);
     };
   }
 
   private boolean addWrittenRow(
-      ShardState state, Write write, IndexedSource source, RowBlockReader key, long nowMicros) {
+      ShardState state, Write write, IndexedSource source, RowBlockReader key) {
     boolean hasCurrentRow = findCurrentRow(state, source.getId(), key);
     boolean isCorrection = write.kind == Write.Kind.CORRECTION;
     if (isCorrection) {
-      if (!tryMarkAsCorrection(hasCurrentRow, write.argument, nowMicros)) {
+      if (!tryMarkAsCorrection(hasCurrentRow, write.argument)) {
         return false;
       }
+    } else if (hasCurrentRow && isRevokedByCurrentRow()) {
+      return false;
     } else {
-      if (!hasCurrentRow || !tryInheritTrailer()) {
-        markAsWrittenAfterErasure();
-      }
-      if (hasCurrentRow) {
-        inheritReplayTime(nowMicros);
-      }
-    }
-    if (source.served().asOfMicros() > nowMicros) {
-      includeHiddenFutureRows(isCorrection, nowMicros);
+      markAsWrittenAfterErasure();
     }
     SourceGeneration generation = source.generation();
     Long expiredBeforeMicros = generation.expiredBeforeMicros();
@@ -213,7 +285,7 @@ final class RowMerger {
           !hasCurrentRow
               || RowHeader.getEventTimeMicros(row, offset)
                   > RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
-      isSaved = addIfNewer(source.getId(), key, hasCurrentRow);
+      isSaved = addIfNewer(source, source.getId(), key, hasCurrentRow);
       if (write.kind == Write.Kind.PUSH
           && isInServedTable
           && advancesKey
@@ -228,19 +300,18 @@ final class RowMerger {
       entry.addArchivedRow(archive.tableId(), key, row, offset, length);
     }
     DataVersion staged = source.staged();
-    // The row that superseded this one may expire before the merge has copied it.
-    if (staged != null && orderMicros > staged.asOfMicros() && (isSaved || isLate)) {
-      addToTable(state, TableIds.toStaged(source.getId()), key);
-    }
-    if (!isSaved && RowHeader.getEventTimeMicros(row, offset) > nowMicros) {
-      recordSupersededFutureRow(state, source.getId(), key);
-      recordSupersededFutureRow(state, TableIds.toStaged(source.getId()), key);
+    // The row that superseded this one may expire before the merge has copied it. A future row is
+    // added nevertheless, so that the staged version records its time.
+    if (staged != null
+        && orderMicros > staged.asOfMicros()
+        && (isSaved || isLate || orderMicros > nowMicros)) {
+      addToTable(state, source, TableIds.toStaged(source.getId()), key);
     }
     return isSaved;
   }
 
   private boolean isRetained(long floorMicros) {
-    return RowTrailer.getOrderMicros(row, offset, length) >= floorMicros
+    return RowTrailer.getLatestMicros(row, offset, length) >= floorMicros
         && (erasure == null || !ErasureIndex.isErased(erasure, row, offset, length));
   }
 
@@ -252,22 +323,71 @@ final class RowMerger {
                 erasure, entry.currentRow, entry.currentOffset, entry.currentLength));
   }
 
-  private boolean addToTable(ShardState state, int tableId, RowBlockReader key) {
+  private boolean addToTable(
+      ShardState state, IndexedSource source, int tableId, RowBlockReader key) {
     if (TableIds.isArchive(tableId)) {
       entry.addArchivedRow(TableIds.getBaseId(tableId), key, row, offset, length);
       return true;
     }
-    return addIfNewer(tableId, key, findCurrentRow(state, tableId, key));
+    return addIfNewer(source, tableId, key, findCurrentRow(state, tableId, key));
   }
 
-  /** Returns whether the table holds the row afterwards. */
-  private boolean addIfNewer(int tableId, RowBlockReader key, boolean hasCurrentRow) {
-    int order = hasCurrentRow ? compareToCurrentRow(row, offset, length) : 1;
+  /** Returns whether the table holds the row afterwards. The row then has the stored trailer. */
+  private boolean addIfNewer(
+      IndexedSource source, int tableId, RowBlockReader key, boolean hasCurrentRow) {
+    long asOfMicros = source.getAsOfMicros(tableId);
+    int order = hasCurrentRow ? rankAgainstCurrentRow(asOfMicros) : 1;
+    byte[] updatedCurrentRow =
+        order > 0
+            ? null
+            : TrailerMerger.merge(
+                entry.currentRow,
+                entry.currentOffset,
+                entry.currentLength,
+                row,
+                offset,
+                length,
+                asOfMicros,
+                nowMicros);
+    if (order >= 0 && hasCurrentRow) {
+      setRow(
+          TrailerMerger.merge(
+              row,
+              offset,
+              length,
+              entry.currentRow,
+              entry.currentOffset,
+              entry.currentLength,
+              asOfMicros,
+              nowMicros));
+    }
     if (order > 0) {
       entry.addSourceRow(tableId, keyHash, key, row, offset, length);
       isInServedTable |= !TableIds.isStaged(tableId);
+    } else if (updatedCurrentRow != null) {
+      entry.addSourceRow(tableId, keyHash, key, updatedCurrentRow, 0, updatedCurrentRow.length);
     }
     return order >= 0;
+  }
+
+  /** Compares like {@link RowOrder}, except that a placeholder or a revoked written row loses. */
+  private int rankAgainstCurrentRow(long asOfMicros) {
+    if (RowTrailer.isPlaceholder(row, offset)
+        || (isRevokedByCurrentRow() && getOrderMicros() > asOfMicros)) {
+      return -1;
+    }
+    if (RowTrailer.isPlaceholder(entry.currentRow, entry.currentOffset)
+        || (RowOrder.isRevoked(
+                entry.currentRow, entry.currentOffset, entry.currentLength, row, offset, length)
+            && getCurrentOrderMicros() > asOfMicros)) {
+      return 1;
+    }
+    return compareToCurrentRow(row, offset, length);
+  }
+
+  private boolean isRevokedByCurrentRow() {
+    return RowOrder.isRevoked(
+        row, offset, length, entry.currentRow, entry.currentOffset, entry.currentLength);
   }
 
   private int compareToCurrentRow(byte[] other, int otherOffset, int otherLength) {
@@ -280,152 +400,76 @@ final class RowMerger {
         entry.currentLength);
   }
 
+  /** Returns whether the current row equals {@code other}, and has all that its trailer holds. */
+  private boolean isCurrentRow(byte[] other, int otherOffset, int otherLength) {
+    return compareToCurrentRow(other, otherOffset, otherLength) == 0
+        && (!RowTrailer.isPresent(other, otherOffset)
+            || (RowTrailer.getEpoch(other, otherOffset, otherLength) == getCurrentEpoch()
+                && RowTrailer.getSupersededTimes(other, otherOffset, otherLength)
+                    .equals(getCurrentTimes())));
+  }
+
   /** Returns false if a newer correction or erasure has preceded this one. */
-  private boolean tryMarkAsCorrection(boolean hasCurrentRow, long epoch, long nowMicros) {
+  private boolean tryMarkAsCorrection(boolean hasCurrentRow, long epoch) {
     long barrierMicros = RowHeader.getEventTimeMicros(row, offset);
+    SupersededTimes revokedTimes = SupersededTimes.NONE;
     if (hasCurrentRow) {
-      long currentEpoch =
-          RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength);
+      long currentEpoch = getCurrentEpoch();
+      long currentMicros = getCurrentOrderMicros();
       if (currentEpoch > epoch) {
         return false;
       } else if (currentEpoch == epoch) {
         // A repetition must not replace the rows that were written since its first attempt.
-        copyCurrentTrailer();
-        setReplayTime(getCurrentReplayMicros());
-        return true;
+        barrierMicros =
+            RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
+      } else if (currentMicros > Math.max(barrierMicros, nowMicros)) {
+        barrierMicros = Math.max(barrierMicros, nowMicros);
+        revokedTimes = new SupersededTimes(currentMicros, 0);
+      } else {
+        barrierMicros = Math.max(barrierMicros, currentMicros);
       }
-      barrierMicros =
-          Math.max(
-              barrierMicros,
-              RowTrailer.getOrderMicros(
-                  entry.currentRow, entry.currentOffset, entry.currentLength));
     }
-    addTrailer(epoch, barrierMicros, nowMicros);
-    if (hasCurrentRow) {
-      setReplayTime(findFirstFutureMicros(nowMicros));
-    }
+    setTrailer(epoch, barrierMicros, revokedTimes);
     return true;
-  }
-
-  /**
-   * Passes the current row's trailer on, unless the row may be a replay of one that the correction
-   * replaced: dated before the correction, or from the replay time to the barrier.
-   */
-  private boolean tryInheritTrailer() {
-    if (RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength) == 0) {
-      return false;
-    }
-    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
-    long correctionMicros =
-        RowTrailer.getCorrectionMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
-    long barrierMicros = getCurrentBarrierMicros();
-    boolean mayBeReplay =
-        eventTimeMicros <= correctionMicros
-            || eventTimeMicros >= Math.min(barrierMicros, getCurrentReplayMicros());
-    if (eventTimeMicros <= barrierMicros && mayBeReplay) {
-      return false;
-    }
-    copyCurrentTrailer();
-    return true;
-  }
-
-  /** Keeps the times of the future rows that this one supersedes, for a correction of the key. */
-  private void inheritReplayTime(long nowMicros) {
-    boolean keepsPosition =
-        RowTrailer.getOrderMicros(row, offset, length)
-            == RowTrailer.getOrderMicros(
-                entry.currentRow, entry.currentOffset, entry.currentLength);
-    setReplayTime(keepsPosition ? getCurrentReplayMicros() : findFirstFutureMicros(nowMicros));
-  }
-
-  /** A data version that is dated in the future hides future rows, whose times are not known. */
-  private void includeHiddenFutureRows(boolean isCorrection, long nowMicros) {
-    if (isCorrection
-        || RowHeader.getEventTimeMicros(row, offset)
-            > Math.max(nowMicros, RowTrailer.getBarrierMicros(row, offset, length))) {
-      setReplayTime(Math.min(nowMicros, RowTrailer.getReplayMicros(row, offset, length)));
-    }
-  }
-
-  /**
-   * Returns a lower bound of the event times after {@code nowMicros} of the current row and of the
-   * rows that it has superseded, or {@code Long.MAX_VALUE} if there are none.
-   */
-  private long findFirstFutureMicros(long nowMicros) {
-    long eventTimeMicros = RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
-    long barrierMicros = getCurrentBarrierMicros();
-    if (Math.max(eventTimeMicros, barrierMicros) <= nowMicros) {
-      return Long.MAX_VALUE;
-    }
-    // Rows that share a correction's position supersede each other without a record.
-    long firstMicros =
-        eventTimeMicros > barrierMicros
-            ? eventTimeMicros
-            : eventTimeMicros > nowMicros ? nowMicros : barrierMicros;
-    return Math.min(firstMicros, getCurrentReplayMicros());
-  }
-
-  /** A write may have lowered the served row's replay time since a merge read that row. */
-  private void refreshReplayTime(ShardState state, IndexedSource source, RowBlockReader key) {
-    if (findCurrentRow(state, source.getId(), key)
-        && RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset)
-            == RowHeader.getEventTimeMicros(row, offset)) {
-      setReplayTime(
-          Math.min(getCurrentReplayMicros(), RowTrailer.getReplayMicros(row, offset, length)));
-    }
-  }
-
-  /** Lowers the replay time of the table's row to the event time of the row that has lost to it. */
-  private void recordSupersededFutureRow(ShardState state, int tableId, RowBlockReader key) {
-    if (!findCurrentRow(state, tableId, key)) {
-      return;
-    }
-    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
-    long currentMicros = RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
-    if (currentMicros > getCurrentBarrierMicros()
-        && eventTimeMicros < Math.min(currentMicros, getCurrentReplayMicros())) {
-      byte[] current =
-          RowTrailer.setReplayMicros(
-              entry.currentRow, entry.currentOffset, entry.currentLength, eventTimeMicros);
-      entry.addSourceRow(tableId, keyHash, key, current, 0, current.length);
-    }
-  }
-
-  private long getCurrentBarrierMicros() {
-    return RowTrailer.getBarrierMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
-  }
-
-  private long getCurrentReplayMicros() {
-    return RowTrailer.getReplayMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
-  }
-
-  private void setReplayTime(long replayMicros) {
-    if (replayMicros != Long.MAX_VALUE) {
-      row = RowTrailer.setReplayMicros(row, offset, length, replayMicros);
-      offset = 0;
-      length = row.length;
-    }
-  }
-
-  private void copyCurrentTrailer() {
-    addTrailer(
-        RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength),
-        getCurrentBarrierMicros(),
-        RowTrailer.getCorrectionMicros(entry.currentRow, entry.currentOffset, entry.currentLength));
   }
 
   /** Distinguishes the row from one that was written before the erasure with a future date. */
   private void markAsWrittenAfterErasure() {
     if (erasure != null
+        && !erasure.coversStoredRows()
         && ErasureIndex.mayPrecede(
             RowHeader.getEventTimeMicros(row, offset), erasure.timeMicros())) {
-      addTrailer(erasure.epoch(), Long.MIN_VALUE, Long.MIN_VALUE);
+      setTrailer(erasure.epoch(), Long.MIN_VALUE, SupersededTimes.NONE);
     }
   }
 
-  private void addTrailer(long epoch, long barrierMicros, long correctionMicros) {
-    row = RowTrailer.addTrailer(row, offset, length, epoch, barrierMicros, correctionMicros);
-    offset = 0;
-    length = row.length;
+  private long getOrderMicros() {
+    return RowTrailer.getOrderMicros(row, offset, length);
+  }
+
+  private long getCurrentEpoch() {
+    return RowTrailer.getEpoch(entry.currentRow, entry.currentOffset, entry.currentLength);
+  }
+
+  private long getCurrentOrderMicros() {
+    return RowTrailer.getOrderMicros(entry.currentRow, entry.currentOffset, entry.currentLength);
+  }
+
+  private SupersededTimes getCurrentTimes() {
+    return RowTrailer.getSupersededTimes(
+        entry.currentRow, entry.currentOffset, entry.currentLength);
+  }
+
+  private void setTrailer(long epoch, long barrierMicros, SupersededTimes times) {
+    setRow(RowTrailer.setTrailer(row, offset, length, epoch, barrierMicros, times));
+  }
+
+  /** Keeps the row if {@code newRow} is null. */
+  private void setRow(byte @Nullable [] newRow) {
+    if (newRow != null) {
+      row = newRow;
+      offset = 0;
+      length = newRow.length;
+    }
   }
 }

@@ -184,7 +184,7 @@ final class Sweeper {
 
   private static boolean isRemoved(
       byte[] row, int offset, int length, @Nullable Erasure erasure, long floorMicros) {
-    return RowTrailer.getOrderMicros(row, offset, length) < floorMicros
+    return RowTrailer.getLatestMicros(row, offset, length) < floorMicros
         || (erasure != null && ErasureIndex.isErased(erasure, row, offset, length));
   }
 }

@@ -116,20 +116,19 @@ final class VersionMerge extends BackgroundTask {
     if (input.scan.isFinished()) {
       inputs.removeFirst();
     }
-    if (input.scan.getVersionId() == source.served().tableId()) {
+    boolean isServed = input.scan.getVersionId() == source.served().tableId();
+    if (isServed) {
       countServedRows(page, input.afterMicros, nowMicros);
     }
-    long expiredBeforeMicros = input.version.expiredBeforeMicros();
-    long writeFloorMicros = getWriteFloorMicros(input.version);
+    long expiredBeforeMicros = getExpiredBeforeMicros(input.version);
     RowBlockWriter copiedRows = node.clearExpandedRows();
     for (RowBlockReader row = page.createReader(); row.next(); ) {
-      long orderMicros = getOrderMicros(row);
-      boolean isExpiredWrite =
-          orderMicros < writeFloorMicros && orderMicros > input.version.asOfMicros();
-      if (orderMicros <= input.afterMicros) {
-        continue;
-      }
-      if (orderMicros < expiredBeforeMicros || isExpiredWrite) {
+      if (getOrderMicros(row) <= input.afterMicros) {
+        if (isServed) {
+          node.merger.copyRevokedTimes(shard.state(), source, row, nowMicros);
+        }
+      } else if (RowTrailer.getLatestMicros(row.getBuffer(), row.getRowOffset(), row.getRowLength())
+          < expiredBeforeMicros) {
         node.merger.removeSupersededStagedRow(shard.state(), source, row);
       } else {
         copiedRows.append(row.getTableId(), row);
@@ -147,13 +146,16 @@ final class VersionMerge extends BackgroundTask {
   }
 
   /**
-   * Returns the floor of an archive's written rows. A version that was archived after its retention
-   * was lengthened can still hold rows that had expired before.
+   * Returns the floor of the rows that are copied from {@code version}. A rollback restores what a
+   * version served after a longer retention. A load takes no write that an earlier retention had
+   * expired, which matters only below cluster version 3: later its as-of time cannot precede those.
    */
-  private long getWriteFloorMicros(DataVersion version) {
+  private long getExpiredBeforeMicros(DataVersion version) {
     Long floorMicros = source.generation().expiredBeforeMicros();
-    return floorMicros == null || version.state() != DataVersion.State.ARCHIVED
-        ? Long.MIN_VALUE
+    boolean isRollback =
+        source.archived().stream().anyMatch(archived -> archived.number() == staged.number());
+    return floorMicros == null || isRollback || version.state() != DataVersion.State.ARCHIVED
+        ? version.expiredBeforeMicros()
         : floorMicros;
   }
 

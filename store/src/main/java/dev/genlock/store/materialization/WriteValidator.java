@@ -106,7 +106,7 @@ final class WriteValidator {
       if (source != null && source.served().stateEpoch() > epoch) {
         throw new GenlockException(
             ErrorCode.CONFLICT,
-            "%s switched to data version %d during the correction; repeat it"
+            "%s switched to data version %d during the correction; repeat it, under a new idempotency key if it has one"
                 .formatted(source.getName(), source.served().number()));
       }
     }

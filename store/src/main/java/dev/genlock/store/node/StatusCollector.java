@@ -1,6 +1,7 @@
 package dev.genlock.store.node;
 
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
@@ -61,6 +62,9 @@ final class StatusCollector {
               state.getErasedEpoch(),
               Objects.equals(request.recoveredShardId(), state.getShardId())
                   ? replica.createReport(image)
+                  : null,
+              image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                  ? state.getLatestRowMicros()
                   : null));
       if (replica.isLeading()) {
         // A reshard copies rows but not activity, so idle shards report all but their counts.

@@ -2,6 +2,7 @@ package dev.genlock.store.state;
 
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.table.SourceTable;
 
 /**
@@ -37,6 +38,10 @@ final class RowLoader {
     int rowCount = 0;
     for (; rows.next(); rowCount++) {
       int tableId = rows.getTableId();
+      if (rows.getRowLength() > 0 && !TableIds.isArchiveRemoval(tableId)) {
+        state.recordRowTime(
+            RowTrailer.getLatestMicros(bytes, rows.getRowOffset(), rows.getRowLength()));
+      }
       if (TableIds.isArchive(tableId)) {
         state.applyToArchive(rows);
         continue;

@@ -50,6 +50,7 @@ public final class ShardState {
   private boolean keepsArchives;
   private long erasedEpoch;
   private long timeMicros;
+  private long latestRowMicros;
   private long writtenRowCount;
   private long tableByteCount;
 
@@ -114,6 +115,11 @@ public final class ShardState {
   /** Returns the newest cluster time of any entry, which a change of primary cannot turn back. */
   public long getTimeMicros() {
     return timeMicros;
+  }
+
+  /** Returns a time after which no row or tombstone of any table or archive is dated. */
+  public long getLatestRowMicros() {
+    return latestRowMicros;
   }
 
   /**
@@ -255,6 +261,10 @@ public final class ShardState {
     List.copyOf(sources.keySet()).forEach(this::dropTable);
     List.copyOf(archives.keySet()).forEach(this::dropArchive);
     erasedEpoch = 0;
+  }
+
+  void recordRowTime(long rowMicros) {
+    latestRowMicros = Math.max(latestRowMicros, rowMicros);
   }
 
   /** Records that the keys and records of a table grew by {@code byteCount}. */

@@ -4,17 +4,24 @@ import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.store.materialization.ShardFixture.Row;
+import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorrectionTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
+
+  @BeforeEach
+  void raiseClusterVersion() {
+    shard.changeImage(editor -> editor.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+  }
 
   @Test
   void correctionReplacesANewerRowAndSurvivesItsReplay() {
@@ -44,12 +51,12 @@ class CorrectionTest {
     };
     Arrays.stream(badRows).forEach(shard::push);
     shard.replace(900);
-    shard.overwrite(new Row(1, 990, 1.0));
+    correctFrom(1100, new Row(1, 990, 1.0));
     assertThat(shard.push(badRows).cardinality()).isEqualTo(3);
     assertThat(shard.read(1)).isEqualTo(1.0);
 
-    assertThat(shard.push(new Row(1, 1010, 2.0)).isEmpty()).isTrue();
-    for (long nowSeconds : new long[] {1010, 1101, 1201, 2000}) {
+    assertThat(shard.push(new Row(1, 1110, 2.0)).isEmpty()).isTrue();
+    for (long nowSeconds : new long[] {1100, 1111, 1201, 2000}) {
       shard.nowSeconds = nowSeconds;
       assertThat(shard.push(badRows).cardinality()).isEqualTo(3);
       assertThat(shard.read(1)).isEqualTo(2.0);
@@ -61,7 +68,7 @@ class CorrectionTest {
     shard.push(new Row(1, 1100, -1.0));
     shard.replace(1200, new Row(1, 1200, -2.0));
     shard.push(new Row(1, 1240, -3.0));
-    shard.overwrite(new Row(1, 990, 1.0));
+    correctFrom(1201, new Row(1, 990, 1.0));
     assertThat(shard.push(new Row(1, 1100, -1.0)).cardinality()).isEqualTo(1);
     assertThat(shard.read(1)).isEqualTo(1.0);
   }
@@ -70,7 +77,7 @@ class CorrectionTest {
   void correctionOfAFutureVersionsRowSurvivesARollbackAndAReplay() {
     shard.push(new Row(1, 1100, -1.0));
     shard.replace(1200, new Row(1, 1200, -2.0));
-    shard.overwrite(new Row(1, 990, 1.0));
+    correctFrom(1200, new Row(1, 990, 1.0));
     shard.rollBack(0);
     shard.push(new Row(1, 1100, -1.0));
     assertThat(shard.read(1)).isEqualTo(1.0);
@@ -80,7 +87,7 @@ class CorrectionTest {
   void correctionSurvivesAWriteOfAFutureVersionsRow() {
     shard.push(new Row(1, 1240, -1.0));
     shard.replace(1200, new Row(1, 1150, -2.0));
-    shard.overwrite(new Row(1, 990, 1.0));
+    correctFrom(1201, new Row(1, 990, 1.0));
     shard.push(new Row(1, 1150, -2.0));
     assertThat(shard.read(1)).isEqualTo(1.0);
   }
@@ -100,8 +107,8 @@ class CorrectionTest {
     shard.push(new Row(1, 1240, -1.0));
     shard.overwrite(new Row(1, 990, 1.0));
     shard.push(new Row(1, 1100, -2.0), new Row(1, 1150, -3.0));
-    shard.overwrite(new Row(1, 995, 2.0));
-    shard.push(new Row(1, 1100, -2.0), new Row(1, 1150, -3.0));
+    correctFrom(1100, new Row(1, 995, 2.0));
+    shard.push(new Row(1, 1240, -1.0), new Row(1, 1100, -2.0), new Row(1, 1150, -3.0));
     assertThat(shard.read(1)).isEqualTo(2.0);
   }
 
@@ -181,7 +188,6 @@ class CorrectionTest {
   }
 
   @Test
-  @ExpectedToFail("known-correction-drops-new-rows")
   void newRowIsServedAfterTheCorrectionOfTwoFutureRows() {
     shard.push(new Row(1, 1008, -1.0), new Row(1, 1280, -2.0));
     shard.overwrite(new Row(1, 1000, 1.0));
@@ -191,7 +197,6 @@ class CorrectionTest {
   }
 
   @Test
-  @ExpectedToFail("row-after-correction-beats-newer-snapshot")
   void snapshotReplacesAnOlderRowThatFollowedTheCorrectionOfAFutureRow() {
     shard.push(new Row(1, 1240, -1.0));
     shard.overwrite(new Row(1, 1000, 1.0));
@@ -199,5 +204,76 @@ class CorrectionTest {
     shard.push(new Row(1, 1010, 2.0));
     shard.replace(1012, new Row(1, 1011, 3.0));
     assertThat(shard.read(1)).isEqualTo(3.0);
+    shard.push(new Row(1, 1240, -1.0));
+    assertThat(shard.read(1)).isEqualTo(3.0);
+  }
+
+  @Test
+  void revokedRowStaysIgnoredAfterASnapshotHasDeletedItsKey() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.overwrite(new Row(1, 1000, 1.0));
+    shard.nowSeconds = 1012;
+    shard.replace(1012);
+    shard.replace(1013);
+    assertThat(shard.push(new Row(1, 1240, -1.0)).cardinality()).isOne();
+    assertThat(shard.read(1)).isNull();
+
+    shard.addSurveyedErasure(1);
+    shard.runUntilIdle();
+    assertThat(ShardFixture.listRows(shard.state)).isEmpty();
+  }
+
+  @Test
+  void mergeRestoresNoRevokedRowFromAnArchive() {
+    shard.push(new Row(1, 1240, -1.0));
+    shard.replace(900);
+    shard.overwrite(new Row(1, 1000, 1.0));
+    shard.nowSeconds = 2000;
+    shard.replace(1500);
+    shard.push(new Row(1, 1010, 2.0));
+
+    shard.replace(1100, new Row(1, 1050, 3.0));
+    assertThat(shard.read(1)).isEqualTo(3.0);
+    shard.rollBack(0);
+    assertThat(shard.read(1)).isEqualTo(2.0);
+  }
+
+  @Test
+  void correctionIsKeptUntilTheRowThatItRevokedHasExpired() {
+    shard.changeSource(
+        source -> source.withDefinition(ShardFixture.createSource(Duration.ofSeconds(100), "x")));
+    shard.push(new Row(1, 1240, -1.0));
+    shard.overwrite(new Row(1, 1000, 1.0));
+    shard.nowSeconds = 1300;
+    shard.sweepExpiredRows();
+    assertThat(shard.push(new Row(1, 1240, -1.0)).cardinality()).isOne();
+
+    shard.nowSeconds = 1350;
+    shard.sweepExpiredRows();
+    assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  void correctionOfAFutureRowWaitsBelowClusterVersion3() {
+    try (ShardFixture mixed = new ShardFixture()) {
+      mixed.push(new Row(1, 1240, -1.0));
+      long epoch = mixed.changeImage(_ -> {});
+      assertThat(mixed.write(Write.Kind.CORRECTION, epoch, new Row(1, 990, 1.0)).failure)
+          .hasMessageContaining("after 1970-01-01T00:20:40Z");
+    }
+  }
+
+  /**
+   * Checks that the correction is refused without effect until {@code seconds}, and then makes it.
+   */
+  private void correctFrom(long seconds, Row row) {
+    long epoch = shard.changeImage(_ -> {});
+    Double before = shard.read(row.key());
+    shard.nowSeconds = seconds - 1;
+    assertThat(shard.write(Write.Kind.CORRECTION, epoch, row).failure.getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(shard.read(row.key())).isEqualTo(before);
+    shard.nowSeconds = seconds;
+    assertThat(shard.write(Write.Kind.CORRECTION, epoch, row).failure).isNull();
   }
 }

@@ -260,8 +260,17 @@ final class ShardFixture implements AutoCloseable {
     seal();
   }
 
-  /** Adds an erasure to the image, without producing entries. */
+  /** Adds an erasure of cluster version 2 to the image, without producing entries. */
   void addErasure(long key) {
+    addErasure(key, nowSeconds * 1_000_000, false);
+  }
+
+  /** Adds an erasure that is dated as the registry's survey dates it. */
+  void addSurveyedErasure(long key) {
+    addErasure(key, Math.max(nowSeconds * 1_000_000, state.getLatestRowMicros()), true);
+  }
+
+  void addErasure(long key, long timeMicros, boolean coversStoredRows) {
     byte[] digest = new ErasureHasher(HASH_KEY).computeDigest("restaurant", key);
     changeImage(
         editor ->
@@ -269,10 +278,11 @@ final class ShardFixture implements AutoCloseable {
                 new Erasure(
                     editor.getNextEpoch(),
                     editor.getNextEpoch(),
-                    nowSeconds * 1_000_000,
+                    timeMicros,
                     "restaurant",
                     HASH_KEY,
-                    digest)));
+                    digest,
+                    coversStoredRows)));
   }
 
   /** Returns the indexes of the superseded rows. */

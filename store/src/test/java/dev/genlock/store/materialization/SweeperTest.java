@@ -332,20 +332,17 @@ class SweeperTest {
   }
 
   @Test
-  @ExpectedToFail("known-erased-future-row-returns")
   void replayOfAnErasedFutureRowIsIgnored() {
-    eraseAndReplay(new Row(1, 1120, 1.0), () -> shard.addErasure(1));
+    eraseAndReplay(new Row(1, 1120, 1.0), () -> shard.addSurveyedErasure(1));
     assertThat(shard.read(1)).isNull();
   }
 
   @Test
-  @ExpectedToFail("import-removes-later-rows")
   void importedErasureKeepsARowThatWasDatedAndWrittenAfterIt() {
     shard.nowSeconds = 1060;
     shard.push(new Row(1, 1060, 1.0));
     // An import gives the record a new epoch, and keeps its time.
-    shard.nowSeconds = 1000;
-    shard.addErasure(1);
+    shard.addErasure(1, 1_000_000_000, true);
     shard.nowSeconds = 2000;
     shard.runUntilIdle();
     assertThat(shard.read(1)).isEqualTo(1.0);
@@ -382,7 +379,6 @@ class SweeperTest {
   }
 
   @Test
-  @ExpectedToFail("rollback-drops-rows-after-longer-retention")
   void rollbackRestoresARowThatWasServedAfterTheRetentionWasLengthened() {
     shard.push(new Row(1, 800, 1.0));
     shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
@@ -392,7 +388,6 @@ class SweeperTest {
   }
 
   @Test
-  @ExpectedToFail("rollback-undoes-correction-after-longer-retention")
   void rollbackRestoresACorrectionBelowTheFloorOfAnEarlierRetention() {
     shard.changeSource(source -> source.withExpiredBeforeMicros(900_000_000));
     shard.overwrite(new Row(1, 800, 1.0));

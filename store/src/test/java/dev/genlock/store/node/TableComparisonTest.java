@@ -6,6 +6,7 @@ import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowTrailer;
+import dev.genlock.core.row.SupersededTimes;
 import dev.genlock.protocol.control.GenerationComparison;
 import dev.genlock.protocol.control.GenerationComparison.Difference;
 import dev.genlock.store.state.ShardState;
@@ -66,9 +67,11 @@ class TableComparisonTest {
   private void writeRow(int tableId, long key, long eventSeconds, int flags) {
     byte[] row = new byte[RowHeader.SOURCE_HEADER_SIZE];
     LittleEndian.putLong(row, RowHeader.EVENT_TIME_OFFSET, eventSeconds * SECOND);
-    row[RowHeader.FLAGS_OFFSET] = (byte) (RowHeader.SOURCE_FLAG | flags);
+    row[RowHeader.FLAGS_OFFSET] =
+        (byte) (RowHeader.SOURCE_FLAG | (flags & ~RowHeader.TRAILER_FLAG));
     if ((flags & RowHeader.TRAILER_FLAG) != 0) {
-      row = RowTrailer.addTrailer(row, 0, row.length, 1, eventSeconds * SECOND, nowMicros);
+      row =
+          RowTrailer.setTrailer(row, 0, row.length, 1, eventSeconds * SECOND, SupersededTimes.NONE);
     }
     comparison.compareWrittenKey(storeRow(tableId, key, row), nowMicros);
   }

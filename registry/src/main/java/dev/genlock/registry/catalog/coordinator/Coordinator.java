@@ -436,11 +436,14 @@ public final class Coordinator {
                     CatalogSize.estimateErasures(prepared.keys().toRecords(0, 0)),
                     CatalogQuota.Share.OPERATIONS,
                     () ->
-                        leader.execute(
-                            new Command.AddErasure(prepared.keys()),
-                            leader.createEmptyEvidence(),
-                            call.options(),
-                            prepared.requestHash())));
+                        ErasureSurvey.findLatestRowMicros(leader, request.keys().keySet())
+                            .thenCompose(
+                                latestRowMicros ->
+                                    leader.execute(
+                                        new Command.AddErasure(prepared.keys(), latestRowMicros),
+                                        leader.createEmptyEvidence(),
+                                        call.options(),
+                                        prepared.requestHash()))));
   }
 
   private CompletableFuture<byte[]> importErasures(

@@ -1,16 +1,24 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.registry.catalog.state.Messages;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest erasure that each shard has executed and each store node has purged, from one round of
@@ -18,6 +26,7 @@ import java.util.stream.Stream;
  */
 final class ErasureSurvey {
   private final Map<Integer, Long> erasedEpochsByShardId = new HashMap<>();
+  private final Map<Integer, Long> latestRowMicrosByShardId = new HashMap<>();
   private final Map<String, Long> purgedEpochsByNodeId = new HashMap<>();
 
   static CompletableFuture<ErasureSurvey> run(Leader leader) {
@@ -39,6 +48,43 @@ final class ErasureSurvey {
     }
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> survey);
+  }
+
+  /**
+   * Yields a time after which no acknowledged row with a key of the entities is dated, or null
+   * below cluster version 3. It fails with UNAVAILABLE if one of their shards does not answer.
+   */
+  static CompletableFuture<@Nullable Long> findLatestRowMicros(
+      Leader leader, Set<String> entityNames) {
+    ClusterImage image = leader.host.getImage();
+    if (!image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<Integer> shardIds =
+        image.sources().values().stream()
+            .filter(
+                source ->
+                    source.definition().entities().stream()
+                        .anyMatch(entity -> entityNames.contains(entity.name())))
+            .map(SourceGeneration::keyspaceId)
+            .distinct()
+            .flatMap(id -> Objects.requireNonNull(image.keyspaces().get(id)).shardIds().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return run(leader).thenApply(survey -> survey.getLatestRowMicros(shardIds));
+  }
+
+  private long getLatestRowMicros(List<Integer> shardIds) {
+    List<Integer> silentIds =
+        shardIds.stream().filter(id -> !latestRowMicrosByShardId.containsKey(id)).toList();
+    if (!silentIds.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.UNAVAILABLE,
+          "the erasure must be dated after the rows of shards %s, whose primaries do not answer; retry when 'genlock status' shows them available"
+              .formatted(Messages.formatList(silentIds.stream().map(String::valueOf).toList())));
+    }
+    return shardIds.stream().map(latestRowMicrosByShardId::get).reduce(0L, Math::max);
   }
 
   List<Integer> listPendingShardIds(ClusterImage image, long epoch) {
@@ -64,6 +110,9 @@ final class ErasureSurvey {
       Roster roster = image.rosters().get(shard.shardId());
       if (shard.leading() && roster != null && roster.term() == shard.term()) {
         erasedEpochsByShardId.put(shard.shardId(), shard.erasedEpoch());
+        if (shard.latestRowMicros() != null) {
+          latestRowMicrosByShardId.put(shard.shardId(), shard.latestRowMicros());
+        }
       }
     }
   }

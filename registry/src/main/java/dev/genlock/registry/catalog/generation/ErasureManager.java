@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.generation;
 import dev.genlock.core.definition.Names;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.image.SourceGeneration;
@@ -55,9 +56,17 @@ public final class ErasureManager {
 
   private ErasureManager() {}
 
-  public static ErasureReply addErasure(CatalogEditor editor, ErasedKeys keys) {
-    long timeMicros = editor.nowMicros + CLOCK_MARGIN_MICROS;
-    List<Erasure> records = keys.toRecords(editor.image.getNextEpoch(), timeMicros);
+  /** Dates the erasure no earlier than {@code latestRowMicros}, so that it covers every replay. */
+  public static ErasureReply addErasure(
+      CatalogEditor editor, ErasedKeys keys, @Nullable Long latestRowMicros) {
+    long timeMicros =
+        Math.max(
+            editor.nowMicros + CLOCK_MARGIN_MICROS,
+            Objects.requireNonNullElse(latestRowMicros, 0L));
+    List<Erasure> records =
+        keys.toRecords(editor.image.getNextEpoch(), timeMicros).stream()
+            .map(record -> record.withCoversStoredRows(latestRowMicros != null))
+            .toList();
     addRecords(editor, records, "erase");
     return new ErasureReply(
         editor.getEpoch(),
@@ -85,7 +94,14 @@ public final class ErasureManager {
       if (contents.add(Content.of(record))) {
         boolean keepsEpoch =
             editor.isRestoring() && record.epoch() > newestEpoch && record.epoch() < nextEpoch;
-        records.add(record.withIdAndEpoch(0, keepsEpoch ? record.epoch() : nextEpoch));
+        // Outside a restore, the new epoch does not tell which rows preceded the erasure.
+        boolean coversStoredRows =
+            editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                && (record.coversStoredRows() || !editor.isRestoring());
+        records.add(
+            record
+                .withIdAndEpoch(0, keepsEpoch ? record.epoch() : nextEpoch)
+                .withCoversStoredRows(coversStoredRows));
       }
     }
     records.sort(Comparator.comparingLong(Erasure::epoch));

@@ -248,7 +248,7 @@ public final class CatalogStateMachine {
           DataChangeManager.failChange(editor, fail.source(), fail.changeId(), fail.cause());
       case Command.ExpireDataVersions _ -> DataVersionManager.expireVersions(editor);
       case Command.AddErasure add -> {
-        return ErasureManager.addErasure(editor, add.keys());
+        return ErasureManager.addErasure(editor, add.keys(), add.latestRowMicros());
       }
       case Command.ConfirmPurge confirm -> ErasureManager.confirmPurge(editor, confirm.epoch());
       case Command.FailWork(NodeMessage.WorkFailed failure)

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.machine;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -74,8 +75,15 @@ public record Command(
   /** The removal of the data versions that are past the rollback window. */
   public record ExpireDataVersions() implements Operation {}
 
-  /** An erasure, without its keys. */
-  public record AddErasure(ErasedKeys keys) implements Operation {}
+  /**
+   * An erasure, without its keys.
+   *
+   * @param latestRowMicros no stored row of the entities is dated later; null below cluster version
+   *     3
+   */
+  public record AddErasure(
+      ErasedKeys keys, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long latestRowMicros)
+      implements Operation {}
 
   /** The erasures up to {@code epoch}, which every store node has purged. */
   public record ConfirmPurge(long epoch) implements Operation {}
