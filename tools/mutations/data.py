@@ -396,15 +396,15 @@ MUTATIONS = [
     ),
     Mutation(
         "erasure-sweep",
-        [("Sweeper", "erasureScans.add(scan);", "")],
+        [("Sweeper", "waitingErasureScans.add(scan);", "")],
     ),
     Mutation(
         "erasure-archive-sweep",
         [
             (
                 "Sweeper",
-                "erasureScans.add(scan);",
-                "if (!TableIds.isArchive(scan.getTableId())) { erasureScans.add(scan); }",
+                "waitingErasureScans.add(scan);",
+                "if (!TableIds.isArchive(scan.getTableId())) { waitingErasureScans.add(scan); }",
             )
         ],
     ),

@@ -1,6 +1,7 @@
 package dev.genlock.core.image;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.definition.ValueType;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -9,6 +10,7 @@ import java.util.Objects;
  * up to {@code timeMicros}, and ignore later writes of such rows.
  *
  * @param id unique, because one command may add several records
+ * @param entityName the entity, or its {@linkplain #qualifyName qualified name}
  * @param hashKey the key of the {@link ErasureHasher}. Each distinct one costs a hash per row.
  * @param digests at most {@link #MAX_KEY_COUNT} digests in sequence
  * @param coversStoredRows whether the time alone decides. Otherwise, as always below cluster
@@ -28,6 +30,23 @@ public record Erasure(
   public Erasure(
       long id, long epoch, long timeMicros, String entityName, byte[] hashKey, byte[] digests) {
     this(id, epoch, timeMicros, entityName, hashKey, digests, false);
+  }
+
+  /**
+   * Returns the name of a record that holds the other spellings which erased keys would have if
+   * their entity had {@code type}. They match only keys of that type, and are not counted.
+   */
+  public static String qualifyName(String entityName, ValueType type) {
+    return entityName + ':' + type.name();
+  }
+
+  public String getUnqualifiedName() {
+    int index = entityName.indexOf(':');
+    return index < 0 ? entityName : entityName.substring(0, index);
+  }
+
+  public boolean hasQualifiedName() {
+    return entityName.contains(":");
   }
 
   public int getKeyCount() {

@@ -1,16 +1,17 @@
 package dev.genlock.registry.catalog;
 
 import static dev.genlock.core.error.ErrorCode.CONFLICT;
+import static dev.genlock.core.error.ErrorCode.LIMIT_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The as-of times that a replace load may have, and the versions that a rollback restores. */
 class DataChangeTargetTest extends DataVersionFixture {
@@ -92,7 +93,7 @@ class DataChangeTargetTest extends DataVersionFixture {
 
   @Test
   void rollbackDoesNotReturnAFedGenerationToAVersionThatItsOwnRollbackLeft() {
-    apply(formatSource(SETTINGS, "wider"));
+    apply(formatSource("initial_load: required, max_lag: never", "wider"));
     replace(2, getNow());
     rollBackSource(1, null);
     replace(2, getNow());
@@ -111,15 +112,27 @@ class DataChangeTargetTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("known-rollback-leaves-newer-generation")
   void rollbackLeavesNoGenerationOnTheUndoneLoad() {
     apply(formatSource(SETTINGS, "wider"));
     replace(2, getNow());
     replace(2, getNow());
 
-    rollBackSource(1, null);
+    for (Integer to : Arrays.asList(null, 0)) {
+      assertRefused(CONFLICT, new AdminRequest.RollBackSource("stats", 1, to))
+          .contains("source rollback stats@2");
+    }
+    assertThat(rollBackWiderSource(null)).containsExactly(1, 1);
+  }
 
-    assertThat(getServedNumber(2)).isOne();
+  @Test
+  void olderGenerationIsRolledBackAloneIfTheNewerOneHasNoEarlierVersion() {
+    apply(formatSource("initial_load: required, max_lag: never", "wider"));
+    replace(2, getNow());
+
+    assertThat(rollBackSource(1, null).warnings())
+        .singleElement()
+        .asString()
+        .contains("stats@2", "load a good snapshot");
   }
 
   @Test
@@ -131,6 +144,19 @@ class DataChangeTargetTest extends DataVersionFixture {
     call(new AdminRequest.CollectGarbage());
 
     assertThat(finishChange(load).generations()).hasSize(2);
+  }
+
+  @Test
+  void loadsAndReshardsAreRefusedOnceTheArchivesFillTheirShareOfTheHeap() {
+    replace(1, getNow());
+    replace(1, getNow());
+    host.storeHeapBytes = 2000;
+
+    assertRefused(LIMIT_EXCEEDED, createReplace(1, getNow()))
+        .contains("archives", "--rollback-window");
+    assertRefused(LIMIT_EXCEEDED, new AdminRequest.ReshardKeyspace(findSource(1).keyspaceId(), 64))
+        .contains("archives");
+    rollBackSource(1, null);
   }
 
   /** Rolls back stats@2, and returns the versions that stats@1 and stats@2 then serve. */

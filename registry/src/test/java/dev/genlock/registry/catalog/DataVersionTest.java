@@ -284,9 +284,9 @@ class DataVersionTest extends DataVersionFixture {
         .extracting(Generation::version)
         .containsExactly(3, 3);
 
-    assertThat(rollBackSource(1, null).warnings())
-        .containsExactly("stats@2 still serves data version 3; roll it back too");
-    assertThat(rollBackSource(2, null).generations()).hasSize(1);
+    assertRefused(CONFLICT, new RollBackSource("stats", 1, null))
+        .contains("stats@2 serves data version 3");
+    assertThat(rollBackSource(2, null).generations()).hasSize(2);
     assertThat(List.of(getServedNumber(1), getServedNumber(2))).containsExactly(2, 2);
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
-import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.image.Reshard;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest extends CatalogFixture {
   private static final String SOURCE = formatSource("initial_load: none, max_lag: never");
@@ -33,7 +31,8 @@ class ErasureTest extends CatalogFixture {
   @Test
   void keysAreCanonicalizedForEveryTypeOfTheirEntity() {
     assertThat(call(createErase("007", "7", "+7")).keyCounts()).containsEntry("restaurant", 1);
-    assertThat(getNewestRecord().digests()).isEqualTo(computeDigest(7L));
+    assertThat(host.getImage().erasures().firstEntry().getValue().digests())
+        .isEqualTo(computeDigest(7L));
 
     apply(SOURCE.replace("int64", "string"));
 
@@ -193,20 +192,24 @@ class ErasureTest extends CatalogFixture {
   }
 
   @Test
-  @ExpectedToFail("erased-key-returns-after-key-type-change")
-  void erasureOfAStringKeyCoversItsInt64FormAfterATypeChange() {
+  void erasureCoversTheSpellingThatAKeyHasInAnotherType() {
     apply("entities: [{name: zone, key: zone_id, type: string}]");
-    call(new AdminRequest.Erase(Map.of("zone", List.of("004711"))));
-    apply("entities: [{name: zone, key: zone_id, type: int64}]");
 
+    assertThat(call(new AdminRequest.Erase(Map.of("zone", List.of("004711", "a")))).keyCounts())
+        .containsExactly(Map.entry("zone", 2));
+    ErasureHasher hasher = new ErasureHasher(getNewestRecord().hashKey());
+    assertThat(getNewestRecord().digests()).isEqualTo(hasher.computeDigest("zone:INT64", 4711L));
+    call(createErase("007", "8"));
     assertThat(getNewestRecord().digests())
-        .containsSequence(
-            new ErasureHasher(getNewestRecord().hashKey()).computeDigest("zone", 4711L));
+        .isEqualTo(hasher.computeDigest("restaurant:STRING", "007"));
+    assertThat(
+            call(new AdminRequest.ImportErasures(List.copyOf(host.getImage().erasures().values())))
+                .keyCount())
+        .isZero();
   }
 
   @Test
   void erasureIsDatedAfterTheStoredRowsAndEndsAfterThatTime() {
-    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
     host.latestRowMicros = host.getClusterTimeMicros() + 120_000_000;
     ErasureReply erasure = call(createErase("7"));
     assertThat(getNewestRecord().timeMicros()).isEqualTo(host.latestRowMicros);
@@ -223,7 +226,6 @@ class ErasureTest extends CatalogFixture {
 
   @Test
   void erasureIsRefusedWhileAShardOfItsEntityDoesNotAnswer() {
-    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
     FakeHost.NODE_IDS.forEach(id -> host.reportedTerms.put(id, -1L));
 
     assertRefused(ErrorCode.UNAVAILABLE, createErase("7")).contains("shards");
@@ -232,7 +234,6 @@ class ErasureTest extends CatalogFixture {
 
   @Test
   void importedErasureDecidesByItsTimeAlone() {
-    host.editImage(image -> image.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
     call(
         new AdminRequest.ImportErasures(
             List.of(new Erasure(1, 1, 0, "restaurant", new byte[32], new byte[16]))));

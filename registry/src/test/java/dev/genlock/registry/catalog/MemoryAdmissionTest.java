@@ -21,7 +21,6 @@ import dev.genlock.protocol.control.RowSample;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the three nodes holds every row, and has 922 MiB for backfills and loads. */
 class MemoryAdmissionTest extends DataVersionFixture {
@@ -223,7 +222,6 @@ class MemoryAdmissionTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("rollback-refused-by-bad-row-size")
   void rollbackIsNotSizedByTheRowsThatItRemoves() {
     saveRow(1, getNow()).getFirst().rowCount = 400_000;
     advanceTime(MINUTE);

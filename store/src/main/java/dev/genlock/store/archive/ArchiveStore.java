@@ -3,7 +3,9 @@ package dev.genlock.store.archive;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.store.table.TableFactory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 
 /**
  * Owns the archives of one node and what they share: the pace at which adopted tables move to
@@ -19,6 +21,9 @@ public final class ArchiveStore implements ArchiveFactory {
   /** The limit on all tails together, and on the write queue, in blocks. */
   private static final int MAX_BUFFERED_BLOCK_COUNT = 32;
 
+  /** Each removal takes about 60 bytes of table memory until a purge, which this many start. */
+  static final int MAX_UNPURGED_REMOVAL_COUNT = 1 << 14;
+
   final ArchiveFiles files;
   final BlockCache cache;
   final int blockBytes;
@@ -28,6 +33,9 @@ public final class ArchiveStore implements ArchiveFactory {
   private final LinkedHashSet<FileArchive> drainingArchives = new LinkedHashSet<>();
   private final LinkedHashSet<FileArchive> archivesWithTail = new LinkedHashSet<>();
   private final LinkedHashSet<FileArchive> archivesToPurge = new LinkedHashSet<>();
+  private final List<Runnable> purgeCallbacks = new ArrayList<>();
+  private long unpurgedRemovalCount;
+  private boolean isPurging;
   private long tailBytes;
   private long nextFileId = 1;
   private boolean isDrainScheduled;
@@ -44,23 +52,26 @@ public final class ArchiveStore implements ArchiveFactory {
 
   @Override
   public RowArchive createArchive() {
-    return new FileArchive(
-        this, nextFileId++, new RemovedRows(memory.createSourceTable(loop.getRandom().nextLong())));
+    return new FileArchive(this, nextFileId++);
   }
 
   /** From now on, no call blocks. */
   public void endRecovery() {
     isRecovering = false;
+    startPurgeIfDue();
   }
 
   /**
    * Reports once no file holds a row that was removed, or an archive that was dropped, before this
-   * call. The previous purge must have ended.
+   * call.
    */
   public void purge(Runnable onPurged) {
-    ArrayDeque<FileArchive> archives = new ArrayDeque<>(archivesToPurge);
-    archivesToPurge.clear();
-    purgeBlocks(archives, 0, onPurged);
+    purgeCallbacks.add(onPurged);
+    startPurgeIfDue();
+  }
+
+  RemovedRows createRemovedRows() {
+    return new RemovedRows(memory.createSourceTable(loop.getRandom().nextLong()));
   }
 
   void scheduleDrain(FileArchive archive) {
@@ -98,6 +109,8 @@ public final class ArchiveStore implements ArchiveFactory {
 
   void recordRemoval(FileArchive archive) {
     archivesToPurge.add(archive);
+    unpurgedRemovalCount++;
+    startPurgeIfDue();
   }
 
   void removeArchive(FileArchive archive) {
@@ -128,10 +141,39 @@ public final class ArchiveStore implements ArchiveFactory {
     }
   }
 
+  private void startPurgeIfDue() {
+    if (isPurging
+        || (purgeCallbacks.isEmpty()
+            && (isRecovering || unpurgedRemovalCount < MAX_UNPURGED_REMOVAL_COUNT))) {
+      return;
+    }
+    ArrayDeque<FileArchive> archives = new ArrayDeque<>(archivesToPurge);
+    List<Runnable> callbacks = List.copyOf(purgeCallbacks);
+    archivesToPurge.clear();
+    purgeCallbacks.clear();
+    unpurgedRemovalCount = 0;
+    isPurging = true;
+    archives.forEach(FileArchive::beginPurge);
+    purgeBlocks(
+        archives,
+        0,
+        () -> {
+          isPurging = false;
+          callbacks.forEach(Runnable::run);
+          startPurgeIfDue();
+        });
+  }
+
   private void purgeBlocks(ArrayDeque<FileArchive> archives, int firstIndex, Runnable onPurged) {
     int index = firstIndex;
     for (; !archives.isEmpty() && index >= archives.getFirst().getBlockCount(); index = 0) {
-      archives.removeFirst();
+      if (archives.getFirst().hasAdoptedRows()) {
+        // Its drain still needs the removals.
+        int waitingIndex = index;
+        loop.schedule(DRAIN_INTERVAL_NANOS, () -> purgeBlocks(archives, waitingIndex, onPurged));
+        return;
+      }
+      archives.removeFirst().endPurge();
     }
     if (archives.isEmpty()) {
       files.sync(onPurged);

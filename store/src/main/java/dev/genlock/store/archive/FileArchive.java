@@ -12,39 +12,52 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An archive as one growing row block: first the blocks in its file, then a tail on the heap, to
  * which added rows and the rows of adopted tables are appended.
  *
  * <p>A row never moves, so its offset is a scan cursor. A removed row is skipped by scans at once,
- * and is overwritten with zeros when its block is next written.
+ * and is overwritten with zeros when its block is next written. A purge writes all blocks, and then
+ * forgets the removals.
+ *
+ * <p>The table id of a row holds its generation, which grows after each run of removals. A removal
+ * concerns only the generations up to its own, so that a row which is added again stays.
  */
 final class FileArchive implements RowArchive {
-  // The table id of each row.
-  private static final int LIVE_ROW = 0;
-  private static final int ZEROED_ROW = 1;
+  /** The generation of a row that has been overwritten. */
+  private static final int ZEROED_ROW = 0;
 
   private final ArchiveStore store;
   private final long fileId;
-  private final RemovedRows removedRows;
   private final List<Block> blocks = new ArrayList<>();
-  private final ArrayDeque<SourceTable> adoptedTables = new ArrayDeque<>(0);
+  private final ArrayDeque<AdoptedTable> adoptedTables = new ArrayDeque<>(0);
   private RowBlockWriter tail = new RowBlockWriter(0);
   private long drainCursor;
   private long byteCount;
   private boolean isDropped;
+  private int generation = 1;
+  private boolean isGenerationClosed;
 
-  FileArchive(ArchiveStore store, long fileId, RemovedRows removedRows) {
+  /** The removals that the running purge overwrites, and the later ones. */
+  private @Nullable RemovedRows purgingRows;
+
+  private @Nullable RemovedRows removedRows;
+
+  private record AdoptedTable(SourceTable rows, int generation) {}
+
+  FileArchive(ArchiveStore store, long fileId) {
     this.store = store;
     this.fileId = fileId;
-    this.removedRows = removedRows;
   }
 
   @Override
   public void adoptTable(SourceTable table) {
     checkNotDropped();
-    adoptedTables.add(table);
+    adoptedTables.add(new AdoptedTable(table, openGeneration()));
     byteCount += table.getByteCount();
     store.scheduleDrain(this);
   }
@@ -53,7 +66,7 @@ final class FileArchive implements RowArchive {
   public void addRow(RowBlockReader row) {
     checkNotDropped();
     int previousSize = tail.size();
-    copyRow(row, LIVE_ROW, tail);
+    copyRow(row, openGeneration(), tail);
     byteCount += row.getKeyLength() + row.getRowLength();
     store.recordTailGrowth(this, previousSize, tail.size());
   }
@@ -61,10 +74,12 @@ final class FileArchive implements RowArchive {
   @Override
   public void removeRows(RowBlockReader keyAndHeader) {
     checkNotDropped();
-    removedRows.addPrefix(keyAndHeader);
-    if (!blocks.isEmpty()) {
-      store.recordRemoval(this);
+    if (removedRows == null) {
+      removedRows = store.createRemovedRows();
     }
+    removedRows.addPrefix(keyAndHeader, generation);
+    isGenerationClosed = true;
+    store.recordRemoval(this);
   }
 
   @Override
@@ -114,9 +129,11 @@ final class FileArchive implements RowArchive {
   @Override
   public void drop() {
     isDropped = true;
-    adoptedTables.forEach(SourceTable::drop);
+    adoptedTables.forEach(table -> table.rows.drop());
     adoptedTables.clear();
-    removedRows.drop();
+    Stream.of(purgingRows, removedRows).filter(Objects::nonNull).forEach(RemovedRows::drop);
+    purgingRows = null;
+    removedRows = null;
     takeTail();
     if (!blocks.isEmpty()) {
       blocks.forEach(store.cache::removeBlock);
@@ -134,9 +151,10 @@ final class FileArchive implements RowArchive {
   /** Moves about {@code maxBytes} of the first adopted table to the tail. */
   void drainRows(int maxBytes) {
     int previousSize = tail.size();
-    drainCursor = adoptedTables.getFirst().scan(drainCursor, maxBytes, LIVE_ROW, tail);
+    AdoptedTable table = adoptedTables.getFirst();
+    drainCursor = table.rows.scan(drainCursor, maxBytes, table.generation, tail);
     if (drainCursor == Table.SCAN_END) {
-      adoptedTables.removeFirst().drop();
+      adoptedTables.removeFirst().rows.drop();
       drainCursor = 0;
     }
     store.recordTailGrowth(this, previousSize, tail.size());
@@ -152,7 +170,7 @@ final class FileArchive implements RowArchive {
     if (rows.length == 0) {
       return;
     }
-    zeroRemovedRows(rows);
+    zeroRemovedRows(rows, rows.length);
     blocks.add(new Block(fileId, blocks.size(), getFileLength(), rows.length));
     store.files.writeBlock(blocks.getLast(), rows);
   }
@@ -161,17 +179,44 @@ final class FileArchive implements RowArchive {
     return blocks.size();
   }
 
+  /** Selects the removals that the next {@link #endPurge} forgets. */
+  void beginPurge() {
+    purgingRows = removedRows;
+    removedRows = null;
+  }
+
+  /** Requires that every block has been purged since {@link #beginPurge}, and no adopted rows. */
+  void endPurge() {
+    if (purgingRows != null) {
+      zeroRemovedRows(tail.getBuffer(), tail.size());
+      purgingRows.drop();
+      purgingRows = null;
+    }
+  }
+
   /** Overwrites the removed rows of a block in the file. */
   void purgeBlock(int index, Runnable onPurged) {
     Block block = blocks.get(index);
     store.files.readBlock(
         block,
         rows -> {
-          if (!isDropped && zeroRemovedRows(rows)) {
+          if (!isDropped && zeroRemovedRows(rows, rows.length)) {
             store.files.writeBlock(block, rows);
+            store.cache.removeBlock(block);
           }
           onPurged.run();
         });
+  }
+
+  private int openGeneration() {
+    generation += isGenerationClosed ? 1 : 0;
+    isGenerationClosed = false;
+    return generation;
+  }
+
+  private boolean isRemoved(RowBlockReader row) {
+    return (purgingRows != null && purgingRows.contains(row, row.getTableId()))
+        || (removedRows != null && removedRows.contains(row, row.getTableId()));
   }
 
   private byte[] takeTail() {
@@ -186,10 +231,11 @@ final class FileArchive implements RowArchive {
   }
 
   /** Returns whether it changed a row. */
-  private boolean zeroRemovedRows(byte[] rows) {
+  private boolean zeroRemovedRows(byte[] rows, int size) {
+    boolean hasRemovals = purgingRows != null || removedRows != null;
     boolean hasChanged = false;
-    for (RowBlockReader row = new RowBlockReader(rows); !removedRows.isEmpty() && row.next(); ) {
-      if (row.getTableId() == LIVE_ROW && removedRows.contains(row)) {
+    for (RowBlockReader row = new RowBlockReader(rows, 0, size); hasRemovals && row.next(); ) {
+      if (row.getTableId() != ZEROED_ROW && isRemoved(row)) {
         int length = row.getKeyLength() + row.getRowLength();
         LittleEndian.putInt(
             rows, row.getKeyOffset() - RowBlockWriter.ENTRY_HEADER_SIZE, ZEROED_ROW);
@@ -207,7 +253,7 @@ final class FileArchive implements RowArchive {
     RowBlockReader row = new RowBlockReader(rows, offset, endOffset - offset);
     int length = 0;
     while (length < maxBytes && row.next()) {
-      if (row.getTableId() == LIVE_ROW && !removedRows.contains(row)) {
+      if (row.getTableId() != ZEROED_ROW && !isRemoved(row)) {
         copyRow(row, tableId, output);
       }
       length = row.getRowOffset() + row.getRowLength() - offset;

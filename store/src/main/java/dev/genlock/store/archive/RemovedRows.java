@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * The rows that were removed from one archive. An off-heap table maps each key to the prefixes of
- * its removed rows, each after its length.
+ * its removed rows. Each follows its length and the newest generation of rows that it removes.
  */
 final class RemovedRows {
   private final SourceTable prefixesByKey;
@@ -18,19 +18,16 @@ final class RemovedRows {
     this.prefixesByKey = prefixesByKey;
   }
 
-  boolean isEmpty() {
-    return prefixesByKey.getRowCount() == 0;
-  }
-
-  void addPrefix(RowBlockReader prefix) {
-    if (contains(prefix)) {
+  void addPrefix(RowBlockReader prefix, int generation) {
+    if (contains(prefix, generation)) {
       return;
     }
     int length = loadPrefixes(prefix);
     byte[] extended =
-        ByteBuffer.allocate(length + Integer.BYTES + prefix.getRowLength())
+        ByteBuffer.allocate(length + 2 * Integer.BYTES + prefix.getRowLength())
             .put(prefixes, 0, length)
             .putInt(prefix.getRowLength())
+            .putInt(generation)
             .put(prefix.getBuffer(), prefix.getRowOffset(), prefix.getRowLength())
             .array();
     prefixesByKey.put(
@@ -43,14 +40,20 @@ final class RemovedRows {
         extended.length);
   }
 
-  /** Returns whether the row at the reader's position begins with a prefix of its key. */
-  boolean contains(RowBlockReader row) {
-    int length = isEmpty() ? 0 : loadPrefixes(row);
+  /**
+   * Returns whether the row at the reader's position begins with a prefix of its key, and is old
+   * enough.
+   */
+  boolean contains(RowBlockReader row, int generation) {
+    int length = loadPrefixes(row);
+    ByteBuffer fields = ByteBuffer.wrap(prefixes);
     for (int end = 0; end < length; ) {
-      int start = end + Integer.BYTES;
-      end = start + ByteBuffer.wrap(prefixes).getInt(end);
+      boolean coversGeneration = generation <= fields.getInt(end + Integer.BYTES);
+      int start = end + 2 * Integer.BYTES;
+      end = start + fields.getInt(end);
       int rowEnd = row.getRowOffset() + Math.min(end - start, row.getRowLength());
-      if (Arrays.equals(prefixes, start, end, row.getBuffer(), row.getRowOffset(), rowEnd)) {
+      if (coversGeneration
+          && Arrays.equals(prefixes, start, end, row.getBuffer(), row.getRowOffset(), rowEnd)) {
         return true;
       }
     }

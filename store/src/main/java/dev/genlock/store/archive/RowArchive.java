@@ -20,8 +20,8 @@ public interface RowArchive {
   void addRow(RowBlockReader row);
 
   /**
-   * Removes every row, also one that is added later, that has the key at the reader's position and
-   * begins with the source row header there.
+   * Removes every present row that has the key at the reader's position and begins with the source
+   * row header there.
    */
   void removeRows(RowBlockReader keyAndHeader);
 

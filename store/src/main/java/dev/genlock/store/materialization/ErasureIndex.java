@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,9 @@ final class ErasureIndex {
 
   /** What all erasures of one entity have in common. */
   private static final class Entity {
-    final Set<ErasureHasher> hashers = new LinkedHashSet<>();
+    /** By the name of a record, which may be qualified by a type. */
+    final Map<String, Set<ErasureHasher>> hashersByName = new LinkedHashMap<>();
+
     long newestEpoch;
     long newestTimeMicros = Long.MIN_VALUE;
   }
@@ -116,10 +119,17 @@ final class ErasureIndex {
       if (parts == null) {
         parts = source.keyCodec().decode(row.getBuffer(), row.getKeyOffset(), row.getKeyLength());
       }
-      for (ErasureHasher hasher : entity.hashers) {
-        long slot = slots[findSlot(hasher.computeDigest(name, parts.get(i)), 0)];
-        if (slot != 0 && (newest == null || isNewer(getErasure(slot), newest))) {
-          newest = getErasure(slot);
+      for (Map.Entry<String, Set<ErasureHasher>> named : entity.hashersByName.entrySet()) {
+        String recordName = named.getKey();
+        if (!recordName.equals(name)
+            && !recordName.equals(Erasure.qualifyName(name, definitions.get(i).type()))) {
+          continue;
+        }
+        for (ErasureHasher hasher : named.getValue()) {
+          long slot = slots[findSlot(hasher.computeDigest(recordName, parts.get(i)), 0)];
+          if (slot != 0 && (newest == null || isNewer(getErasure(slot), newest))) {
+            newest = getErasure(slot);
+          }
         }
       }
     }
@@ -144,10 +154,13 @@ final class ErasureIndex {
   private void add(Erasure erasure) {
     erasures.add(erasure);
     newestEpoch = Math.max(newestEpoch, erasure.epoch());
-    Entity entity = entities.computeIfAbsent(erasure.entityName(), _ -> new Entity());
-    entity.hashers.add(
-        hashers.computeIfAbsent(
-            ByteBuffer.wrap(erasure.hashKey()), _ -> new ErasureHasher(erasure.hashKey())));
+    Entity entity = entities.computeIfAbsent(erasure.getUnqualifiedName(), _ -> new Entity());
+    entity
+        .hashersByName
+        .computeIfAbsent(erasure.entityName(), _ -> new LinkedHashSet<>())
+        .add(
+            hashers.computeIfAbsent(
+                ByteBuffer.wrap(erasure.hashKey()), _ -> new ErasureHasher(erasure.hashKey())));
     entity.newestEpoch = Math.max(entity.newestEpoch, erasure.epoch());
     entity.newestTimeMicros = Math.max(entity.newestTimeMicros, erasure.timeMicros());
     for (int keyIndex = 0; keyIndex < erasure.getKeyCount(); keyIndex++) {

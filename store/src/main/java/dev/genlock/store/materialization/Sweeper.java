@@ -23,12 +23,19 @@ final class Sweeper {
   /** Expired rows then take at most an eighth as much memory as the others. */
   private static final int SCANS_PER_RETENTION = 8;
 
+  /**
+   * An archive's removals take memory until it is purged, so each purge should finish most of those
+   * that it reads.
+   */
+  private static final int MAX_CONCURRENT_ERASURE_SCAN_COUNT = 16;
+
   private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SCAN_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final ShardContext shard;
   private final NodeContext node;
   private final ArrayDeque<VersionScan> erasureScans = new ArrayDeque<>();
+  private final ArrayDeque<VersionScan> waitingErasureScans = new ArrayDeque<>();
   private final ArrayDeque<VersionScan> expiryScans = new ArrayDeque<>();
 
   /** When each source with a retention was last scanned. */
@@ -96,6 +103,7 @@ final class Sweeper {
       sweepPage(expiryScans, pageBytes, budget, nowMicros);
       waitingScanCount =
           sweepPage(erasureScans, pageBytes, budget, nowMicros) ? 0 : waitingScanCount + 1;
+      admitErasureScans();
       long nowNanos = node.loop.getNanoTime();
       node.sweepPacer.endPage(nowNanos);
       budget.checkTime(nowNanos);
@@ -120,8 +128,16 @@ final class Sweeper {
       IndexedSource source = node.generations.findSourceOfVersion(scan.getVersionId());
       if (source == null
           || node.erasures.hasErasuresAfter(source, shard.state().getErasedEpoch())) {
-        erasureScans.add(scan);
+        waitingErasureScans.add(scan);
       }
+    }
+    admitErasureScans();
+  }
+
+  private void admitErasureScans() {
+    while (erasureScans.size() < MAX_CONCURRENT_ERASURE_SCAN_COUNT
+        && !waitingErasureScans.isEmpty()) {
+      erasureScans.add(waitingErasureScans.remove());
     }
   }
 

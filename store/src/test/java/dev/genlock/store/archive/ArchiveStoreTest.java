@@ -136,15 +136,36 @@ class ArchiveStoreTest {
     archive.removeRows(parseRow("erased=time1"));
     archive.removeRows(parseRow("erased=time2"));
     archive.removeRows(parseRow("kept=time2"));
-    archive.addRow(parseRow("erased=time1 secret"));
+    archive.removeRows(parseRow("key1=value"));
     rows.forEach(row -> archive.addRow(parseRow(row)));
     List<String> scanned = scanRows(100);
-    assertThat(scanned).hasSize(1001).containsAll(rows).contains("kept=time1 value");
+    assertThat(scanned).hasSize(1000).containsAll(rows).contains("kept=time1 value");
 
     purge();
     assertThat(findFiles(directory, "secret")).isEmpty();
     assertThat(findFiles(directory, "erased")).isEmpty();
     assertThat(scanRows(100)).isEqualTo(scanned);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalsReturnTheirMemoryAfterAPurgeOrOnceTheyAreMany(boolean areMany) {
+    store.endRecovery();
+    List<String> rows = createRows("key", areMany ? ArchiveStore.MAX_UNPURGED_REMOVAL_COUNT : 500);
+    archive.adoptTable(createTable(rows));
+    archive.addRow(parseRow("kept=value"));
+    rows.forEach(row -> archive.removeRows(parseRow(row)));
+
+    if (!areMany) {
+      purge();
+    }
+    loop.runUntil(
+        () -> {
+          memory.reclaim();
+          return memory.getUsedBytes() == 0;
+        });
+
+    assertThat(scanRows(1000)).containsExactly("kept=value");
   }
 
   @Test

@@ -271,7 +271,11 @@ final class ShardFixture implements AutoCloseable {
   }
 
   void addErasure(long key, long timeMicros, boolean coversStoredRows) {
-    byte[] digest = new ErasureHasher(HASH_KEY).computeDigest("restaurant", key);
+    addErasure("restaurant", key, timeMicros, coversStoredRows);
+  }
+
+  void addErasure(String name, long key, long timeMicros, boolean coversStoredRows) {
+    byte[] digest = new ErasureHasher(HASH_KEY).computeDigest(name, key);
     changeImage(
         editor ->
             editor.erasures.put(
@@ -279,7 +283,7 @@ final class ShardFixture implements AutoCloseable {
                     editor.getNextEpoch(),
                     editor.getNextEpoch(),
                     timeMicros,
-                    "restaurant",
+                    name,
                     HASH_KEY,
                     digest,
                     coversStoredRows)));

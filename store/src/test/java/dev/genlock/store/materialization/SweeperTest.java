@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.definition.FeatureDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.store.materialization.ShardFixture.Result;
 import dev.genlock.store.materialization.ShardFixture.Row;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweeperTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -349,7 +349,6 @@ class SweeperTest {
   }
 
   @Test
-  @ExpectedToFail("replay-after-drop-hidden-in-archive")
   void rollbackRestoresARowThatWasReplayedAfterItsErasureWasDropped() {
     eraseAndReplay(new Row(1, 10, 1.0), this::eraseArchivedRowAndDropErasure);
     shard.rollBack(0);
@@ -357,7 +356,6 @@ class SweeperTest {
   }
 
   @Test
-  @ExpectedToFail("second-erasure-leaves-row-on-follower")
   void secondErasureReachesAReplicaThatRestartedAfterTheFirst() {
     ShardState restarted = shard.createState(true);
     eraseAndReplay(
@@ -394,6 +392,16 @@ class SweeperTest {
     shard.replace(950);
     shard.rollBack(0);
     assertThat(shard.read(1)).isEqualTo(1.0);
+  }
+
+  @Test
+  void otherSpellingOfAnErasedKeyMatchesOnlyItsType() {
+    shard.push(new Row(1, 10, 1.0), new Row(2, 10, 2.0));
+    shard.addErasure(Erasure.qualifyName("restaurant", ValueType.INT64), 1, 20_000_000, true);
+    shard.addErasure(Erasure.qualifyName("restaurant", ValueType.STRING), 2, 20_000_000, true);
+    shard.runUntilIdle();
+    assertThat(shard.read(1)).isNull();
+    assertThat(shard.read(2)).isEqualTo(2.0);
   }
 
   /** Pushes {@code row} before and after {@code erasure}, with the same created time. */

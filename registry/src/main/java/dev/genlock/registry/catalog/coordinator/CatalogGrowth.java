@@ -6,11 +6,13 @@ import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Deployment;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.generation.CheckedDefinitions;
+import dev.genlock.registry.catalog.generation.DataVersionManager;
 import dev.genlock.registry.catalog.generation.DefinitionManager;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import dev.genlock.registry.catalog.generation.MemoryReport;
@@ -20,8 +22,10 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import dev.genlock.registry.host.CatalogHost;
+import dev.genlock.registry.placement.CapacityModel;
 import dev.genlock.registry.placement.ShardAllocator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +99,35 @@ final class CatalogGrowth {
     CatalogSize before = CatalogSize.estimateErasures(editor.image.erasures.getAll().values());
     ErasureManager.importErasures(editor, request);
     return CatalogSize.estimateErasures(editor.image.erasures.getAll().values()).minus(before);
+  }
+
+  /** Returns the archives of one store node after {@code request}, or now if that is null. */
+  static long countArchiveReplicas(@Nullable AdminRequest<?> request, ClusterImage image) {
+    long count = 0;
+    for (SourceGeneration source : image.sources().values()) {
+      int archiveCount = source.dataVersions().size() - 1;
+      int shardCount =
+          Objects.requireNonNull(image.keyspaces().get(source.keyspaceId())).countTargetShards();
+      switch (request) {
+        case AdminRequest.BeginReplace load
+            when load.source().equals(source.definition().name())
+                && source.findStagedVersion() == null ->
+            archiveCount =
+                Math.min(archiveCount + 1, DataVersionManager.MAX_ARCHIVED_VERSION_COUNT);
+        case AdminRequest.ReshardKeyspace reshard
+            when reshard.keyspaceId() == source.keyspaceId() ->
+            shardCount = reshard.shardCount();
+        case AdminRequest.PinKeyspace(int keyspaceId, Keyspace.Pin pin)
+            when keyspaceId == source.keyspaceId() && pin.shardCount() != null ->
+            shardCount = pin.shardCount();
+        case null, default -> {}
+      }
+      count +=
+          (long) archiveCount
+              * CapacityModel.estimateReplicaCount(
+                  Math.min(shardCount, ShardAllocator.MAX_SHARD_COUNT), image.nodes().size());
+    }
+    return count;
   }
 
   static CatalogSize estimateManifest(StoredManifest manifest, CatalogState state) {

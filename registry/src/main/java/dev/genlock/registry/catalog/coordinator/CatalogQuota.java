@@ -2,6 +2,7 @@ package dev.genlock.registry.catalog.coordinator;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.control.NodeCapabilities;
 import dev.genlock.registry.catalog.state.CatalogState;
 import java.util.Map;
@@ -30,6 +31,13 @@ final class CatalogQuota {
    * Erasures have a share of their own, so that they and the definitions never block each other.
    */
   private static final int ERASURE_HEAP_DIVISOR = 24;
+
+  /**
+   * Archives have a share of their own too. Each takes this much in each replica, besides its rows.
+   */
+  private static final int ARCHIVE_HEAP_DIVISOR = 5;
+
+  private static final int ARCHIVE_REPLICA_BYTES = 400;
 
   /** Keeps an encoded snapshot or image, each one array, far below 2 GiB. */
   private static final long MAX_REGISTRY_BYTES = 512L << 20;
@@ -94,6 +102,21 @@ final class CatalogQuota {
               }
               return runReserved(growth, command);
             });
+  }
+
+  /**
+   * Refuses a request that would give the smallest store node more archives than its heap allows.
+   */
+  void checkArchives(AdminRequest<?> request) {
+    ClusterImage image = leader.host.getImage();
+    Map.Entry<String, Long> store = findSmallestHeap(leader.host.listStoreCapabilities());
+    long limit = store.getValue() / ARCHIVE_HEAP_DIVISOR / ARCHIVE_REPLICA_BYTES;
+    long count = CatalogGrowth.countArchiveReplicas(request, image);
+    if (count > limit && count > CatalogGrowth.countArchiveReplicas(null, image)) {
+      throw GenlockException.limitExceeded(
+          "%s would hold %d archives, one for each replaced data version and replica; its heap allows %d. Shorten the registry's --rollback-window, use fewer shards, or raise that node's --memory"
+              .formatted(store.getKey(), count, limit));
+    }
   }
 
   /**

@@ -371,6 +371,7 @@ public final class Coordinator {
       AdminEnvelope call, AdminRequest.BeginDataChange request) {
     return leader
         .awaitBarrier()
+        .thenRun(() -> quota.checkArchives(request))
         .thenCompose(_ -> admission.measureDataChange(request))
         .thenCompose(
             report ->
@@ -655,6 +656,9 @@ public final class Coordinator {
     CatalogSize growth =
         CatalogGrowth.estimateGrowth(
             request, leader.stateMachine.getState(), leader.host.getImage());
+    if (growth.storeBytes() > 0) {
+      quota.checkArchives(request);
+    }
     return quota.admitGrowth(growth, CatalogQuota.Share.OPERATIONS, command);
   }
 

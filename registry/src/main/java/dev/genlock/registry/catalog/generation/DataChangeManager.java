@@ -139,14 +139,14 @@ public final class DataChangeManager {
       String caller,
       MemoryReport report) {
     DataHistory history = editor.getDataHistory(request.source());
-    Map<Integer, Long> rowCounts = new HashMap<>();
+    MemoryEstimator memory = new MemoryEstimator(editor, report);
     List<DataChange.Part> parts = new ArrayList<>();
     RollbackTargets.select(editor, source, request.to())
         .forEach(
             (sourceId, archived) -> {
               DataHistory.Archive archive =
                   history.getVersion(sourceId, archived.number()).archive();
-              rowCounts.put(sourceId, Objects.requireNonNull(archive).rowCount());
+              memory.addArchive(sourceId, Objects.requireNonNull(archive), archived.stateEpoch());
               parts.add(
                   stageVersion(
                       editor,
@@ -155,9 +155,7 @@ public final class DataChangeManager {
                       archived.asOfMicros(),
                       DataVersion.State.MERGING));
             });
-    new MemoryEstimator(editor, report)
-        .addKeys(rowCounts)
-        .checkFits("the rollback of " + editor.getSourceName(source.id()));
+    memory.checkFits("the rollback of " + editor.getSourceName(source.id()));
     return createChange(editor, caller, parts, null);
   }
 

@@ -1,6 +1,7 @@
 package dev.genlock.registry.catalog.generation;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
@@ -103,14 +104,16 @@ public final class DataSwitcher {
     for (DataChange.Part part : parts) {
       int sourceId = part.sourceId();
       int replacedNumber = part.summary().replacedVersion();
-      long rowCount =
-          evidence.sources().stream()
-              .filter(report -> report.sourceId() == sourceId)
-              .mapToLong(NodeStatus.Source::rowCount)
-              .sum();
+      List<NodeStatus.Source> sizes =
+          evidence.sources().stream().filter(report -> report.sourceId() == sourceId).toList();
       DataHistory.Archive archive =
           new DataHistory.Archive(
-              editor.nowMicros, rowCount, LoadProofs.of(editor.getProgress(sourceId)));
+              editor.nowMicros,
+              sizes.stream().mapToLong(NodeStatus.Source::rowCount).sum(),
+              LoadProofs.of(editor.getProgress(sourceId)),
+              editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                  ? sizes.stream().mapToLong(NodeStatus.Source::byteCount).sum()
+                  : null);
       history =
           history.withVersion(history.getVersion(sourceId, replacedNumber).withArchive(archive));
       if (load != null) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Owns the list of a source generation's data versions, and the expiry of the archived ones. */
 public final class DataVersionManager {
   /** Bounds a generation's record in the image. Hourly loads fill a week's window with 168. */
-  static final int MAX_ARCHIVED_VERSION_COUNT = 200;
+  public static final int MAX_ARCHIVED_VERSION_COUNT = 200;
 
   private DataVersionManager() {}
 

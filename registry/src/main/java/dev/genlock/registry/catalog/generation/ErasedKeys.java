@@ -7,6 +7,7 @@ import dev.genlock.core.definition.EntityDefinition;
 import dev.genlock.core.definition.ValueType;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ErasureHasher;
 import dev.genlock.core.row.KeyCodec;
@@ -16,13 +17,17 @@ import dev.genlock.registry.catalog.state.Messages;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -57,15 +62,12 @@ public record ErasedKeys(byte[] hashKey, SortedMap<String, byte[]> digestsByEnti
         .forEach(
             (entityName, keys) -> {
               List<KeyCodec> codecs = listCodecs(editor, entityName);
-              SortedSet<byte[]> digests = new TreeSet<>(Arrays::compare);
-              for (String key : keys) {
-                for (Object part : canonicalizeKey(codecs, entityName, key)) {
-                  digests.add(hasher.computeDigest(entityName, part));
-                }
+              Set<Object> parts = new LinkedHashSet<>();
+              keys.forEach(key -> parts.addAll(canonicalizeKey(codecs, entityName, key)));
+              digestsByEntity.put(entityName, computeDigests(hasher, entityName, parts));
+              if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
+                addOtherSpellings(hasher, entityName, keys, parts, digestsByEntity);
               }
-              ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-              digests.forEach(bytes::writeBytes);
-              digestsByEntity.put(entityName, bytes.toByteArray());
             });
     return new ErasedKeys(hashKey, digestsByEntity);
   }
@@ -83,6 +85,41 @@ public record ErasedKeys(byte[] hashKey, SortedMap<String, byte[]> digestsByEnti
           }
         });
     return records;
+  }
+
+  /** Covers the keys after a change of the entity's type, or in a cluster where it has another. */
+  private static void addOtherSpellings(
+      ErasureHasher hasher,
+      String entityName,
+      List<String> keys,
+      Set<Object> parts,
+      Map<String, byte[]> digestsByEntity) {
+    Set<String> coveredTexts = parts.stream().map(String::valueOf).collect(Collectors.toSet());
+    for (ValueType type : List.of(ValueType.INT64, ValueType.STRING)) {
+      KeyCodec codec = KeyCodec.of(List.of(new EntityDefinition(entityName, "key", type)));
+      List<Object> spellings = new ArrayList<>();
+      for (String key : keys) {
+        try {
+          spellings.addAll(canonicalizeKey(List.of(codec), entityName, key));
+        } catch (GenlockException _) {
+          // No row of that type can have the key.
+        }
+      }
+      spellings.removeIf(part -> coveredTexts.contains(String.valueOf(part)));
+      if (!spellings.isEmpty()) {
+        String name = Erasure.qualifyName(entityName, type);
+        digestsByEntity.put(name, computeDigests(hasher, name, spellings));
+      }
+    }
+  }
+
+  private static byte[] computeDigests(
+      ErasureHasher hasher, String name, Collection<Object> parts) {
+    SortedSet<byte[]> digests = new TreeSet<>(Arrays::compare);
+    parts.forEach(part -> digests.add(hasher.computeDigest(name, part)));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    digests.forEach(bytes::writeBytes);
+    return bytes.toByteArray();
   }
 
   /** Returns a codec for each type of the entity, which source generations may disagree on. */

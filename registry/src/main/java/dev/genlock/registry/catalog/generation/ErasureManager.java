@@ -145,7 +145,10 @@ public final class ErasureManager {
   }
 
   public static long countKeys(Collection<Erasure> records) {
-    return records.stream().mapToLong(Erasure::getKeyCount).sum();
+    return records.stream()
+        .filter(r -> !r.hasQualifiedName())
+        .mapToLong(Erasure::getKeyCount)
+        .sum();
   }
 
   public static long countEncodedBytes(Collection<Erasure> records) {
@@ -156,7 +159,9 @@ public final class ErasureManager {
 
   public static SortedMap<String, Integer> countKeysByEntity(Collection<Erasure> records) {
     SortedMap<String, Integer> keyCounts = new TreeMap<>();
-    records.forEach(r -> keyCounts.merge(r.entityName(), r.getKeyCount(), Integer::sum));
+    records.stream()
+        .filter(r -> !r.hasQualifiedName())
+        .forEach(r -> keyCounts.merge(r.entityName(), r.getKeyCount(), Integer::sum));
     return keyCounts;
   }
 
@@ -199,7 +204,11 @@ public final class ErasureManager {
   }
 
   private static void checkRecord(CatalogEditor editor, Erasure record) {
-    Names.checkName("entity", record.entityName());
+    Names.checkName(
+        "entity",
+        editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+            ? record.getUnqualifiedName()
+            : record.entityName());
     if (record.hashKey().length != ErasureHasher.HASH_KEY_LENGTH
         || record.digests().length % ErasureHasher.DIGEST_LENGTH != 0
         || record.getKeyCount() == 0

@@ -8,6 +8,7 @@ import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.placement.CapacityModel;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,27 @@ public final class MemoryEstimator {
       }
     }
     return this;
+  }
+
+  /**
+   * Adds a copy of an archived version, with the columns of the views that began after {@code
+   * archivedEpoch}.
+   */
+  void addArchive(int sourceId, DataHistory.Archive archive, long archivedEpoch) {
+    if (archive.byteCount() == null) {
+      addKeys(Map.of(sourceId, archive.rowCount()));
+      return;
+    }
+    addBytes(
+        editor.getSource(sourceId).keyspaceId(),
+        CapacityModel.getTableBytes(archive.rowCount(), archive.byteCount()));
+    for (ViewGeneration view : editor.image.views.getAll().values()) {
+      if (view.sourceId() == sourceId
+          && view.state().isMaintained()
+          && view.backfillEpoch() > archivedEpoch) {
+        addViewRows(view, archive.rowCount());
+      }
+    }
   }
 
   public Map<String, Long> getRequiredBytesByNode() {

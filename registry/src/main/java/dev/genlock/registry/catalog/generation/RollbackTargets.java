@@ -54,7 +54,41 @@ final class RollbackTargets {
         targets.put(fedId, getRestorableVersion(editor, fed, fedTarget));
       }
     }
+    if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        && !listAncestry(history, source, number).contains(servedNumber)) {
+      checkNoSuccessorStays(editor, source);
+    }
     return targets;
+  }
+
+  /**
+   * Refuses to undo a load in {@code source} alone if a rollback of a newer generation undoes it in
+   * both. The caller may lack the role for that generation, so it is not changed implicitly.
+   */
+  private static void checkNoSuccessorStays(CatalogEditor editor, SourceGeneration source) {
+    int number = source.getServedVersion().number();
+    for (SourceGeneration successor : editor.getSuccessors(source).reversed()) {
+      if (number != 0
+          && successor.getServedVersion().number() == number
+          && canRollBack(editor, successor)) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "%1$s serves data version %2$d too; run 'genlock source rollback %1$s', which also undoes that load in %3$s"
+                .formatted(
+                    editor.getSourceName(successor.id()),
+                    number,
+                    editor.getSourceName(source.id())));
+      }
+    }
+  }
+
+  private static boolean canRollBack(CatalogEditor editor, SourceGeneration source) {
+    try {
+      select(editor, source, null);
+      return true;
+    } catch (GenlockException _) {
+      return false;
+    }
   }
 
   /** Returns the version that {@code fed} serves once {@code source} serves {@code number}. */
@@ -153,8 +187,13 @@ final class RollbackTargets {
         .filter(successor -> successor.getServedVersion().number() == leftNumber)
         .map(
             successor ->
-                "%s still serves data version %d; roll it back too"
-                    .formatted(editor.getSourceName(successor.id()), leftNumber))
+                "%s still serves data version %d; %s"
+                    .formatted(
+                        editor.getSourceName(successor.id()),
+                        leftNumber,
+                        editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+                            ? "if that is wrong, load a good snapshot into it"
+                            : "roll it back too"))
         .toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.registry.catalog.continuity.LoadProofs;
 import java.util.ArrayList;
@@ -45,8 +46,16 @@ public record DataHistory(
     }
   }
 
-  /** A version at {@code timeMicros}, when the one that replaces it was sealed. */
-  public record Archive(long timeMicros, long rowCount, LoadProofs proofs) {}
+  /**
+   * A version at {@code timeMicros}, when the one that replaces it was sealed.
+   *
+   * @param byteCount its keys and records, with derived columns; null below cluster version 3
+   */
+  public record Archive(
+      long timeMicros,
+      long rowCount,
+      LoadProofs proofs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long byteCount) {}
 
   /** Returns the record of a version, or an empty one if there is none. */
   public Version getVersion(int sourceId, int number) {
