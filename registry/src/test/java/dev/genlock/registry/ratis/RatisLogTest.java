@@ -55,7 +55,25 @@ class RatisLogTest {
   }
 
   @Test
-  void followerTakesOverFromALeaderThatSendsHeartbeats() throws IOException {
+void fourOfFiveRestartedVotersEndTheTermOfALeaderThatStaysDown() throws IOException {
+try (TestGroup group = new TestGroup(root, 5, NO_SNAPSHOTS)) {
+group.commit("first");
+int leader = group.waitForLeader();
+for (int offset = 0; offset < 5; offset++) {
+group.stop((leader + offset) % 5);
+}
+
+for (int offset = 1; offset < 5; offset++) {
+group.start((leader + offset) % 5, false);
+}
+group.commit("second");
+
+group.waitUntilAllApplied("second");
+assertThat(group.getNode((leader + 1) % 5).values).containsSubsequence("first", "second");
+}
+}
+
+@Test void followerTakesOverFromALeaderThatSendsHeartbeats() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
       group.commit("first");
       group.waitUntilAllApplied("first");
