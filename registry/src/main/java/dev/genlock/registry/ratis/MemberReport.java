@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param registryAddresses the addresses in its settings
  * @param founders the members that created its group; empty while it belongs to none
- * @param voters the configuration in its log
+ * @param voters see {@link RatisGroup#getReportedVoters}
  */
 record MemberReport(
     Member member,

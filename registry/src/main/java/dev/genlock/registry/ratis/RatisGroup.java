@@ -4,6 +4,7 @@ import dev.genlock.core.image.Address;
 import dev.genlock.protocol.security.NodeCredentials;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -111,9 +113,21 @@ final class RatisGroup implements AutoCloseable {
 
   /** Returns the voters of the newest configuration in the log. */
   List<Member> getVoters() {
-    return division.getRaftConf().getCurrentPeers().stream()
-        .map(peer -> Member.fromPeerId(peer.getId()))
-        .toList();
+    return toMembers(division.getRaftConf().getCurrentPeers());
+  }
+
+  /**
+   * Returns the voters to report to other nodes. A leader sends an entry before it has saved it, so
+   * a joint configuration does not show that a sole voter's disk knows of the second.
+   */
+  List<Member> getReportedVoters() {
+    RaftConfiguration configuration = division.getRaftConf();
+    Collection<RaftPeer> previous = configuration.getPreviousPeers();
+    return toMembers(previous.size() == 1 ? previous : configuration.getCurrentPeers());
+  }
+
+  private static List<Member> toMembers(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> Member.fromPeerId(peer.getId())).toList();
   }
 
   long getAppliedIndex() {

@@ -424,7 +424,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
           directory.getMember(),
           addresses,
           directory.getFounders(),
-          running.getVoters(),
+          running.getReportedVoters(),
           running.getPosition().merge(gate.getFloor()),
           running.isLeading());
     }

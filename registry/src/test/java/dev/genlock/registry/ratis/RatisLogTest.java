@@ -4,6 +4,7 @@ import static dev.genlock.registry.ratis.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import dev.genlock.registry.consensus.ConsensusLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,13 +13,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
+import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,25 +59,26 @@ class RatisLogTest {
   }
 
   @Test
-void fourOfFiveRestartedVotersEndTheTermOfALeaderThatStaysDown() throws IOException {
-try (TestGroup group = new TestGroup(root, 5, NO_SNAPSHOTS)) {
-group.commit("first");
-int leader = group.waitForLeader();
-for (int offset = 0; offset < 5; offset++) {
-group.stop((leader + offset) % 5);
-}
+  void fourOfFiveRestartedVotersEndTheTermOfALeaderThatStaysDown() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5, NO_SNAPSHOTS)) {
+      group.commit("first");
+      int leader = group.waitForLeader();
+      for (int offset = 0; offset < 5; offset++) {
+        group.stop((leader + offset) % 5);
+      }
 
-for (int offset = 1; offset < 5; offset++) {
-group.start((leader + offset) % 5, false);
-}
-group.commit("second");
+      for (int offset = 1; offset < 5; offset++) {
+        group.start((leader + offset) % 5, false);
+      }
+      group.commit("second");
 
-group.waitUntilAllApplied("second");
-assertThat(group.getNode((leader + 1) % 5).values).containsSubsequence("first", "second");
-}
-}
+      group.waitUntilAllApplied("second");
+      assertThat(group.getNode((leader + 1) % 5).values).containsSubsequence("first", "second");
+    }
+  }
 
-@Test void followerTakesOverFromALeaderThatSendsHeartbeats() throws IOException {
+  @Test
+  void followerTakesOverFromALeaderThatSendsHeartbeats() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
       group.commit("first");
       group.waitUntilAllApplied("first");
@@ -392,6 +397,36 @@ assertThat(group.getNode((leader + 1) % 5).values).containsSubsequence("first", 
   }
 
   @Test
+  void growsAfterTheFounderCrashedBeforeItSavedTheSecondVoter() throws Exception {
+    try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
+      group.commit("first");
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      stallLogWrites(group.getNode(0).log, released);
+      int second = group.addAddress();
+      try {
+
+        TestGroup.Node added = group.start(second, false);
+        waitUntil(() -> added.log.getVoterAddresses().size() == 2);
+        group.stop(second);
+        copyDirectory(group.getDirectory(0), root.resolve("crashed"));
+      } finally {
+        released.complete(null);
+      }
+      group.stop(0);
+      FileUtils.deleteFully(group.getDirectory(0));
+      Files.move(root.resolve("crashed"), group.getDirectory(0));
+
+      group.start(second, false);
+      group.start(0, false);
+      group.commit("second");
+
+      group.waitUntilAllVote();
+      group.waitUntilAllApplied("second");
+      assertThat(group.getNode(second).values).containsSubsequence("first", "second");
+    }
+  }
+
+  @Test
   void growsIfTheFounderIsRestartedWithTheLongerListFirst() throws IOException {
     try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
       group.commit("first");
@@ -465,6 +500,23 @@ assertThat(group.getNode((leader + 1) % 5).values).containsSubsequence("first", 
     Object role = readField(readField(readField(log, "group"), "division"), "role");
     Object leaderState = ((AtomicReference<?>) readField(role, "leaderState")).get();
     return (LogAppender) ((Iterable<?>) readField(leaderState, "senders")).iterator().next();
+  }
+
+  /** Ratis asks the state machine to flush before it writes its buffer to the file. */
+  private static void stallLogWrites(RatisLog log, CompletableFuture<Void> released)
+      throws ReflectiveOperationException {
+    var division = (RaftServer.Division) readField(readField(log, "group"), "division");
+    Object worker = readField(division.getRaftLog(), "fileLogWorker");
+    Field field = worker.getClass().getDeclaredField("stateMachine");
+    field.setAccessible(true);
+    field.set(
+        worker,
+        Reflection.newProxy(
+            StateMachine.class,
+            (_, method, arguments) -> {
+              released.join();
+              return method.invoke(division.getStateMachine(), arguments);
+            }));
   }
 
   private static Object readField(Object target, String name) throws ReflectiveOperationException {
