@@ -10,7 +10,7 @@
 
 **Test.** `OldRegistryCopyEndToEndTest` and `TimelinesTest`.
 
-**Cost.** A small synced file for each epoch, off the protocol loop. A copy is refused even if it has missed only an election of a shard's primary, because it would issue terms again. Below cluster version 3 only epochs are compared, so a node that is restarted often enough is accepted. The position is saved concurrently with the image's use, so a crash within that one sync leaves the previous one.
+**Cost.** A small synced file for each epoch, off the protocol loop. A copy is refused even if it has missed only an election of a shard's primary, because it would issue terms again. Below cluster version 3 the [history](bug-old-registry-copy-wipes-stores-before-upgrade.md) takes the place of timelines. The position is saved concurrently with the image's use, so a crash within that one sync leaves the previous one.
 
 ## Every place where a store node deletes data
 

@@ -60,6 +60,17 @@ class OldRegistryCopyEndToEndTest {
 
       assertThat(store.getLogFile()).content().contains("older copy", "genlock salvage");
       processes.killAllNodes();
+      assertThat(
+              CommandResult.runCommand(
+                      "salvage",
+                      "--registry-dir",
+                      registry.toString(),
+                      "--output",
+                      directory.resolve("salvaged").toString(),
+                      store.getDataDirectory().toString())
+                  .assertSuccess()
+                  .stdout())
+          .contains(": 1 rows", "added source prep_stats@1");
       Files.move(registry, registry.resolveSibling("refused"));
       Files.move(current, registry);
       processes.startMissingNodes();

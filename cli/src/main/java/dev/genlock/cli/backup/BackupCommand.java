@@ -83,7 +83,7 @@ public final class BackupCommand implements Callable<Integer> {
    */
   static void checkRecoveries(long savedEpoch, List<HistoryReply.Entry> history) {
     for (HistoryReply.Entry entry : history) {
-      if (entry.epoch() > savedEpoch && entry.action().equals("recover shard")) {
+      if (entry.epoch() > savedEpoch && entry.action().equals(HistoryReply.RECOVER_SHARD)) {
         throw new GenlockException(
             ErrorCode.CONFLICT,
             entry.summary() + " was recovered during the backup; start a new backup");

@@ -8,13 +8,10 @@ import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.transport.Connection;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -87,30 +84,24 @@ final class BackupDirectory {
     return backup;
   }
 
-  /** Saves the row blocks that {@code scan} passes to its argument, instead of any earlier ones. */
-  void writeRows(CatalogReply.SourceTable table, Consumer<Consumer<byte[]>> scan)
-      throws IOException {
+  /**
+   * Saves the row blocks that {@code scan} passes to its argument, instead of any earlier ones, and
+   * returns their row count.
+   */
+  long writeRows(CatalogReply.SourceTable table, Consumer<RowFileWriter> scan) throws IOException {
     String fileName = getRowFileName(table);
-    MessageDigest digest = createDigest();
-    try (DataOutputStream output =
-        new DataOutputStream(
-            new BufferedOutputStream(
-                new DigestOutputStream(Files.newOutputStream(directory.resolve(fileName)), digest),
-                BUFFER_BYTES))) {
-      scan.accept(
-          block -> {
-            try {
-              if (block.length > 0) {
-                output.writeInt(block.length);
-                output.write(block);
-              }
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
-      output.writeInt(0);
+    long rowCount;
+    try (RowFileWriter writer = new RowFileWriter(directory.resolve(fileName))) {
+      scan.accept(writer);
+      writer.writeEnd();
+      rowCount = writer.getRowCount();
     }
+    MessageDigest digest = createDigest();
+    Files.copy(
+        directory.resolve(fileName),
+        new DigestOutputStream(OutputStream.nullOutputStream(), digest));
     syncFile(fileName, digest.digest());
+    return rowCount;
   }
 
   /** Completes the backup, which is on disk when this returns. */

@@ -13,6 +13,8 @@ import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.ErasureReply;
 import dev.genlock.protocol.serving.ClientRequest;
+import dev.genlock.registry.catalog.generation.ErasureManager;
+import dev.genlock.registry.catalog.generation.RestoreManager.BackupCatalog;
 import dev.genlock.registry.catalog.machine.CatalogExport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +63,7 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "100",
       description =
-          "Leave N source generation numbers unused, because the old cluster may have issued them after the backup. Default: ${DEFAULT-VALUE}.")
+          "Leave N generation numbers unused, and one for each second since the backup, because another cluster may have issued them. 0 skips none. Default: ${DEFAULT-VALUE}.")
   private int skippedGenerationCount;
 
   @Option(
@@ -73,7 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--retention",
-      paramLabel = "SOURCE=DURATION",
+      paramLabel = "SOURCE[@N]=DURATION",
       description =
           "The last retention that the source had in the old cluster, or never. Required if the backup's retention would remove rows. Repeatable.")
   private Map<String, String> statedRetentions = new LinkedHashMap<>();
@@ -87,11 +89,11 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupIndex index = directory.readIndex();
     byte[] catalog = directory.readCatalog();
     List<byte[]> catalogParts = CatalogReply.splitCatalog(catalog);
+    BackupCatalog decoded = CatalogExport.decodeCatalog(catalog);
     RestoreRetentions retentions =
-        new RestoreRetentions(
-            index, CatalogExport.decodeCatalog(catalog).image().sources(), statedRetentions);
+        new RestoreRetentions(index, decoded.image().sources(), statedRetentions);
     Map<String, AdminRequest.RetentionChange> retentionChanges = retentions.listChanges();
-    List<Erasure> erasures = readErasures(directory);
+    List<Erasure> erasures = readErasures(directory, decoded.state().purgedErasureEpoch());
     try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       bar.startPhase("Verifying", index.countRows());
       for (BackupIndex.Source source : index.sources()) {
@@ -130,21 +132,22 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private List<Erasure> readErasures(BackupDirectory directory) throws IOException {
+  private List<Erasure> readErasures(BackupDirectory directory, long purgedEpoch)
+      throws IOException {
     if (erasurePaths.isEmpty()) {
       throw GenlockException.invalidArgument(
           "--erasures is required, because the backup holds the rows of keys that were erased after it."
               + " Name the newest file of 'genlock erasures export' or the newest backup; if no key was erased since, add: --erasures "
               + backupDirectory);
     }
-    List<Erasure> erasures = new ArrayList<>(directory.readErasures());
+    List<List<Erasure>> exports = new ArrayList<>();
     for (Path path : erasurePaths) {
-      erasures.addAll(
+      exports.add(
           Files.isDirectory(path)
               ? BackupDirectory.open(path).readErasures()
               : ErasureFile.read(path));
     }
-    return erasures;
+    return ErasureManager.selectRestoredErasures(directory.readErasures(), exports, purgedEpoch);
   }
 
   private void writeBlock(GenlockClient client, int keyspaceId, byte[] block, RowProgressBar bar) {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the retentions of a restore. The old cluster may have lengthened one after the backup, so
@@ -28,7 +29,10 @@ final class RestoreRetentions {
   /** By source id, the time of the oldest row that had not expired when the backup began. */
   private final Map<Integer, Long> oldestRowMicros = new HashMap<>();
 
-  /** {@code statedRetentions} maps source names to the durations of {@code --retention}. */
+  /**
+   * {@code statedRetentions} maps {@code source} or {@code source@N} to the durations of {@code
+   * --retention}.
+   */
   RestoreRetentions(
       BackupIndex index,
       Map<Integer, SourceGeneration> sources,
@@ -38,21 +42,22 @@ final class RestoreRetentions {
     this.statedRetentions = statedRetentions;
   }
 
-  /** Returns the stated retentions that are longer than the backup's. */
+  /** Returns the stated retentions that are longer than the backup's, by {@code source@N}. */
   Map<String, AdminRequest.RetentionChange> listChanges() {
     long endMicros = Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time()));
     Set<String> unknownNames = new TreeSet<>(statedRetentions.keySet());
     Map<String, AdminRequest.RetentionChange> changes = new HashMap<>();
     for (SourceGeneration source : sources.values()) {
       SourceDefinition definition = source.definition();
-      String text = statedRetentions.get(definition.name());
+      unknownNames.remove(definition.name());
+      unknownNames.remove(formatName(source));
+      String text = findStatedRetention(source);
       if (text != null) {
-        unknownNames.remove(definition.name());
         SourceDefinition stated = definition.withRetention(Durations.parse(text));
         if (stated.computeRetentionFloorMicros(endMicros)
             < definition.computeRetentionFloorMicros(endMicros)) {
           changes.put(
-              definition.name(), new AdminRequest.RetentionChange(stated.retention(), endMicros));
+              formatName(source), new AdminRequest.RetentionChange(stated.retention(), endMicros));
         }
       }
     }
@@ -87,8 +92,8 @@ final class RestoreRetentions {
     }
     Map<String, String> optionsByName = new TreeMap<>();
     for (SourceGeneration source : sources.values()) {
-      String name = source.definition().name();
-      if (!statedRetentions.containsKey(name)
+      String name = hasCommonRetention(source) ? source.definition().name() : formatName(source);
+      if (findStatedRetention(source) == null
           && getOldestMicros(source.id()) < source.getRetentionFloorMicros(nowMicros)) {
         optionsByName.put(
             name, "--retention " + name + "=" + Durations.format(source.definition().retention()));
@@ -103,6 +108,29 @@ final class RestoreRetentions {
                   String.join(", ", optionsByName.keySet()),
                   String.join(" ", optionsByName.values())));
     }
+  }
+
+  private @Nullable String findStatedRetention(SourceGeneration source) {
+    String name = source.definition().name();
+    if (statedRetentions.containsKey(name) && !hasCommonRetention(source)) {
+      throw GenlockException.invalidArgument(
+          "the generations of %s have different retentions; state each one, as in --retention %s=%s"
+              .formatted(
+                  name, formatName(source), Durations.format(source.definition().retention())));
+    }
+    return statedRetentions.getOrDefault(formatName(source), statedRetentions.get(name));
+  }
+
+  private boolean hasCommonRetention(SourceGeneration source) {
+    SourceDefinition definition = source.definition();
+    return sources.values().stream()
+        .map(SourceGeneration::definition)
+        .filter(other -> other.name().equals(definition.name()))
+        .allMatch(other -> Objects.equals(other.retention(), definition.retention()));
+  }
+
+  private static String formatName(SourceGeneration source) {
+    return source.definition().name() + "@" + source.number();
   }
 
   /** Writers replay the rows from the backup's time on, so those count too. */

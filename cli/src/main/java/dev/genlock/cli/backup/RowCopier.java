@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -80,20 +79,17 @@ final class RowCopier {
   }
 
   private long copyRows(CatalogReply.SourceTable table) throws IOException {
-    AtomicLong rowCount = new AtomicLong();
-    directory.writeRows(
+    return directory.writeRows(
         table,
-        writeBlock ->
-            client.scan(
+        writer ->
+            client.scanNumberedBlocks(
                 table.keyspaceId(),
                 table.tableId(),
-                block -> {
-                  writeBlock.accept(block);
-                  int blockRowCount = BackupDirectory.countRows(block);
-                  rowCount.addAndGet(blockRowCount);
-                  bar.addRows(blockRowCount);
+                (block, index) -> {
+                  long previousCount = writer.getRowCount();
+                  writer.putBlock(block, index);
+                  bar.addRows(writer.getRowCount() - previousCount);
                 }));
-    return rowCount.get();
   }
 
   private List<DataVersionsReply.Version> fetchServedVersions(List<CatalogReply.SourceTable> tables)

@@ -86,7 +86,7 @@ public final class SalvageCommand implements Callable<Integer> {
     Result result;
     try (StoreDirectories stores =
         StoreDirectories.open(storeDirectories, catalog.getClusterId())) {
-      result = writeBackup(catalog, stores);
+      result = writeBackup(catalog.discardFork(stores.getRegistryPositions()), stores);
     }
     output.printResult(result, () -> formatResult(result));
     return ExitCodes.SUCCESS;
@@ -124,7 +124,7 @@ public final class SalvageCommand implements Callable<Integer> {
       stores.readShards(image, spool::addShard);
       export = catalog.exportCatalog(layout, spool.getVersionIds(), incompleteShardIds);
       for (CatalogReply.SourceTable table : export.reply().sources()) {
-        directory.writeRows(table, writeBlock -> spool.drainRows(table.tableId(), writeBlock));
+        directory.writeRows(table, writer -> spool.drainRows(table.tableId(), writer::addBlock));
         sources.add(new BackupIndex.Source(table, spool.getRowCount(table.tableId()), null));
       }
     }

@@ -1,6 +1,7 @@
 package dev.genlock.cli.erasure;
 
 import dev.genlock.client.GenlockClient;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -45,6 +46,24 @@ public final class ErasureFile {
       throw createFormatError(file);
     }
     return decode(file, Files.readAllBytes(file));
+  }
+
+  /** Refuses to replace an export by that of a new cluster, as a scheduled export would. */
+  public static void checkReplacement(Path file, List<Erasure> records) throws IOException {
+    if (records.isEmpty() && Files.exists(file) && hasRecords(file)) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the cluster has no erasures, but %s has; import them, or delete the file if all were dropped"
+              .formatted(file));
+    }
+  }
+
+  private static boolean hasRecords(Path file) throws IOException {
+    try {
+      return !read(file).isEmpty();
+    } catch (GenlockException notAnExport) {
+      return false;
+    }
   }
 
   public static List<Erasure> decode(Path file, byte[] bytes) {

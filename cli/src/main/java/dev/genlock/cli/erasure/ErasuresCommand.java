@@ -76,6 +76,7 @@ public final class ErasuresCommand {
       try (GenlockClient client = connectToStores()) {
         records = client.callAdmin(new AdminRequest.ExportErasures()).records();
       }
+      ErasureFile.checkReplacement(file, records);
       Authority.writePrivateFile(file, ErasureFile.encode(records));
       long keyCount = records.stream().mapToLong(Erasure::getKeyCount).sum();
       output.printResult(

@@ -15,6 +15,7 @@ import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,9 +73,18 @@ public final class BulkClient {
    * thread. Tombstones are included, and after a failover a row may be seen twice.
    */
   public void scan(int keyspaceId, int tableId, Consumer<byte[]> consumer) {
+    scanNumberedBlocks(keyspaceId, tableId, (block, index) -> consumer.accept(block));
+  }
+
+  /**
+   * As {@link #scan}, with the number of earlier blocks that still count, empty ones aside. After a
+   * failover or reshard it falls, and the rows of the other blocks are passed again.
+   */
+  public void scanNumberedBlocks(int keyspaceId, int tableId, ObjIntConsumer<byte[]> consumer) {
     TableScan scan = new TableScan(topology, retrier, keyspaceId, tableId);
     while (scan.hasNextPage()) {
-      consumer.accept(context.await(scan::fetchNextPage));
+      byte[] block = context.await(scan::fetchNextPage);
+      consumer.accept(block, scan.getBlockCount() - (block.length > 0 ? 1 : 0));
     }
   }
 

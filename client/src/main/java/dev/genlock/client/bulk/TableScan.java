@@ -24,6 +24,11 @@ final class TableScan {
   private int shardIndex;
   private ClientRequest.@Nullable ScanCursor cursor;
 
+  /** The pages with rows that precede the next one, without those of an abandoned attempt. */
+  private int blockCount;
+
+  private int blockCountBeforeShard;
+
   /** True if the request in flight names a shard that a reshard has replaced. */
   private boolean requestOutdated;
 
@@ -36,6 +41,11 @@ final class TableScan {
 
   boolean hasNextPage() {
     return shards.isEmpty() || shardIndex < shards.size();
+  }
+
+  /** Falls when a shard or the table starts again, to the number of blocks that still count. */
+  int getBlockCount() {
+    return blockCount;
   }
 
   /** Fetches the next row block, which may be empty. */
@@ -57,6 +67,8 @@ final class TableScan {
       requestOutdated = true;
       shardIndex = 0;
       cursor = null;
+      blockCount = 0;
+      blockCountBeforeShard = 0;
     }
     return shards.isEmpty() ? null : topology.findPrimaryLink(shards.get(shardIndex));
   }
@@ -70,12 +82,15 @@ final class TableScan {
         && failure.code() == ErrorCode.CONFLICT) {
       // The shard has a new primary, to which the cursor means nothing.
       cursor = null;
+      blockCount = blockCountBeforeShard;
       return new byte[0];
     }
     ClientReply.ScanPage page = RequestRetrier.expectReply(reply, ClientReply.ScanPage.class);
     cursor = page.next();
+    blockCount += page.rows().length > 0 ? 1 : 0;
     if (cursor == null) {
       shardIndex++;
+      blockCountBeforeShard = blockCount;
     }
     return page.rows();
   }

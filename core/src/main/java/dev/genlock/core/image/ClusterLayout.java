@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.pcollections.TreePMap;
 
@@ -9,8 +10,17 @@ import org.pcollections.TreePMap;
  *
  * @param lastViewId the highest table id of an unretired view generation, or 0
  * @param lastViewNumber the highest number of an unretired view generation, or 0
+ * @param loadedSourceIds those with a READY view, and so an initial load; from cluster version 3
  */
-public record ClusterLayout(ImageDelta tables, int lastViewId, int lastViewNumber) {
+public record ClusterLayout(
+    ImageDelta tables,
+    int lastViewId,
+    int lastViewNumber,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> loadedSourceIds) {
+  public ClusterLayout {
+    loadedSourceIds = loadedSourceIds == null ? List.of() : loadedSourceIds;
+  }
+
   public static ClusterLayout fromImage(ClusterImage image) {
     ClusterImage part =
         new ClusterImage(
@@ -26,7 +36,8 @@ public record ClusterLayout(ImageDelta tables, int lastViewId, int lastViewNumbe
     return new ClusterLayout(
         part.computeDeltaFrom(ClusterImage.EMPTY),
         image.views().isEmpty() ? 0 : image.views().lastKey(),
-        image.views().values().stream().mapToInt(ViewGeneration::number).max().orElse(0));
+        image.views().values().stream().mapToInt(ViewGeneration::number).max().orElse(0),
+        listLoadedSourceIds(image));
   }
 
   /** Returns whether {@code image} needs another layout. Of the rosters, only the voters count. */
@@ -34,6 +45,7 @@ public record ClusterLayout(ImageDelta tables, int lastViewId, int lastViewNumbe
     return !older.keyspaces().equals(image.keyspaces())
         || !older.sources().equals(image.sources())
         || !listVoters(older).equals(listVoters(image))
+        || !listLoadedSourceIds(older).equals(listLoadedSourceIds(image))
         || !older.erasures().equals(image.erasures())
         || !older.views().keySet().equals(image.views().keySet());
   }
@@ -49,5 +61,16 @@ public record ClusterLayout(ImageDelta tables, int lastViewId, int lastViewNumbe
 
   private static List<List<Roster.Voter>> listVoters(ClusterImage image) {
     return image.rosters().values().stream().map(Roster::voters).toList();
+  }
+
+  private static List<Integer> listLoadedSourceIds(ClusterImage image) {
+    return !image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        ? List.of()
+        : image.views().values().stream()
+            .filter(view -> view.state() == GenerationState.READY)
+            .map(ViewGeneration::sourceId)
+            .distinct()
+            .sorted()
+            .toList();
   }
 }

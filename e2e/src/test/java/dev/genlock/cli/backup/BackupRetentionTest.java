@@ -1,5 +1,6 @@
 package dev.genlock.cli.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.cli.TestCluster;
@@ -7,7 +8,9 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.registry.catalog.machine.CatalogExport;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Compares the catalogs from the start and the end of a backup. */
@@ -32,6 +35,43 @@ class BackupRetentionTest {
             .hasMessageContaining("stats@1 got a shorter retention");
       }
     }
+  }
+
+  @Test
+  void statedRetentionChangesOnlyItsGeneration() {
+    try (TestCluster cluster =
+            new TestCluster(
+                ClusterOptions.DEFAULT
+                    .withFreeBasePort()
+                    .withRegistryNodeCount(1)
+                    .withStoreNodeCount(1));
+        GenlockClient client = cluster.connectClient()) {
+      applyRetention(client, "1h");
+      CatalogReply catalog = applyRetention(client, "2h, revision: second");
+
+      assertThatThrownBy(() -> createRetentions(catalog, Map.of()).checkExpiry(Long.MAX_VALUE / 2))
+          .hasMessageContaining("--retention stats@1=1h --retention stats@2=2h");
+      assertThatThrownBy(() -> createRetentions(catalog, Map.of("stats", "2h")).listChanges())
+          .hasMessageContaining("different retentions");
+      assertThat(createRetentions(catalog, Map.of("stats@1", "1h", "stats@2", "3h")).listChanges())
+          .containsOnlyKeys("stats@2");
+    }
+  }
+
+  private static RestoreRetentions createRetentions(
+      CatalogReply catalog, Map<String, String> stated) {
+    return new RestoreRetentions(
+        new BackupIndex(
+            BackupIndex.FORMAT_VERSION,
+            "backup",
+            "cluster",
+            catalog.epoch(),
+            catalog.time(),
+            null,
+            null,
+            List.of()),
+        CatalogExport.decodeCatalog(catalog.catalog()).image().sources(),
+        stated);
   }
 
   private static CatalogReply applyRetention(GenlockClient client, String retention) {

@@ -21,7 +21,7 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     /** The leader epoch of the last record before the offset. */
     LEADER_EPOCH(3),
     /** Rows after the checkpoint may be saved before their bases, as without compaction. */
-    UNSAVED_BASES(4);
+    UNSAVED_BASES(CreatedTimeBase.UNSAVED_MARKER_NUMBER);
 
     private final int number;
 

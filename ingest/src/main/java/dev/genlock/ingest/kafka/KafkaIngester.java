@@ -529,7 +529,7 @@ public final class KafkaIngester implements AutoCloseable {
             cursor.getName(),
             cursor.getNextOffset(),
             toOffset,
-            "compaction was enabled after a crash, and may have removed the order of saved rows");
+            "compaction after a crash or restore may have removed the order of saved rows");
         return;
       }
       long expiredMicros =

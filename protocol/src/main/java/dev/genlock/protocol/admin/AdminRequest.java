@@ -595,7 +595,7 @@ public sealed interface AdminRequest<R> {
    * @param catalog its last part, which follows {@code uploadedPartCount} others
    * @param skippedGenerationCount how many source generation numbers to leave unused
    * @param copiedVersions by {@code source@N}; an absent one has the catalog's version
-   * @param retentions by source name, those that are longer than the catalog's; from cluster
+   * @param retentions by {@code source@N}, those that are longer than the catalog's; from cluster
    *     version 3
    */
   @SuppressWarnings("ArrayRecordComponent")

@@ -7,9 +7,14 @@ import org.jspecify.annotations.Nullable;
  * epochs again, so only the timeline makes one unique.
  *
  * @param timelineId the period of leadership in which it was granted; null below cluster version 3
+ * @param timeMicros the cluster time of its first grant, or 0 if that is unknown
  */
-public record RegistryPosition(@Nullable String timelineId, long epoch) {
+public record RegistryPosition(@Nullable String timelineId, long epoch, long timeMicros) {
   public static final RegistryPosition NONE = new RegistryPosition(null, 0);
+
+  public RegistryPosition(@Nullable String timelineId, long epoch) {
+    this(timelineId, epoch, 0);
+  }
 
   /** Returns why a node at this position must not follow a registry whose history lacks it. */
   public String describeRefusal(String nodeId) {

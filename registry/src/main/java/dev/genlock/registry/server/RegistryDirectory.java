@@ -49,7 +49,8 @@ public final class RegistryDirectory {
           state.getClusterId(),
           state.getClusterTimeMicros(),
           state.getImage(),
-          catalogs.getFirst().getStateMachine());
+          catalogs.getFirst().getStateMachine(),
+          position -> state.getTimelines().containsPosition(position, state.getImage().epoch()));
     }
   }
 }

@@ -1,16 +1,20 @@
 package dev.genlock.registry.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.registry.catalog.generation.ErasureManager;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
@@ -45,7 +49,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("known-two-restores-issue-same-source-number")
   void laterRestoreOfOneBackupIssuesOtherSourceNumbers() {
     byte[] catalog = exportCatalog(this);
     restoreCatalog(target, catalog);
@@ -59,7 +62,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("rollback-retry-acts-twice-after-restore")
   void retriedRollbackActsOnce() {
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
     call(createRollback("eta"), options);
@@ -72,7 +74,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("restore-gap-ends-without-resumption")
   void checkpointsOfAnotherPartitionKeepTheGap() {
     checkpointWriter(this, openWriter(this), "a", 1);
     restoreCatalog(target, exportCatalog(this));
@@ -85,7 +86,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("second-restore-keeps-first-gap")
   void resumedWriterEndsTheGapsOfTwoRestores() {
     checkpointWriter(this, openWriter(this), "a", 1);
     restoreCatalog(target, exportCatalog(this));
@@ -126,12 +126,79 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("restore-exceeds-erasure-limit")
-  void erasuresCanBeDroppedDuringARestore() {
-    target.call(new AdminRequest.BeginRestore("backup", exportCatalog(this), 100));
+  void gapLastsUntilEveryRestoredPartitionIsResumed() {
+    long oldToken = openWriter(this);
+    checkpointWriter(this, oldToken, "a", 1);
+    checkpointWriter(this, oldToken, "b", 1);
+    restoreCatalog(target, exportCatalog(this));
+    long token = openWriter(target);
 
-    // The refusal of an import that exceeds the limit advises this request.
-    assertThatCode(() -> target.call(new AdminRequest.DropErasures(getNow().minus(DAY))))
-        .doesNotThrowAnyException();
+    checkpointWriter(target, token, "a", 2);
+    assertThat(listGaps(target)).isNotEmpty();
+
+    checkpointWriter(target, token, "b", 1);
+    assertThat(listGaps(target)).isEmpty();
+  }
+
+  @Test
+  void restoredCheckpointMayLackTheBasesOfRestoredRows() {
+    CreatedTimeBase base = new CreatedTimeBase("a", 1, 5);
+    call(
+        new AdminRequest.CheckpointWriter(
+            "stats",
+            1,
+            "stream",
+            openWriter(this),
+            Map.of("a", 1L),
+            null,
+            List.of(),
+            0,
+            null,
+            List.of(base),
+            null,
+            null));
+    restoreCatalog(target, exportCatalog(this));
+    AdminRequest.OpenWriter open = new AdminRequest.OpenWriter("stats", 1, "stream");
+
+    assertThat(target.call(open).createdTimeBases())
+        .containsExactly(base, CreatedTimeBase.createUnsavedMarker("a", 1));
+
+    checkpointWriter(target, openWriter(target), "a", 2);
+    assertThat(target.call(open).createdTimeBases()).containsExactly(base);
+  }
+
+  @Test
+  void restoredSourceCountsAsWrittenAtTheRestore() {
+    apply(formatSource(SETTINGS + ", revision: second"));
+    apply(formatSource(SETTINGS + ", revision: third"));
+    target.advanceTime(DAY.multipliedBy(30));
+    restoreCatalog(target, exportCatalog(this));
+
+    target.call(new AdminRequest.CollectGarbage());
+
+    assertThat(target.host.getImage().sources()).hasSize(3);
+  }
+
+  @Test
+  void erasuresThatWereDroppedSinceTheBackupMakeRoom() {
+    Erasure dropped = createErasure(1, 10 << 20);
+    Erasure unpurged = createErasure(2, 16);
+    Erasure later = createErasure(3, 10 << 20);
+    Erasure small = createErasure(4, 16);
+    List<Erasure> saved = List.of(dropped, unpurged);
+
+    assertThat(ErasureManager.selectRestoredErasures(saved, List.of(List.of(later)), 1))
+        .extracting(Erasure::epoch)
+        .containsExactly(2L, 3L);
+    assertThat(ErasureManager.selectRestoredErasures(saved, List.of(List.of(small), saved), 1))
+        .extracting(Erasure::epoch)
+        .containsExactly(1L, 2L, 4L);
+    assertThatThrownBy(
+            () -> ErasureManager.selectRestoredErasures(saved, List.of(List.of(later)), 0))
+        .hasMessageContaining("the limit is");
+  }
+
+  private static Erasure createErasure(long epoch, int digestByteCount) {
+    return new Erasure(epoch, epoch, epoch, "customer", new byte[16], new byte[digestByteCount]);
   }
 }

@@ -10,7 +10,6 @@ import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -75,7 +74,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("salvage-forgets-initial-load")
   void initialLoadAfterTheCatalogMakesItsViewReady() {
     applyAndBackfill(
         formatSource("initial_load: required, max_lag: never, revision: other")

@@ -1,6 +1,7 @@
 package dev.genlock.store.disk;
 
 import dev.genlock.core.image.ClusterLayout;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.protocol.process.LogBounds;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,10 @@ public final class OfflineDisk implements AutoCloseable {
   /** Returns null if the node has no intact one. */
   public @Nullable ClusterLayout readLayout() {
     return LayoutFile.readLayout(directory);
+  }
+
+  public RegistryPosition readRegistryPosition() {
+    return LayoutFile.readPosition(directory);
   }
 
   /** As {@link ShardDisk#recover}, but any number of times. */

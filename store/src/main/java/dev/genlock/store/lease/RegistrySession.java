@@ -48,6 +48,7 @@ public final class RegistrySession {
   private volatile ClusterImage image = ClusterImage.EMPTY;
   private volatile RegistryPosition position = RegistryPosition.NONE;
   private final SavedLayout savedLayout = new SavedLayout(() -> image.epoch());
+  private @Nullable HistoryCheck historyCheck;
   private Lease lease;
   private Roster.Reader self;
   private String clusterId = "";
@@ -121,7 +122,27 @@ public final class RegistrySession {
   public void start(RegistryPosition savedPosition) {
     position = savedPosition;
     started = true;
+    beginHistoryCheck();
     sendRequest();
+  }
+
+  /**
+   * Runs before the registration, so that a refused node adds no entries that evict the evidence,
+   * and after it, because the registration may create the evidence.
+   */
+  private void beginHistoryCheck() {
+    if (HistoryCheck.isNeeded(position)) {
+      historyCheck = new HistoryCheck(position, nextRequestId);
+    }
+  }
+
+  private void continueHistoryCheck(HistoryCheck.Result result) {
+    if (result == HistoryCheck.Result.FAILED) {
+      listener.onRejected(position.describeRefusal(self.nodeId()));
+    } else if (result == HistoryCheck.Result.PASSED) {
+      historyCheck = null;
+      renewSoon();
+    }
   }
 
   public ClusterImage getImage() {
@@ -224,7 +245,9 @@ public final class RegistrySession {
     timer = null;
     lastRequestNanos = now;
     scheduleRequest(LeaseTimes.RENEWAL_INTERVAL_NANOS);
-    if (self.incarnation() == 0) {
+    if (historyCheck != null) {
+      connections.sendHeartbeat(historyCheck.createRequest(nextRequestId++));
+    } else if (self.incarnation() == 0) {
       connections.sendHeartbeat(registration);
     } else {
       long requestId = nextRequestId++;
@@ -268,6 +291,7 @@ public final class RegistrySession {
           self = new Roster.Reader(self.nodeId(), registered.incarnation());
           clusterId = registered.clusterId();
           listener.onRegistered(clusterId);
+          beginHistoryCheck();
           renewSoon();
         }
       }
@@ -291,6 +315,8 @@ public final class RegistrySession {
         AdminCall call = adminCalls.remove(result.requestId());
         if (call != null) {
           call.callback.accept(result.reply());
+        } else if (historyCheck != null) {
+          continueHistoryCheck(historyCheck.evaluateReply(result));
         }
       }
       case RegistryMessage.ClockReply reply -> referenceClocks.handleReply(sender, reply);
@@ -325,8 +351,10 @@ public final class RegistrySession {
       return;
     }
     if (grant.epoch() > position.epoch()
-        || (grant.epoch() == position.epoch() && position.timelineId() == null)) {
-      position = new RegistryPosition(grant.timelineId(), grant.epoch());
+        || (grant.epoch() == position.epoch()
+            && position.timelineId() == null
+            && (grant.timelineId() != null || position.timeMicros() == 0))) {
+      position = new RegistryPosition(grant.timelineId(), grant.epoch(), grant.clusterTimeMicros());
     }
     ClusterImage previous = image;
     image = granted.image();

@@ -5,6 +5,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.store.disk.DiskException;
 import dev.genlock.store.disk.OfflineDisk;
 import dev.genlock.store.disk.ShardDisk;
@@ -14,6 +15,7 @@ import dev.genlock.store.state.ShardState;
 import dev.genlock.store.table.TableMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +45,7 @@ public final class StoreDirectories implements AutoCloseable {
 
   private final List<OfflineDisk> disks = new ArrayList<>();
   private final List<ClusterLayout> layouts = new ArrayList<>();
+  private final Map<Path, RegistryPosition> positionsByPath = new TreeMap<>();
   private final Map<Integer, List<LogEnd>> logsByShardId = new HashMap<>();
 
   private StoreDirectories() {}
@@ -70,6 +73,7 @@ public final class StoreDirectories implements AutoCloseable {
           "%s belongs to cluster %s, but the catalog to cluster %s"
               .formatted(path, Objects.requireNonNullElse(disk.getClusterId(), "none"), clusterId));
     }
+    positionsByPath.put(path, disk.readRegistryPosition());
     Optional.ofNullable(disk.readLayout()).ifPresent(layouts::add);
     Map<Integer, LogEnd> ends = new HashMap<>();
     disk.replayShards(
@@ -89,6 +93,11 @@ public final class StoreDirectories implements AutoCloseable {
         });
     ends.forEach(
         (shardId, end) -> logsByShardId.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(end));
+  }
+
+  /** Returns the position of each directory, by its path. */
+  public Map<Path, RegistryPosition> getRegistryPositions() {
+    return Collections.unmodifiableMap(positionsByPath);
   }
 
   public Optional<ClusterLayout> findNewestLayout() {

@@ -124,6 +124,15 @@ public record SourceProgress(
     return deliveries == null ? ComparisonState.EMPTY : deliveries.comparison();
   }
 
+  /** Returns the partitions that {@code writer} has checkpointed and not left. */
+  public List<String> listReadPartitions(WriterId writer) {
+    return listInputs().stream()
+        .filter(input -> !input.ended() && input.writers().contains(writer))
+        .map(input -> input.id().partition())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   List<InputState> listInputs() {
     return deliveries == null ? List.of() : deliveries.inputs();
   }

@@ -8,6 +8,7 @@ import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.protocol.transport.EventLoop;
 import dev.genlock.registry.catalog.machine.CatalogExport;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.RetryRecords;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +30,10 @@ final class CatalogExporter {
     CatalogEditor editor = leader.createEditor();
     String clusterId = leader.host.describeNodes().clusterId();
     List<HistoryReply.Entry> history = leader.stateMachine.getAllHistory();
+    RetryRecords retryRecords = leader.stateMachine.getRetryRecords();
     return leader
-        .runInBackground(() -> CatalogExport.exportCatalog(editor, clusterId, history))
+        .runInBackground(
+            () -> CatalogExport.exportCatalog(editor, clusterId, history, retryRecords))
         .thenCompose(
             whole ->
                 leader

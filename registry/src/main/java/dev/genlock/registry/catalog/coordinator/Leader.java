@@ -4,6 +4,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.HistoryReply;
 import dev.genlock.registry.catalog.machine.CatalogStateMachine;
 import dev.genlock.registry.catalog.machine.Command;
 import dev.genlock.registry.catalog.state.CatalogEditor;
@@ -21,7 +22,8 @@ import java.util.function.Supplier;
  * completes on the event loop, and fails with UNAVAILABLE once the term has ended.
  */
 final class Leader {
-  static final AdminOptions INTERNAL = AdminOptions.DEFAULT.withCaller("registry");
+  static final AdminOptions INTERNAL =
+      AdminOptions.DEFAULT.withCaller(HistoryReply.REGISTRY_CALLER);
 
   final CatalogHost host;
   final CatalogStateMachine stateMachine;

@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -107,6 +109,36 @@ public final class ErasureManager {
     records.sort(Comparator.comparingLong(Erasure::epoch));
     addRecords(editor, records, "import erasures");
     return new ErasureChangeReply(editor.getEpoch(), countKeys(records));
+  }
+
+  /**
+   * Returns the erasures that a restore imports. If all together exceed the limit, the old cluster
+   * has dropped those that a newer export lacks. They are left out if they were purged before the
+   * backup, which then has none of their rows.
+   *
+   * @param purgedEpoch the newest erasure that was purged when the backup began
+   */
+  public static List<Erasure> selectRestoredErasures(
+      List<Erasure> backupRecords, List<List<Erasure>> exports, long purgedEpoch) {
+    List<List<Erasure>> lists = new ArrayList<>(exports);
+    lists.addFirst(backupRecords);
+    Map<Content, Erasure> records = new LinkedHashMap<>();
+    lists.forEach(list -> list.forEach(record -> records.putIfAbsent(Content.of(record), record)));
+    if (countEncodedBytes(records.values()) > MAX_ENCODED_BYTES) {
+      Set<Content> kept =
+          exports.stream().flatMap(List::stream).map(Content::of).collect(Collectors.toSet());
+      records
+          .values()
+          .removeIf(record -> record.epoch() <= purgedEpoch && !kept.contains(Content.of(record)));
+    }
+    long byteCount = countEncodedBytes(records.values());
+    if (byteCount > MAX_ENCODED_BYTES) {
+      throw GenlockException.limitExceeded(
+          ("the erasures of the backup and of --erasures take %d bytes; the limit is %d."
+                  + " Name only the newest export, or restore a newer backup")
+              .formatted(byteCount, MAX_ENCODED_BYTES));
+    }
+    return List.copyOf(records.values());
   }
 
   /** Removes the purged erasures before a time. The others have work left that depends on them. */

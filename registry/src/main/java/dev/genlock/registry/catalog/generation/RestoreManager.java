@@ -18,6 +18,7 @@ import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.CatalogUpload;
 import dev.genlock.registry.catalog.state.RestoreState;
+import dev.genlock.registry.catalog.state.RetryRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ public final class RestoreManager {
   /** A table id also identifies a replace load, and is its token. */
   private static final int SKIPPED_TABLE_ID_COUNT = 100_000;
 
+  /** Ten years, so that a wrong clock cannot exhaust the nine digits of a generation number. */
+  private static final int MAX_AGE_SECONDS = 315_360_000;
+
   private static final int MAX_SKIPPED_GENERATION_COUNT = 10_000;
 
   /** 1 GiB, which is more than any registry can hold. */
@@ -46,7 +50,11 @@ public final class RestoreManager {
 
   /** The decoded catalog of a backup that began at {@code timeMicros}. */
   public record BackupCatalog(
-      long timeMicros, ClusterImage image, CatalogState state, List<HistoryReply.Entry> history) {}
+      long timeMicros,
+      ClusterImage image,
+      CatalogState state,
+      List<HistoryReply.Entry> history,
+      RetryRecords retryRecords) {}
 
   private RestoreManager() {}
 
@@ -126,7 +134,12 @@ public final class RestoreManager {
     }
     checkEmpty(editor);
     BackupCatalog backup = decodeCatalog.apply(joinCatalog(editor, request));
-    editor.image.skipToEpoch(backup.image().epoch() + SKIPPED_EPOCH_COUNT);
+    // An earlier restore of this backup has issued numbers too, though not one a second.
+    long ageMillis =
+        hasRelease3Rules(editor) ? Math.max(0, editor.nowMicros - backup.timeMicros()) / 1000 : 0;
+    int ageSeconds = (int) Math.min(ageMillis / 1000, MAX_AGE_SECONDS);
+    int skippedNumberCount = skippedCount == 0 ? 0 : skippedCount + ageSeconds;
+    editor.image.skipToEpoch(backup.image().epoch() + SKIPPED_EPOCH_COUNT + ageMillis);
     editor.replaceState(backup.state());
     editor.backfilledEpochs = CatalogState.EMPTY.backfilledEpochs();
     editor.purgedErasureEpoch = 0;
@@ -138,14 +151,16 @@ public final class RestoreManager {
             backup.timeMicros(),
             false,
             computeNumberFloor(
-                editor.sources.allIds().keySet(), getSourceNumberFloor(editor), skippedCount),
+                editor.sources.allIds().keySet(), getSourceNumberFloor(editor), skippedNumberCount),
             hasRelease3Rules(editor)
                 ? computeNumberFloor(
-                    editor.views.allIds().keySet(), getViewNumberFloor(editor), skippedCount)
+                    editor.views.allIds().keySet(), getViewNumberFloor(editor), skippedNumberCount)
                 : getViewNumberFloor(editor),
-            List.of());
+            hasRelease3Rules(editor) ? RestoreGaps.listInheritedWriters(editor) : List.of(),
+            hasRelease3Rules(editor) ? RestoreGaps.findGapEpoch(editor) : null);
     if (hasRelease3Rules(editor)) {
-      editor.skipTableIds(0, SKIPPED_TABLE_ID_COUNT);
+      editor.restoredRetryRecords = backup.retryRecords();
+      editor.skipTableIds(0, SKIPPED_TABLE_ID_COUNT + ageSeconds);
       editor.backfillFailures = CatalogState.EMPTY.backfillFailures();
     }
     for (Keyspace keyspace : backup.image().keyspaces().values()) {
@@ -181,7 +196,8 @@ public final class RestoreManager {
       return;
     }
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
-      AdminRequest.RetentionChange change = request.retentions().get(source.definition().name());
+      AdminRequest.RetentionChange change =
+          request.retentions().get(editor.getSourceName(source.id()));
       SourceGeneration restoring = source.withRestoring(true);
       SourceGeneration redefined =
           change == null
@@ -229,46 +245,34 @@ public final class RestoreManager {
       }
     }
     RestoreState restore = Objects.requireNonNull(editor.restore);
-    List<RestoreState.PendingWriter> pendingWriters = new ArrayList<>();
+    List<RestoreState.PendingWriter> pendingWriters = new ArrayList<>(restore.pendingWriters());
     if (request.recordGap()) {
       Gap gap =
           new Gap(
               Math.min(restore.backupMicros(), editor.nowMicros),
               editor.nowMicros,
-              describeGap(restore));
+              RestoreGaps.describeGap(restore));
       for (SourceGeneration source : editor.image.sources.getAll().values()) {
         editor.editProgress(source.id(), progress -> progress.addGap(gap));
-        pendingWriters.addAll(listResumableWriters(editor, source));
+        pendingWriters.addAll(RestoreGaps.listResumableWriters(editor, source, gap.reason()));
       }
     }
     for (SourceGeneration source : editor.image.sources.getAll().values()) {
       editor.image.sources.put(source.withRestoring(false));
+      if (hasRelease3Rules(editor)) {
+        // The catalog cannot know of later writes, so gc must assume one.
+        editor.editProgress(source.id(), progress -> progress.recordDirectWrite(editor.nowMicros));
+      }
     }
-    editor.restore = restore.withFinished(pendingWriters);
+    editor.restore =
+        request.recordGap() && hasRelease3Rules(editor)
+            ? restore.withFinished(pendingWriters).withGapEpoch(editor.image.getNextEpoch())
+            : restore.withFinished(pendingWriters);
     editor.recordChange(
         "finish restore",
         "backup " + restore.backupId() + (request.recordGap() ? "" : " (no gap)"),
         List.of());
     GenerationManager.markWaitingViewsReady(editor);
-  }
-
-  /** Ends the restore's gap in each generation whose last pending writer has now resumed. */
-  static void recordResumedWriter(CatalogEditor editor, int sourceId, String writerName) {
-    RestoreState restore = editor.restore;
-    if (restore == null) {
-      return;
-    }
-    List<RestoreState.PendingWriter> remaining = new ArrayList<>(restore.pendingWriters());
-    for (RestoreState.PendingWriter writer : restore.pendingWriters()) {
-      if (writer.sourceId() == sourceId && writer.name().equals(writerName)) {
-        remaining.remove(writer);
-        if (editor.progress.containsKey(writer.fedId())
-            && remaining.stream().noneMatch(other -> other.fedId() == writer.fedId())) {
-          editor.editProgress(writer.fedId(), progress -> progress.removeGap(describeGap(restore)));
-        }
-      }
-    }
-    editor.restore = restore.withFinished(remaining);
   }
 
   /** Returns the number of a new generation of the source {@code name}. */
@@ -334,29 +338,5 @@ public final class RestoreManager {
       tokens.put(writer.name(), token);
     }
     editor.image.sources.put(source.withWriterTokens(tokens));
-  }
-
-  /** Returns the open writers that feed {@code fed}, or none if one of them has no positions. */
-  private static List<RestoreState.PendingWriter> listResumableWriters(
-      CatalogEditor editor, SourceGeneration fed) {
-    List<SourceGeneration> feeders = new ArrayList<>(editor.getSuccessors(fed));
-    feeders.removeIf(successor -> !successor.projectionIds().contains(fed.id()));
-    feeders.add(fed);
-    List<RestoreState.PendingWriter> writers = new ArrayList<>();
-    for (SourceGeneration feeder : feeders) {
-      for (WriterState writer : editor.getProgress(feeder.id()).writers().values()) {
-        if (writer.open()) {
-          if (writer.getPositions().isEmpty()) {
-            return List.of();
-          }
-          writers.add(new RestoreState.PendingWriter(feeder.id(), writer.name(), fed.id()));
-        }
-      }
-    }
-    return writers;
-  }
-
-  private static String describeGap(RestoreState restore) {
-    return "the writes after backup " + restore.backupId() + " were not restored";
   }
 }

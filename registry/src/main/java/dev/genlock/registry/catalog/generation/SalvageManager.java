@@ -5,10 +5,12 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.continuity.ProgressEditor;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.RestoreState;
@@ -17,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +65,20 @@ public final class SalvageManager {
         changes.add("added source " + editor.getSourceName(source.id()));
       }
     }
+    adoptInitialLoads(editor, layout);
     retireExpiredViews(editor, oldSources, changes);
     recordLostWrites(editor, image, incompleteShardIds);
     skipIssuedNumbers(editor, layout, image);
     return changes;
+  }
+
+  /** A view that the catalog has as READY says nothing about a load that was required later. */
+  private static void adoptInitialLoads(CatalogEditor editor, ClusterLayout layout) {
+    Set<Integer> loadedIds = new TreeSet<>(layout.loadedSourceIds());
+    editor.image.views.getAll().values().stream()
+        .filter(view -> view.state() == GenerationState.READY)
+        .forEach(view -> loadedIds.remove(view.sourceId()));
+    loadedIds.forEach(sourceId -> editor.editProgress(sourceId, ProgressEditor::markComplete));
   }
 
   private static void adoptKeyspaces(CatalogEditor editor, ClusterImage image) {
@@ -181,7 +195,8 @@ public final class SalvageManager {
             true,
             RestoreManager.getSourceNumberFloor(editor),
             Math.max(lastViewNumber, RestoreManager.getViewNumberFloor(editor)) + SKIPPED_COUNT,
-            List.of());
+            RestoreGaps.listInheritedWriters(editor),
+            RestoreGaps.findGapEpoch(editor));
   }
 
   /** Adds a gap that no load in the old catalog ends, even one that is dated in the future. */

@@ -19,7 +19,6 @@ import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +53,8 @@ public final class WriterManager {
     InputManager.editFedInputs(
         editor, editor.getSource(sourceId), inputs -> inputs.openWriter(writerId));
     WriterState.Checkpoint checkpoint = writer.checkpoint();
-    List<CreatedTimeBase> bases = listCreatedTimeBases(editor, request.source());
+    List<CreatedTimeBase> bases = new ArrayList<>(listCreatedTimeBases(editor, request.source()));
+    bases.addAll(RestoreGaps.listUnsavedBaseMarkers(editor, writer));
     return new WriterReply(
         editor.getEpoch(),
         token,
@@ -91,9 +91,7 @@ public final class WriterManager {
         editor.getProgress(source.id()).deliveries() == null
             ? addVersion2Checkpoint(editor, source, writer, request)
             : addCheckpoint(editor, source, writer, request);
-    if (!Collections.disjoint(writer.getPositions().keySet(), request.positions().keySet())) {
-      RestoreManager.recordResumedWriter(editor, source.id(), writer.name());
-    }
+    RestoreGaps.recordCheckpoint(editor, source.id(), writer, request.positions().keySet());
     for (Gap gap : gaps) {
       String name = editor.getSourceName(source.id());
       editor.recordChange("gap", name + ": " + gap.reason(), List.of(name));

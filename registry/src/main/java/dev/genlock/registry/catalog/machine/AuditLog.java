@@ -1,5 +1,8 @@
 package dev.genlock.registry.catalog.machine;
 
+import static dev.genlock.protocol.admin.HistoryReply.NODE_FAILED;
+import static dev.genlock.protocol.admin.HistoryReply.NODE_RETURNED;
+
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.HistoryReply;
@@ -17,8 +20,7 @@ final class AuditLog {
   static final int MAX_ENTRY_COUNT = 10_000;
   private static final int MAX_SUBJECT_COUNT = 200_000;
   private static final int DEFAULT_LIMIT = 100;
-  private static final String NODE_FAILED = "node failed";
-  private static final String NODE_RETURNED = "node returned";
+
   private static final Pattern NAME_SEPARATOR = Pattern.compile("[^\\w@.-]+");
 
   /** These entries have their own limits, so that an unstable node evicts no caller's change. */
@@ -58,7 +60,13 @@ final class AuditLog {
     String action = live ? NODE_RETURNED : NODE_FAILED;
     add(
         new HistoryReply.Entry(
-            epoch, time, "registry", action, Messages.formatList(nodeIds), nodeIds, null));
+            epoch,
+            time,
+            HistoryReply.REGISTRY_CALLER,
+            action,
+            Messages.formatList(nodeIds),
+            nodeIds,
+            null));
   }
 
   private Quota getQuota(HistoryReply.Entry entry) {

@@ -10,7 +10,9 @@ import dev.genlock.protocol.codec.MessageCodec;
 import dev.genlock.registry.catalog.generation.RestoreManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.PackedValue;
+import dev.genlock.registry.catalog.state.RetryRecords;
 import java.util.List;
+import java.util.Objects;
 
 /** The catalog as a backup holds it: the snapshot, and the image without nodes and rosters. */
 public final class CatalogExport {
@@ -22,7 +24,10 @@ public final class CatalogExport {
 
   /** Encodes the state of {@code editor}, a private copy, on any thread. */
   public static CatalogReply exportCatalog(
-      CatalogEditor editor, String clusterId, List<HistoryReply.Entry> history) {
+      CatalogEditor editor,
+      String clusterId,
+      List<HistoryReply.Entry> history,
+      RetryRecords retryRecords) {
     RestoreManager.checkNotRestoring(editor);
     ImageEditor image = new ImageEditor(ClusterImage.EMPTY);
     image.skipToEpoch(editor.getEpoch());
@@ -31,7 +36,8 @@ public final class CatalogExport {
     editor.image.views.getAll().values().forEach(image.views::put);
     editor.image.deployments.getAll().values().forEach(image.deployments::put);
     CatalogSnapshot snapshot =
-        CatalogSnapshot.of(editor.toState(), List.of(), List.of(), history, List.of());
+        CatalogSnapshot.of(
+            editor.toState(), retryRecords.replies(), retryRecords.writes(), history, List.of());
     byte[] bytes =
         MessageCodec.encodeVersioned(
             FORMAT_VERSION,
@@ -55,6 +61,9 @@ public final class CatalogExport {
         content.timeMicros(),
         ClusterImage.EMPTY.apply(content.image()),
         content.snapshot().toState(),
-        content.snapshot().history());
+        content.snapshot().history(),
+        new RetryRecords(
+            content.snapshot().replies(),
+            Objects.requireNonNullElse(content.snapshot().writes(), List.of())));
   }
 }

@@ -13,6 +13,7 @@ import dev.genlock.registry.catalog.state.GenerationIndex;
 import dev.genlock.registry.catalog.state.GenerationRecord;
 import dev.genlock.registry.catalog.state.RestoreState;
 import dev.genlock.registry.catalog.state.RouteHistory;
+import dev.genlock.registry.catalog.state.SavedReply;
 import dev.genlock.registry.catalog.state.StoredManifest;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +37,7 @@ record CatalogSnapshot(
     @Nullable SortedMap<Integer, String> backfillFailures,
     List<StoredManifest> manifests,
     List<RouteHistory> routeHistories,
-    List<ReplyCache.Entry> replies,
+    List<SavedReply> replies,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<WriteLedger.Entry> writes,
     List<HistoryReply.Entry> history,
     List<RecentCommand> recentCommands,
@@ -86,7 +87,7 @@ record CatalogSnapshot(
 
   static CatalogSnapshot of(
       CatalogState state,
-      List<ReplyCache.Entry> replies,
+      List<SavedReply> replies,
       List<WriteLedger.Entry> writes,
       List<HistoryReply.Entry> history,
       List<RecentCommand> recentCommands) {

@@ -38,6 +38,8 @@ import dev.genlock.registry.catalog.rollout.RolloutManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
 import dev.genlock.registry.catalog.state.CatalogState;
 import dev.genlock.registry.catalog.state.Evidence;
+import dev.genlock.registry.catalog.state.RetryRecords;
+import dev.genlock.registry.catalog.state.SavedReply;
 import dev.genlock.registry.host.CatalogHost;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -95,6 +97,10 @@ public final class CatalogStateMachine {
     return auditLog.getEntries();
   }
 
+  public RetryRecords getRetryRecords() {
+    return new RetryRecords(replies.getEntries(), writes.getEntries());
+  }
+
   public void recordLivenessChange(List<String> nodeIds, boolean live, long epoch, long nowMicros) {
     auditLog.addLivenessChange(nodeIds, live, epoch, Timestamps.toInstant(nowMicros));
   }
@@ -116,14 +122,17 @@ public final class CatalogStateMachine {
       // A delayed attempt of the same call must not succeed after the caller was refused.
       if (key != null && !e.getCode().isRetryable()) {
         Refusal refusal = new Refusal(e.getCode(), e.getMessage());
-        replies.add(
-            new ReplyCache.Entry(key, command.requestHash(), nowMicros, new byte[0], refusal));
+        replies.add(new SavedReply(key, command.requestHash(), nowMicros, new byte[0], refusal));
       }
       throw e;
     }
     state = editor.toState();
+    editor.restoredRetryRecords.replies().stream()
+        .filter(restored -> !restored.key().equals(key) && !replies.containsKey(restored.key()))
+        .forEach(replies::add);
+    editor.restoredRetryRecords.writes().forEach(writes::addEntry);
     if (key != null) {
-      replies.add(new ReplyCache.Entry(key, command.requestHash(), nowMicros, reply, null));
+      replies.add(new SavedReply(key, command.requestHash(), nowMicros, reply, null));
     }
     editor.restoredHistory.forEach(auditLog::add);
     for (CatalogEditor.Change change : editor.getChanges()) {
@@ -158,7 +167,7 @@ public final class CatalogStateMachine {
   /** The result encodes the present state, on any thread. */
   public Supplier<byte[]> captureSnapshot() {
     CatalogState captured = state;
-    List<ReplyCache.Entry> replyEntries = replies.getEntries();
+    List<SavedReply> replyEntries = replies.getEntries();
     List<HistoryReply.Entry> history = auditLog.getEntries();
     List<WriteLedger.Entry> writeEntries = writes.getEntries();
     List<RecentCommand> commands = List.copyOf(recentCommands.values());
@@ -279,7 +288,7 @@ public final class CatalogStateMachine {
       host.forceRecovery(editor.image, shardId, survivor == null ? null : survivor.process());
       losses = ShardRecoveryManager.recordLosses(editor, shardId, survivor);
     }
-    editor.recordChange("recover shard", "shard " + shardId, List.of());
+    editor.recordChange(HistoryReply.RECOVER_SHARD, "shard " + shardId, List.of());
     return new EpochReply(editor.getEpoch(), losses);
   }
 
@@ -371,7 +380,7 @@ public final class CatalogStateMachine {
           host.forceRecovery(editor.image, recover.shardId(), null);
           SourceManager.recordDataLoss(editor, recover.shardId());
         }
-        editor.recordChange("recover shard", "shard " + recover.shardId(), List.of());
+        editor.recordChange(HistoryReply.RECOVER_SHARD, "shard " + recover.shardId(), List.of());
       }
       case AdminRequest.PinKeyspace pin -> LayoutPins.pinLayout(editor, pin);
       case AdminRequest.CancelReshard cancel ->

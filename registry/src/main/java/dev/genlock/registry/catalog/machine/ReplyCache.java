@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.machine;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.Refusal;
+import dev.genlock.registry.catalog.state.SavedReply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -12,20 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplyCache {
   private static final long MAX_AGE_MICROS = TimeUnit.HOURS.toMicros(24);
   private static final long MAX_BYTE_COUNT = 16 << 20;
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  record Entry(
-      String key, String requestHash, long timeMicros, byte[] reply, @Nullable Refusal refusal) {
-    long getByteCount() {
-      return ENTRY_OVERHEAD_BYTES
-          + key.length()
-          + (long) reply.length
-          + (refusal == null ? 0 : refusal.message().length());
-    }
-  }
-
-  private final LinkedHashMap<String, Entry> entries = new LinkedHashMap<>();
+  private final LinkedHashMap<String, SavedReply> entries = new LinkedHashMap<>();
   private long byteCount;
 
   /**
@@ -33,7 +22,7 @@ final class ReplyCache {
    * another request.
    */
   byte @Nullable [] findReply(String key, String requestHash) {
-    Entry entry = entries.get(key);
+    SavedReply entry = entries.get(key);
     if (entry != null && !entry.requestHash().equals(requestHash)) {
       throw new GenlockException(
           ErrorCode.CONFLICT,
@@ -51,7 +40,7 @@ final class ReplyCache {
     return entries.containsKey(key);
   }
 
-  void add(Entry entry) {
+  void add(SavedReply entry) {
     entries.put(entry.key(), entry);
     byteCount += entry.getByteCount();
     while (entries.size() > 1
@@ -62,7 +51,7 @@ final class ReplyCache {
     }
   }
 
-  List<Entry> getEntries() {
+  List<SavedReply> getEntries() {
     return List.copyOf(entries.values());
   }
 }

@@ -1,19 +1,28 @@
 package dev.genlock.registry.catalog.machine;
 
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.ImageEditor;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.protocol.admin.HistoryReply;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.registry.catalog.generation.RestoreManager.BackupCatalog;
 import dev.genlock.registry.catalog.generation.SalvageManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 
 /** A catalog from a registry node's disk or a backup, which may be older than the stores' rows. */
 public final class SalvagedCatalog {
   private final String clusterId;
   private final BackupCatalog catalog;
+  private final Predicate<RegistryPosition> isInTimelines;
 
   /**
    * The catalog for a backup.
@@ -22,24 +31,102 @@ public final class SalvagedCatalog {
    */
   public record Export(CatalogReply reply, List<String> changes) {}
 
-  private SalvagedCatalog(String clusterId, BackupCatalog catalog) {
+  private SalvagedCatalog(
+      String clusterId, BackupCatalog catalog, Predicate<RegistryPosition> isInTimelines) {
+    this.isInTimelines = isInTimelines;
     this.clusterId = clusterId;
     this.catalog = catalog;
   }
 
   public static SalvagedCatalog fromBackup(String clusterId, byte[] catalog) {
-    return new SalvagedCatalog(clusterId, CatalogExport.decodeCatalog(catalog));
+    return new SalvagedCatalog(clusterId, CatalogExport.decodeCatalog(catalog), _ -> true);
   }
 
   public static SalvagedCatalog fromState(
-      String clusterId, long timeMicros, ClusterImage image, CatalogStateMachine machine) {
+      String clusterId,
+      long timeMicros,
+      ClusterImage image,
+      CatalogStateMachine machine,
+      Predicate<RegistryPosition> isInTimelines) {
     return new SalvagedCatalog(
         clusterId,
-        new BackupCatalog(timeMicros, image, machine.getState(), machine.getAllHistory()));
+        new BackupCatalog(
+            timeMicros,
+            image,
+            machine.getState(),
+            machine.getAllHistory(),
+            machine.getRetryRecords()),
+        isInTimelines);
   }
 
   public String getClusterId() {
     return clusterId;
+  }
+
+  /**
+   * A registry that was started from an older copy has issued epochs again, and its time has
+   * advanced. Returns such a catalog with the epoch and time of its last change before that start,
+   * and without rosters, so that the store nodes' layout decides. Returns any other one as it is.
+   *
+   * @param positions by store directory
+   */
+  public SalvagedCatalog discardFork(Map<Path, RegistryPosition> positions) {
+    long forkMicros =
+        positions.values().stream()
+            .filter(position -> !containsPosition(position))
+            .mapToLong(RegistryPosition::timeMicros)
+            .max()
+            .orElse(0);
+    if (forkMicros == 0 || catalog.timeMicros() <= forkMicros) {
+      return this;
+    }
+    List<Path> followers =
+        positions.keySet().stream()
+            .filter(path -> Objects.requireNonNull(positions.get(path)).timeMicros() > forkMicros)
+            .toList();
+    List<HistoryReply.Entry> history =
+        catalog.history().stream()
+            .takeWhile(entry -> Timestamps.toMicros(entry.time()) <= forkMicros)
+            .toList();
+    if (!followers.isEmpty()) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          ("the registry was started from an older copy, and the store directories %s followed it,"
+                  + " but others did not; leave out the directories of one of these groups")
+              .formatted(followers));
+    } else if (catalog.history().stream()
+        .skip(history.size())
+        .anyMatch(entry -> !entry.caller().equals(HistoryReply.REGISTRY_CALLER))) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          "the registry was started from an older copy, and then accepted changes that these store"
+              + " nodes have not seen; use a copy that was never started, or --backup");
+    }
+    ClusterImage image = catalog.image();
+    return new SalvagedCatalog(
+        clusterId,
+        new BackupCatalog(
+            history.isEmpty() ? forkMicros : Timestamps.toMicros(history.getLast().time()),
+            new ClusterImage(
+                history.isEmpty() ? 0 : history.getLast().epoch(),
+                image.clusterVersion(),
+                image.keyspaces(),
+                image.sources(),
+                image.views(),
+                image.deployments(),
+                image.nodes(),
+                ClusterImage.EMPTY.rosters(),
+                image.erasures()),
+            catalog.state(),
+            history,
+            catalog.retryRecords()),
+        isInTimelines);
+  }
+
+  private boolean containsPosition(RegistryPosition position) {
+    return position.epoch() <= catalog.image().epoch()
+        && (position.timelineId() == null || isInTimelines.test(position))
+        && !new HistoryReply(catalog.history()).hasReissuedEpoch(position);
   }
 
   /**
@@ -71,6 +158,8 @@ public final class SalvagedCatalog {
             catalog.state(), new ImageEditor(catalog.image()), catalog.timeMicros(), 0, false);
     List<String> changes =
         SalvageManager.adoptLayout(editor, layout, versionIds, incompleteShardIds);
-    return new Export(CatalogExport.exportCatalog(editor, clusterId, catalog.history()), changes);
+    return new Export(
+        CatalogExport.exportCatalog(editor, clusterId, catalog.history(), catalog.retryRecords()),
+        changes);
   }
 }

@@ -55,6 +55,9 @@ public final class CatalogEditor {
   /** History entries from a backup, which precede {@link #getChanges}. */
   public List<HistoryReply.Entry> restoredHistory = List.of();
 
+  /** Those of a restored backup. */
+  public RetryRecords restoredRetryRecords = RetryRecords.EMPTY;
+
   /**
    * The rules under which the command was logged. A node that replays its log must reach the
    * outcomes that were acknowledged, so a changed rule applies only from its version on.

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceNumberFloor new source generations are numbered above it
  * @param viewNumberFloor the same for views, after a salvage; absent in older snapshots
  * @param pendingWriters the writers that must resume before the restore's gaps end
+ * @param gapEpoch the end of the last restore that recorded a gap; from cluster version 3
  */
 public record RestoreState(
     String backupId,
@@ -17,9 +19,39 @@ public record RestoreState(
     boolean finished,
     int sourceNumberFloor,
     @Nullable Integer viewNumberFloor,
-    List<PendingWriter> pendingWriters) {
-  /** A writer of {@code sourceId} whose rows reach {@code fedId}: that source or a projection. */
-  public record PendingWriter(int sourceId, String name, int fedId) {}
+    List<PendingWriter> pendingWriters,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long gapEpoch) {
+  /**
+   * A writer of {@code sourceId} whose rows reach {@code fedId}: that source or a projection.
+   *
+   * @param gapReason identifies the gap, which may be an earlier restore's; from cluster version 3
+   * @param partitions the restored ones that it has not checkpointed since; from cluster version 3
+   */
+  public record PendingWriter(
+      int sourceId,
+      String name,
+      int fedId,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String gapReason,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> partitions) {
+    public PendingWriter withGapReason(String newGapReason) {
+      return new PendingWriter(sourceId, name, fedId, newGapReason, partitions);
+    }
+
+    public PendingWriter withPartitions(List<String> newPartitions) {
+      return new PendingWriter(sourceId, name, fedId, gapReason, newPartitions);
+    }
+  }
+
+  public RestoreState withGapEpoch(long epoch) {
+    return new RestoreState(
+        backupId,
+        backupMicros,
+        finished,
+        sourceNumberFloor,
+        viewNumberFloor,
+        pendingWriters,
+        epoch);
+  }
 
   public RestoreState withFinished(List<PendingWriter> newPendingWriters) {
     return new RestoreState(
@@ -28,6 +60,7 @@ public record RestoreState(
         true,
         sourceNumberFloor,
         viewNumberFloor,
-        List.copyOf(newPendingWriters));
+        List.copyOf(newPendingWriters),
+        gapEpoch);
   }
 }

@@ -1,0 +1,18 @@
+package dev.genlock.registry.catalog.state;
+
+import dev.genlock.protocol.admin.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** The reply to the first change with an idempotency key, or its refusal. */
+@SuppressWarnings("ArrayRecordComponent")
+public record SavedReply(
+    String key, String requestHash, long timeMicros, byte[] reply, @Nullable Refusal refusal) {
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  public long getByteCount() {
+    return ENTRY_OVERHEAD_BYTES
+        + key.length()
+        + (long) reply.length
+        + (refusal == null ? 0 : refusal.message().length());
+  }
+}

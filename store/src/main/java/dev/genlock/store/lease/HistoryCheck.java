@@ -1,0 +1,59 @@
+package dev.genlock.store.lease;
+
+import dev.genlock.core.error.GenlockException;
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
+import dev.genlock.protocol.control.RegistryPosition;
+
+/**
+ * Recognizes a registry that started from an older copy by its history, for a position without a
+ * timeline. Registries of release 0.2.0 answer this query too.
+ */
+final class HistoryCheck {
+  private static final AdminRequest.GetHistory REQUEST = new AdminRequest.GetHistory(null, 1000);
+
+  enum Result {
+    PENDING,
+    PASSED,
+    FAILED
+  }
+
+  private final RegistryPosition position;
+  private final long firstRequestId;
+  private long lastRequestId;
+
+  /** Only the answers to requests from {@code firstRequestId} on count. */
+  HistoryCheck(RegistryPosition position, long firstRequestId) {
+    this.position = position;
+    this.firstRequestId = firstRequestId;
+  }
+
+  static boolean isNeeded(RegistryPosition position) {
+    return position.timelineId() == null && position.timeMicros() != 0;
+  }
+
+  NodeMessage.AdminCall createRequest(long requestId) {
+    lastRequestId = requestId;
+    return new NodeMessage.AdminCall(
+        requestId, AdminCodec.encodeRequest(REQUEST, AdminOptions.DEFAULT));
+  }
+
+  Result evaluateReply(RegistryMessage.AdminResult result) {
+    if (result.requestId() < firstRequestId || result.requestId() > lastRequestId) {
+      return Result.PENDING;
+    }
+    try {
+      return AdminCodec.decodeReply(REQUEST, result.reply()).hasReissuedEpoch(position)
+          ? Result.FAILED
+          : Result.PASSED;
+    } catch (GenlockException e) {
+      if (e.getCode().isRetryable()) {
+        return Result.PENDING;
+      }
+      throw e;
+    }
+  }
+}
