@@ -119,7 +119,7 @@ final class CoverageSampler {
     if (sample == null) {
       sample = takeSample(state, view, new RowBlockWriter());
       if (sample.scan != null) {
-        sample.scan.scanPage(new RowBlockWriter(), 0);
+        sample.scan.scanPage(new RowBlockWriter(), MAX_SCAN_BYTES / Math.max(1, scanCount));
       }
     }
     long sourceRowCount = Objects.requireNonNull(state.findRows(view.getSourceId())).getRowCount();
@@ -153,7 +153,9 @@ final class CoverageSampler {
       return Sample.EMPTY;
     }
     int rowCount = SamplingTasks.getSampleRowCount(table);
-    table.sample(loop.getRandom(), Math.min(rowCount, SIZE_SAMPLE_ROW_COUNT), 0, sampledRows);
+    if (!transform.getStoredColumns().isEmpty()) {
+      table.sample(loop.getRandom(), Math.min(rowCount, SIZE_SAMPLE_ROW_COUNT), 0, sampledRows);
+    }
     return new Sample(
         request.sampleCoverage() ? createScan(generation, transform, table) : null,
         measureStoredBytes(transform, sampledRows));

@@ -8,13 +8,15 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 
 /**
- * Estimates the fresh rows of a table. It reads pages until it has found a page's worth of fresh
+ * Estimates the fresh rows of a table. It reads pages until it has found a sample's worth of fresh
  * rows, so stale rows do not lower its precision. It follows the keys' hashes, so the sample is
  * uniform, and tables with the same keys are sampled on the same keys.
  */
 final class FreshRowScan {
   /** The cost of visiting a row, in bytes of a scan's limit, beyond its length. */
   private static final int ROW_OVERHEAD_BYTES = 128;
+
+  private static final int MIN_PAGE_ROW_COUNT = 4;
 
   private final Table table;
   private final Predicate<RowBlockReader> isFresh;
@@ -32,11 +34,18 @@ final class FreshRowScan {
     this.isFailed = isFailed;
   }
 
-  /** Reads one page into the empty {@code page}, and returns whether to read another. */
+  /**
+   * Reads one page into the empty {@code page}, and returns whether to read another. A page holds a
+   * full sample, unless that exceeds twice {@code maxScanBytes}.
+   */
   boolean scanPage(RowBlockWriter page, long maxScanBytes) {
     int sampleRowCount = SamplingTasks.getSampleRowCount(table);
     long rowBytes = SamplingTasks.getMeanRowBytes(table);
-    cursor = table.scan(cursor, (int) (sampleRowCount * rowBytes), 0, page);
+    long pageRowCount =
+        Math.min(
+            sampleRowCount,
+            2 * (maxScanBytes / (rowBytes + ROW_OVERHEAD_BYTES)) + MIN_PAGE_ROW_COUNT);
+    cursor = table.scan(cursor, (int) (pageRowCount * rowBytes), 0, page);
     byte[] block = Arrays.copyOf(page.getBuffer(), page.size() + ViewProjector.PADDING);
     for (RowBlockReader row = new RowBlockReader(block, 0, page.size()); row.next(); ) {
       scannedRowCount++;
@@ -62,10 +71,12 @@ final class FreshRowScan {
   }
 
   /**
-   * Returns the Poisson variance of the sum of both estimates if the scan ended early, else 0. It
-   * counts one more row, because a sample without a fresh row does not prove that there is none.
+   * Returns the binomial variance of the sum of both estimates if the scan ended early, else 0. It
+   * counts one more row of each kind, because a sample without one does not prove that there is
+   * none.
    */
   double computeTruncationVariance() {
-    return complete ? 0 : (freshRowCount + 1) * rowWeight * rowWeight;
+    double staleFraction = (scannedRowCount - freshRowCount + 1.0) / (scannedRowCount + 2);
+    return complete ? 0 : (freshRowCount + 1) * staleFraction * rowWeight * rowWeight;
   }
 }

@@ -29,6 +29,7 @@ import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.serving.ClientRequest;
 import dev.genlock.store.state.BatchLimits;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.ShardState;
@@ -328,6 +329,10 @@ final class ShardFixture implements AutoCloseable {
   }
 
   Result submit(Write.Kind kind, long argument, byte[] block) {
+    return submit(kind, argument, block, null);
+  }
+
+  Result submit(Write.Kind kind, long argument, byte[] block, ClientRequest.Writer session) {
     Result result = new Result();
     Write write =
         new Write(
@@ -341,6 +346,7 @@ final class ShardFixture implements AutoCloseable {
               result.supersededRows = supersededRows;
               result.failure = failure;
             });
+    write.session = session;
     producer.waiting.add(write.findCostlySourceId(), write);
     return result;
   }

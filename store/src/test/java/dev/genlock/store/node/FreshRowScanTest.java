@@ -70,4 +70,17 @@ class FreshRowScanTest {
     assertThat(runScan(0, 1).computeTruncationVariance()).isPositive();
     assertThat(runScan(0, Long.MAX_VALUE).computeTruncationVariance()).isZero();
   }
+
+  @Test
+  void smallLimitShortensTheFirstPageAndStillEstimatesAFreshTable() {
+    FreshRowScan scan =
+        new FreshRowScan(Objects.requireNonNull(state.findRows(TABLE_ID)), _ -> true, _ -> false);
+    RowBlockWriter page = new RowBlockWriter();
+
+    assertThat(scan.scanPage(page, 4096)).isFalse();
+
+    assertThat(page.getRowCount()).isLessThan(100);
+    assertThat(scan.estimateValidRowCount()).isEqualTo(50_000);
+    assertThat(Math.sqrt(scan.computeTruncationVariance())).isBetween(1.0, 1500.0);
+  }
 }
