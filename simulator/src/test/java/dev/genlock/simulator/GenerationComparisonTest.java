@@ -139,4 +139,17 @@ class GenerationComparisonTest extends SourceClusterFixture {
     assertThatThrownBy(() -> callAdmin(new AdminRequest.PromoteDeployments(Map.of("eta", id), 0.0)))
         .hasMessageContaining("the older generation 1 holds rows that it missed");
   }
+
+  @Test
+  void newPrimariesFindTheDeleteThatTheTargetHasMissed() {
+    writeBothGenerations(createCounts(0, 30_000, startTime));
+    promoteBothGenerations();
+    runForMillis(3000);
+    awaitResult(newWriter.writeAsync(List.of(Map.of("id", 17, "time", getNow(), "_delete", true))));
+    int shardCount = cluster.getImage().keyspaces().get(1).shardIds().size();
+    callAdmin(new AdminRequest.ReshardKeyspace(1, shardCount + 1));
+    runUntil(() -> cluster.getImage().keyspaces().get(1).reshard() == null);
+
+    assertRollbackIsRefused();
+  }
 }

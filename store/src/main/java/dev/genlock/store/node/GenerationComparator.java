@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Owns the {@link TableComparison}s of the shards that this node leads. Status requests start and
@@ -48,12 +49,32 @@ final class GenerationComparator {
 
   private final class ComparedShard {
     final ShardState state;
+    final long term;
     final Map<Pair, TableComparison> comparisons = new LinkedHashMap<>();
     final Map<Integer, List<TableComparison>> comparisonsByTableId = new HashMap<>();
 
-    ComparedShard(ShardState state) {
-      this.state = state;
+    ComparedShard(ShardReplica replica) {
+      state = replica.getState();
+      term = replica.getTerm();
       state.setEntryListener(this::compareWrittenKeys);
+    }
+
+    /** Between two terms, a snapshot may fill the tables without an entry. */
+    @SuppressWarnings("ReferenceEquality") // A new replica has a new state.
+    boolean isStillLed() {
+      ShardReplica replica = replicas.find(state.getShardId());
+      return replica != null
+          && replica.isLeading()
+          && replica.getTerm() == term
+          && replica.getState() == state;
+    }
+
+    void stopComparisons(Predicate<Pair> isObsolete) {
+      List.copyOf(comparisons.keySet()).stream().filter(isObsolete).forEach(this::stopComparison);
+      if (comparisons.isEmpty()) {
+        state.setEntryListener(null);
+        shards.remove(state.getShardId());
+      }
     }
 
     TableComparison startComparison(GenerationComparison target, GenerationComparison other) {
@@ -69,7 +90,7 @@ final class GenerationComparator {
       return comparison;
     }
 
-    void stopComparison(Pair pair) {
+    private void stopComparison(Pair pair) {
       TableComparison comparison = Objects.requireNonNull(comparisons.remove(pair));
       comparison.reset();
       active.remove(comparison);
@@ -82,6 +103,10 @@ final class GenerationComparator {
     }
 
     private void compareWrittenKeys(LogEntry entry) {
+      if (!isStillLed()) {
+        stopComparisons(_ -> true);
+        return;
+      }
       long nowMicros = session.getClusterTimeMicros();
       for (RowBlockReader rows = entry.readSourceRows(); rows.next(); ) {
         List<TableComparison> affected = comparisonsByTableId.get(rows.getTableId());
@@ -119,11 +144,11 @@ final class GenerationComparator {
     long nowMicros = session.getClusterTimeMicros();
     Map<Integer, List<TableComparison>> comparisonsByTargetId = new TreeMap<>();
     for (GenerationComparison target : requests) {
-      for (ShardState state : listLedShards(target.sourceId())) {
+      for (ShardReplica replica : listLedShards(target.sourceId())) {
         for (int otherId : target.otherIds()) {
           TableComparison comparison =
               shards
-                  .computeIfAbsent(state.getShardId(), _ -> new ComparedShard(state))
+                  .computeIfAbsent(replica.getState().getShardId(), _ -> new ComparedShard(replica))
                   .startComparison(target, Objects.requireNonNull(requestsById.get(otherId)));
           comparison.resolveQueuedRows(0, nowMicros);
           activate(comparison, urgent);
@@ -148,7 +173,7 @@ final class GenerationComparator {
   }
 
   /** The idle shards of a reshard repeat the rows of the others. */
-  private List<ShardState> listLedShards(int sourceId) {
+  private List<ShardReplica> listLedShards(int sourceId) {
     ClusterImage image = session.getImage();
     SourceGeneration source = image.sources().get(sourceId);
     Keyspace keyspace = source == null ? null : image.keyspaces().get(source.keyspaceId());
@@ -157,30 +182,22 @@ final class GenerationComparator {
         : keyspace.shardIds().stream()
             .map(replicas::find)
             .filter(replica -> replica != null && replica.isLeading())
-            .map(ShardReplica::getState)
             .toList();
   }
 
-  @SuppressWarnings("ReferenceEquality") // A new replica has a new state.
   private void stopObsoleteComparisons(Map<Integer, GenerationComparison> requestsById) {
     Map<Integer, SourceGeneration> sources = session.getImage().sources();
     for (ComparedShard shard : List.copyOf(shards.values())) {
-      ShardReplica replica = replicas.find(shard.state.getShardId());
-      boolean isLed = replica != null && replica.isLeading() && replica.getState() == shard.state;
-      for (Pair pair : List.copyOf(shard.comparisons.keySet())) {
-        GenerationComparison request = requestsById.get(pair.targetId);
-        if (!isLed
-            || !sources.containsKey(pair.targetId)
-            || (request == null
-                ? !sources.containsKey(pair.otherId)
-                : !request.otherIds().contains(pair.otherId))) {
-          shard.stopComparison(pair);
-        }
-      }
-      if (shard.comparisons.isEmpty()) {
-        shard.state.setEntryListener(null);
-        shards.remove(shard.state.getShardId());
-      }
+      boolean isLed = shard.isStillLed();
+      shard.stopComparisons(
+          pair -> {
+            GenerationComparison request = requestsById.get(pair.targetId);
+            return !isLed
+                || !sources.containsKey(pair.targetId)
+                || (request == null
+                    ? !sources.containsKey(pair.otherId)
+                    : !request.otherIds().contains(pair.otherId));
+          });
     }
   }
 

@@ -158,6 +158,7 @@ public final class ComparisonManager {
     SourceGeneration source = editor.getSource(report.sourceId());
     long expiredMicros = getExpiredMicros(editor, source);
     long newestMicros = editor.getProgress(source.id()).newestEventMicros();
+    long decidedMicros = Math.max(expiredMicros, editor.getProgress(source.id()).replacedMicros());
     Map<Integer, SourceGeneration> others = new TreeMap<>();
     listOthers(editor, source).forEach(other -> others.put(other.number(), other));
     Map<Integer, Difference> differences = new TreeMap<>();
@@ -176,7 +177,7 @@ public final class ComparisonManager {
           for (SourceGeneration other : others.values()) {
             long eventMicros = editor.getProgress(other.id()).newestEventMicros();
             if (isAhead(eventMicros, newestMicros)
-                && eventMicros > getFloorMicros(editor, source, other)) {
+                && eventMicros > Math.max(decidedMicros, getFloorMicros(editor, source, other))) {
               comparison.recordMissedRows(other.number(), eventMicros, eventMicros);
               aheadNumbers.add(other.number());
             }
