@@ -219,11 +219,17 @@ public final class ShardWriteQueue {
       } else {
         backlog.recordSavedBytes(inFlight.byteCount(), wasWindowFull, nowNanos);
       }
+      int rowCount = 0;
+      for (WriteDispatcher.Fragment fragment : fragments) {
+        rowCount += fragment.rows.getRowCount();
+      }
       int firstRow = 0;
       for (WriteDispatcher.Fragment fragment : fragments) {
         int endRow = firstRow + fragment.rows.getRowCount();
         dispatcher.markSaved(
-            fragment, written.supersededRows().get(firstRow, endRow).cardinality());
+            fragment,
+            written.supersededRows().get(firstRow, endRow).cardinality(),
+            written.supersededRows().get(rowCount + firstRow, rowCount + endRow).cardinality());
         firstRow = endRow;
       }
       return;

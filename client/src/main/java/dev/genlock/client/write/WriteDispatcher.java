@@ -56,6 +56,7 @@ public final class WriteDispatcher {
     int rowCount;
     int unsavedFragmentCount;
     int supersededRowCount;
+    int tiedRowCount;
     boolean sent;
     String lastFailure = "the shard's primary is unknown or has not replied";
 
@@ -269,12 +270,14 @@ public final class WriteDispatcher {
         fragment.call, new RowBlockReader(fragment.rows.getBuffer(), 0, fragment.rows.size()));
   }
 
-  void markSaved(Fragment fragment, int supersededRowCount) {
+  void markSaved(Fragment fragment, int supersededRowCount, int tiedRowCount) {
     Call call = fragment.call;
     call.supersededRowCount += supersededRowCount;
+    call.tiedRowCount += tiedRowCount;
     if (--call.unsavedFragmentCount == 0 && calls.remove(call)) {
       writtenRowCount += call.rowCount;
-      call.future.complete(new WriteResult(call.rowCount, call.supersededRowCount));
+      call.future.complete(
+          new WriteResult(call.rowCount, call.supersededRowCount, call.tiedRowCount));
     }
   }
 

@@ -57,6 +57,14 @@ public final class DerivedColumnWriter {
         length);
   }
 
+  /** Adds a column whose status is TRANSFORM_ERROR. */
+  public void addError(long columnId) {
+    reserve(DerivedColumns.SHORT_HEADER_SIZE);
+    LittleEndian.putLong(buffer, size, columnId);
+    buffer[size + Long.BYTES] = (byte) DerivedColumns.ERROR_CODE;
+    size += DerivedColumns.SHORT_HEADER_SIZE;
+  }
+
   /** Completes the row at offset 0 of {@link #getBuffer}, and returns its size. */
   public int finish() {
     if (size == sourceLength) {

@@ -2,8 +2,8 @@ package dev.genlock.core.row;
 
 /**
  * The values of costly features, which store nodes append to a source row, after any {@link
- * RowTrailer}. {@link RowHeader#DERIVED_FLAG} announces them. They are a function of the source
- * row, have no part in its {@link RowOrder}, and never leave the store nodes. Tombstones have none.
+ * RowTrailer}. {@link RowHeader#DERIVED_FLAG} announces them. They follow from the source row, have
+ * no part in its {@link RowOrder}, and never leave the store nodes. Tombstones have none.
  *
  * <pre>
  * for each column, in ascending order of id:
@@ -23,7 +23,7 @@ public final class DerivedColumns {
   static final int LONG_VALUE_CODE = 253;
   static final int NULL_CODE = 254;
   static final int ERROR_CODE = 255;
-  static final int SHORT_HEADER_SIZE = Long.BYTES + 1;
+  public static final int SHORT_HEADER_SIZE = Long.BYTES + 1;
 
   private DerivedColumns() {}
 

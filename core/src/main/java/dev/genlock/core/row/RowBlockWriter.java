@@ -93,6 +93,12 @@ public final class RowBlockWriter {
   }
 
   /** Empties the block and keeps its capacity. */
+  /** Returns to an earlier {@link #size} and {@link #getRowCount}. */
+  public void truncate(int earlierSize, int earlierRowCount) {
+    size = earlierSize;
+    rowCount = earlierRowCount;
+  }
+
   public void clear() {
     size = 0;
     rowCount = 0;

@@ -16,6 +16,24 @@ public final class RowOrder {
   /** Returns a negative number, zero or a positive number as {@code a} is older, equal or newer. */
   public static int compare(
       byte[] a, int aOffset, int aLength, byte[] b, int bOffset, int bLength) {
+    int order = compareHeaders(a, aOffset, aLength, b, bOffset, bLength);
+    if (order == 0) {
+      int valueOffset = RowHeader.FLAGS_OFFSET + 1;
+      order =
+          Arrays.compareUnsigned(
+              a,
+              aOffset + valueOffset,
+              aOffset + RowTrailer.getValueLength(a, aOffset, aLength),
+              b,
+              bOffset + valueOffset,
+              bOffset + RowTrailer.getValueLength(b, bOffset, bLength));
+    }
+    return order;
+  }
+
+  /** Like {@link #compare}, but without the last step, which compares the values as bytes. */
+  public static int compareHeaders(
+      byte[] a, int aOffset, int aLength, byte[] b, int bOffset, int bLength) {
     int order =
         Long.compare(
             RowTrailer.getOrderMicros(a, aOffset, aLength),
@@ -37,17 +55,6 @@ public final class RowOrder {
     }
     if (order == 0) {
       order = Boolean.compare(RowHeader.isTombstone(a, aOffset), RowHeader.isTombstone(b, bOffset));
-    }
-    if (order == 0) {
-      int valueOffset = RowHeader.FLAGS_OFFSET + 1;
-      order =
-          Arrays.compareUnsigned(
-              a,
-              aOffset + valueOffset,
-              aOffset + RowTrailer.getValueLength(a, aOffset, aLength),
-              b,
-              bOffset + valueOffset,
-              bOffset + RowTrailer.getValueLength(b, bOffset, bLength));
     }
     return order;
   }

@@ -21,6 +21,7 @@ final class BlockUploader {
   private final Semaphore freeBytes = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
   private final AtomicLong savedRowCount = new AtomicLong();
   private final AtomicLong supersededRowCount = new AtomicLong();
+  private final AtomicLong tiedRowCount = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   BlockUploader(
@@ -44,6 +45,7 @@ final class BlockUploader {
                 if (error == null) {
                   savedRowCount.addAndGet(rowCount);
                   supersededRowCount.addAndGet(result.supersededRowCount());
+                  tiedRowCount.addAndGet(result.tiedRowCount());
                   progress.onRowsProcessed(rowCount);
                 } else {
                   failure.compareAndSet(null, error);
@@ -61,7 +63,7 @@ final class BlockUploader {
     freeBytes.acquireUninterruptibly(MAX_BYTES_IN_FLIGHT);
     freeBytes.release(MAX_BYTES_IN_FLIGHT);
     checkFailure();
-    return new WriteResult(savedRowCount.get(), supersededRowCount.get());
+    return new WriteResult(savedRowCount.get(), supersededRowCount.get(), tiedRowCount.get());
   }
 
   private void checkFailure() {

@@ -3,6 +3,7 @@ package dev.genlock.ingest.load;
 import static dev.genlock.core.error.GenlockException.invalidArgument;
 
 import dev.genlock.client.WriteResult;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
@@ -81,6 +82,13 @@ public final class FileLoader {
                 request.asOf(),
                 findNewestEventTime(validated),
                 false));
+    if (written.tiedRowCount() > 0) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          ("%d rows are not served, because their keys have other values with the same event time and created time, which a training set may order differently;"
+                  + " the other rows are saved and the load is sealed. Give the rows a later created time and load them again, or use --mode replace")
+              .formatted(written.tiedRowCount()));
+    }
     warnings.addAll(seal.warnings());
     return createResult(written, 0, null, seal.epoch());
   }

@@ -42,6 +42,19 @@ class FileLoaderTest extends LoadFixture {
   }
 
   @Test
+  void mergeFailsAfterItsSealIfARowLosesToAStoredOneOnlyByItsBytes() {
+    String header = "id,time,n,_created_time\n";
+    loadFiles(target, writeText("rows.csv", header + "1,2020-01-01,3,2020-01-02"));
+    String file =
+        writeText("rows.csv", header + "1,2020-01-01,2,2020-01-02\n2,2020-01-01,2,2020-01-02");
+
+    assertThatThrownBy(() -> loadFiles(target, file))
+        .hasMessageContainingAll("1 rows", "a later created time");
+    assertThat(listValues()).containsExactly("1=3", "2=2");
+    assertThat(target.seals).hasSize(2);
+  }
+
+  @Test
   void replaceWritesADataVersionAndReportsWhatTheShardsCounted() {
     LoadResult result = replaceRows(null, "4,2020-01-02,9", "5,2020-01-05,5");
 

@@ -1,5 +1,6 @@
 package dev.genlock.ingest.load;
 
+import dev.genlock.core.row.RowOrder;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.EntityDefinition;
@@ -113,6 +114,7 @@ final class MemoryLoadTarget implements LoadTarget {
     }
     int rowCount = 0;
     int supersededRowCount = 0;
+    int tiedRowCount = 0;
     for (RowBlockReader row = new RowBlockReader(block); row.next(); rowCount++) {
       byte[] written =
           Arrays.copyOfRange(block, row.getRowOffset(), row.getRowOffset() + row.getRowLength());
@@ -122,8 +124,12 @@ final class MemoryLoadTarget implements LoadTarget {
               written,
               BinaryOperator.maxBy(ROW_ORDER));
       supersededRowCount += Arrays.equals(written, stored) ? 0 : 1;
+      boolean hasEqualTimes =
+          RowOrder.compareHeaders(written, 0, written.length, stored, 0, stored.length) == 0;
+      tiedRowCount += hasEqualTimes && !Arrays.equals(written, stored) ? 1 : 0;
     }
-    return CompletableFuture.completedFuture(new WriteResult(rowCount, supersededRowCount));
+    return CompletableFuture.completedFuture(
+        new WriteResult(rowCount, supersededRowCount, tiedRowCount));
   }
 
   /** Records the calls. Its seal reports 2 deleted rows and 1 that is kept. */

@@ -23,7 +23,9 @@ public record ClientReply(long requestId, Body body) {
   /**
    * All rows of a write are saved.
    *
-   * @param supersededRows the indexes of those that are not served, because the key has a newer row
+   * @param supersededRows the indexes of those that are not served, because the key has a newer
+   *     row. For a row of a merge load or session that lost only by its bytes, the bit at its index
+   *     plus the row count is set too
    */
   public record Written(BitSet supersededRows, NextRound nextRound) implements Body {
     public static final Written NONE = new Written(new BitSet());

@@ -45,6 +45,7 @@ final class GenerationIndex {
   private final IntObjectMap<TreeMap<Long, StoredColumn>> columnsBySourceId =
       new IntObjectHashMap<>();
   private final TreeMap<Integer, View> views = new TreeMap<>();
+  private final Map<Integer, Map<Long, Integer>> firstViewIdsBySourceId = new HashMap<>();
   private final Map<Integer, ViewTransform> transformsByViewId = new ConcurrentHashMap<>();
 
   /** For each view that this node has not maintained, the number of running fence times. */
@@ -210,6 +211,7 @@ final class GenerationIndex {
     plans.clear();
     copyPlans.clear();
     columnsBySourceId.clear();
+    firstViewIdsBySourceId.clear();
     onChanged.run();
   }
 
@@ -239,6 +241,9 @@ final class GenerationIndex {
         columnsBySourceId
             .computeIfAbsent(view.generation.sourceId(), _ -> new TreeMap<>())
             .put(column.getId(), column);
+        firstViewIdsBySourceId
+            .computeIfAbsent(view.generation.sourceId(), _ -> new HashMap<>())
+            .putIfAbsent(column.getId(), view.generation.id());
       }
     }
   }
@@ -248,7 +253,8 @@ final class GenerationIndex {
     return new TransformPlan.Target(
         source.getId(),
         source.generation().definition(),
-        columns == null ? List.of() : List.copyOf(columns.values()));
+        columns == null ? List.of() : List.copyOf(columns.values()),
+        Map.copyOf(firstViewIdsBySourceId.getOrDefault(source.getId(), Map.of())));
   }
 
   private void updateSource(ClusterImage image, int sourceId) {

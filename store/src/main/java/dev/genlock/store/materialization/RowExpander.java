@@ -13,6 +13,11 @@ import dev.genlock.transform.StoredColumn;
 import dev.genlock.transform.TransformEvaluator;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  *
  * <p>The output is a row block. For each input row it has the row's own record, then that of each
- * projection.
+ * projection. If these would exceed their limit, the columns of the newest views become errors, so
+ * that a view cannot make a legal row unwritable or take the space of an older view.
  */
 final class RowExpander {
   /** The limit on all records that follow from one source row, which must share a log entry. */
@@ -39,6 +45,8 @@ final class RowExpander {
   private final LongObjectMap<TransformEvaluator> evaluators = new LongObjectHashMap<>();
   private final DerivedColumnWriter record = new DerivedColumnWriter();
   private final LongObjectMap<RowProjector> projectors = new LongObjectHashMap<>();
+
+  private record SourceColumn(int sourceId, long columnId) {}
 
   RowExpander(LongSupplier clock, int rowsPerClockRead) {
     this.clock = clock;
@@ -65,7 +73,8 @@ final class RowExpander {
    * A row without a plan gives only an empty record, so that the output still counts it.
    *
    * @return the offset of the first row that was not expanded
-   * @throws GenlockException if a row expands beyond the limit, or its evaluation fails
+   * @throws GenlockException if a row exceeds the limit without the values of the columns that may
+   *     fail, or its evaluation fails
    */
   int expandRows(
       byte[] block,
@@ -80,7 +89,7 @@ final class RowExpander {
       if (plan == null) {
         output.append(rows.getTableId(), rows, block, 0, 0);
       } else {
-        expandRow(rows, plan, output);
+        expandOrFailColumns(rows, plan, output);
       }
       budget.spend(
           rows.getKeyLength() + rows.getRowLength() + RowBlockWriter.ENTRY_HEADER_SIZE,
@@ -107,14 +116,85 @@ final class RowExpander {
     }
   }
 
-  private void expandRow(RowBlockReader row, TransformPlan plan, RowBlockWriter output) {
+  private void expandOrFailColumns(RowBlockReader row, TransformPlan plan, RowBlockWriter output) {
+    int size = output.size();
+    int rowCount = output.getRowCount();
+    try {
+      expandRow(row, plan, Set.of(), output);
+    } catch (GenlockException e) {
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      output.truncate(size, rowCount);
+      expandRow(row, plan, selectFailedColumns(row, plan), output);
+    }
+  }
+
+  /** Gives the space of one row's records to the columns in the order of their oldest views. */
+  private Set<SourceColumn> selectFailedColumns(RowBlockReader row, TransformPlan plan) {
+    record Candidate(SourceColumn column, int viewId, int valueBytes) {}
+    List<Candidate> candidates = new ArrayList<>();
+    long freeBytes = MAX_EXPANDED_ROW_BYTES;
+    RowBlockWriter projections = new RowBlockWriter();
+    projectRow(row, plan, projections);
+    RowBlockReader projection = projections.createReader();
+    for (TransformPlan.Target target : plan.targets()) {
+      projection.next();
+      byte[] bytes = projection.getBuffer();
+      int offset = projection.getRowOffset();
+      int valueLength = RowTrailer.getValueLength(bytes, offset, projection.getRowLength());
+      freeBytes -=
+          RowBlockWriter.ENTRY_HEADER_SIZE
+              + row.getKeyLength()
+              + valueLength
+              + RowTrailer.SIZE
+              + Integer.BYTES
+              + (long) DerivedColumns.SHORT_HEADER_SIZE * target.columns().size();
+      for (StoredColumn column : target.columns()) {
+        Integer viewId = target.firstViewIds().get(column.getId());
+        if (viewId != null && !RowHeader.isTombstone(bytes, offset)) {
+          record.begin(bytes, offset, projection.getRowLength());
+          int emptyLength = record.finish() + DerivedColumns.SHORT_HEADER_SIZE + Integer.BYTES;
+          computeColumn(column, bytes, offset, valueLength);
+          candidates.add(
+              new Candidate(
+                  new SourceColumn(target.sourceId(), column.getId()),
+                  viewId,
+                  record.finish() - emptyLength));
+        }
+      }
+    }
+    candidates.sort(Comparator.comparingInt(Candidate::viewId));
+    Set<SourceColumn> failedColumns = new HashSet<>();
+    for (Candidate candidate : candidates) {
+      if (candidate.valueBytes <= freeBytes) {
+        freeBytes -= candidate.valueBytes;
+      } else {
+        failedColumns.add(candidate.column);
+      }
+    }
+    return failedColumns;
+  }
+
+  private void expandRow(
+      RowBlockReader row,
+      TransformPlan plan,
+      Set<SourceColumn> failedColumns,
+      RowBlockWriter output) {
     int maxSize = output.size() + MAX_EXPANDED_ROW_BYTES;
     byte[] block = row.getBuffer();
     int valueLength = RowTrailer.getValueLength(block, row.getRowOffset(), row.getRowLength());
     TransformPlan.Target own = plan.targets().getFirst();
     try {
       appendRecord(
-          row.getTableId(), own, row, block, row.getRowOffset(), row.getRowLength(), output);
+          row.getTableId(),
+          own,
+          row,
+          block,
+          row.getRowOffset(),
+          row.getRowLength(),
+          failedColumns,
+          output);
       for (int i = 1; i < plan.targets().size(); i++) {
         TransformPlan.Target older = plan.targets().get(i);
         RowProjector projector = getProjector(own, older);
@@ -126,6 +206,7 @@ final class RowExpander {
             projector.getOutput(),
             0,
             length,
+            failedColumns,
             output);
         checkSize(own, maxSize, output);
       }
@@ -148,6 +229,18 @@ final class RowExpander {
       int offset,
       int length,
       RowBlockWriter output) {
+    appendRecord(recordId, target, key, row, offset, length, Set.of(), output);
+  }
+
+  private void appendRecord(
+      int recordId,
+      TransformPlan.Target target,
+      RowBlockReader key,
+      byte[] row,
+      int offset,
+      int length,
+      Set<SourceColumn> failedColumns,
+      RowBlockWriter output) {
     if (RowHeader.isTombstone(row, offset)
         || (target.columns().isEmpty() && !DerivedColumns.isPresent(row, offset))) {
       output.append(recordId, key, row, offset, length);
@@ -159,7 +252,10 @@ final class RowExpander {
     for (int i = 0; i < target.columns().size(); i++) {
       StoredColumn column = target.columns().get(i);
       int position = DerivedColumns.findColumnFrom(row, start, end, column.getId());
-      if (position >= 0) {
+      if (!failedColumns.isEmpty()
+          && failedColumns.contains(new SourceColumn(target.sourceId(), column.getId()))) {
+        record.addError(column.getId());
+      } else if (position >= 0) {
         record.copyColumn(row, position);
         start = position;
       } else {

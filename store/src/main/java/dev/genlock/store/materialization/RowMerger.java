@@ -41,6 +41,7 @@ final class RowMerger {
   private long nowMicros;
   private @Nullable Erasure erasure;
   private boolean isInServedTable;
+  private boolean isTied;
 
   RowMerger(GenerationIndex generations, ErasureIndex erasures, EntryBuilder entry) {
     this.generations = generations;
@@ -74,11 +75,15 @@ final class RowMerger {
     for (RowBlockReader next = expandedRows.createReader(); next.next(); ) {
       int id = RowExpander.getTableId(next.getTableId());
       isInServedTable = false;
+      isTied = false;
       // A copied or fed generation may have been retired since the row was expanded.
       IndexedSource source = findSource(write, id);
       boolean isSuperseded =
           source != null && next.getRowLength() > 0 && !addSourceRow(state, write, source, next);
       if (!RowExpander.isProjection(next.getTableId())) {
+        if (isTied) {
+          write.tiedRows.set(write.rowIndex);
+        }
         write.supersededRows.set(write.rowIndex++, isSuperseded);
         if (source != null && isDirectWrite) {
           entry.addDirectWrite(id);
@@ -285,7 +290,19 @@ final class RowMerger {
           !hasCurrentRow
               || RowHeader.getEventTimeMicros(row, offset)
                   > RowHeader.getEventTimeMicros(entry.currentRow, entry.currentOffset);
+      boolean hasEqualTimes =
+          write.kind == Write.Kind.MERGE
+              && hasCurrentRow
+              && RowOrder.compareHeaders(
+                      row,
+                      offset,
+                      length,
+                      entry.currentRow,
+                      entry.currentOffset,
+                      entry.currentLength)
+                  == 0;
       isSaved = addIfNewer(source, source.getId(), key, hasCurrentRow);
+      isTied = hasEqualTimes && !isSaved;
       if (write.kind == Write.Kind.PUSH
           && isInServedTable
           && advancesKey

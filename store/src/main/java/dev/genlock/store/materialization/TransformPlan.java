@@ -5,6 +5,7 @@ import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowLayout;
 import dev.genlock.transform.StoredColumn;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -17,10 +18,20 @@ import java.util.stream.Collectors;
 record TransformPlan(List<Target> targets, int maxInlineRowLength) {
   private static final int MAX_INLINE_NANOS = 20_000;
 
-  /** A source generation and its derived columns, in ascending order of id. */
-  record Target(int sourceId, SourceDefinition definition, List<StoredColumn> columns) {
+  /**
+   * A source generation and its derived columns, in ascending order of id.
+   *
+   * @param firstViewIds by the id of each column that may fail for lack of space, the oldest view
+   *     that uses it
+   */
+  record Target(
+      int sourceId,
+      SourceDefinition definition,
+      List<StoredColumn> columns,
+      Map<Long, Integer> firstViewIds) {
+    /** None of {@code newColumns} may fail, so a backfill that does not fit fails as a whole. */
     Target withColumns(List<StoredColumn> newColumns) {
-      return new Target(sourceId, definition, newColumns);
+      return new Target(sourceId, definition, newColumns, Map.of());
     }
 
     /** Returns whether a stored record has all its derived columns. A tombstone needs none. */

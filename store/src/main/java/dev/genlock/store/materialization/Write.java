@@ -2,6 +2,7 @@ package dev.genlock.store.materialization;
 
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +26,9 @@ final class Write {
 
   /** The indexes of the rows that lost to a stored row, a floor or an erasure. */
   final BitSet supersededRows = new BitSet(0);
+
+  /** The indexes of the merged rows that lost to a row with equal times, only by their bytes. */
+  final BitSet tiedRows = new BitSet(0);
 
   /** The offset and the index of the first row that is in no entry yet. */
   int offset;
@@ -56,7 +60,10 @@ final class Write {
 
   /** Receives the outcome, once. */
   interface Callback {
-    /** {@code failure} is null if the rows are saved. */
+    /**
+     * {@code failure} is null if the rows are saved. The bitmap is that of {@link
+     * ClientReply.Written}.
+     */
     void onDone(BitSet supersededRows, @Nullable GenlockException failure);
   }
 
@@ -137,6 +144,7 @@ final class Write {
   }
 
   void complete(@Nullable GenlockException failure) {
+    tiedRows.stream().forEach(index -> supersededRows.set(rowIndex + index));
     callback.onDone(supersededRows, failure);
   }
 }

@@ -30,7 +30,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryProducerTest {
   @AutoClose private final ShardFixture shard = new ShardFixture();
@@ -192,7 +191,7 @@ class EntryProducerTest {
   }
 
   @Test
-  void rowThatExpandsBeyondTheLimitFailsOnlyItsWrite() {
+  void rowThatExpandsBeyondTheLimitFailsOnlyTheFeaturesOfTheNewestViews() {
     shard.addSource(OTHER_SOURCE_ID, TEXT_SOURCE);
     for (int viewId = 10; viewId < 20; viewId++) {
       shard.addView(
@@ -203,8 +202,9 @@ class EntryProducerTest {
     Result oversized = submitText(1_000_000);
 
     assertThat(shard.write(Write.Kind.PUSH, 0, new Row(1, 1, 1.0)).failure).isNull();
-    assertThat(oversized.failure.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
-    assertThat(shard.state.findRows(OTHER_SOURCE_ID).getRowCount()).isZero();
+    assertThat(oversized.failure).isNull();
+    assertThat(IntStream.range(10, 20).filter(viewId -> shard.hasFailedColumn(viewId)))
+        .containsExactly(17, 18, 19);
   }
 
   @Test
@@ -411,8 +411,7 @@ class EntryProducerTest {
   }
 
   @Test
-  @ExpectedToFail("known-refused-write-saves-earlier-rows")
-  void writeThatIsRefusedForAnOversizedRowSavesNoRow() {
+  void writeWithARowThatExpandsBeyondTheLimitIsSavedWhole() {
     shard.addSource(OTHER_SOURCE_ID, TEXT_SOURCE);
     shard.addView(
         OTHER_VIEW_ID,
@@ -432,8 +431,23 @@ class EntryProducerTest {
     Result write = shard.submit(Write.Kind.PUSH, 0, block.toByteArray());
     shard.runUntilIdle();
 
-    assertThat(shard.state.findRows(OTHER_SOURCE_ID).getRowCount())
-        .isEqualTo(write.failure == null ? 2 : 0);
+    assertThat(write.failure).isNull();
+    assertThat(shard.state.findRows(OTHER_SOURCE_ID).getRowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void loadedRowThatLosesOnlyByItsBytesIsReportedAsTied() {
+    RowBlockWriter block = new RowBlockWriter();
+    for (double x : new double[] {3.0, 3.0, 2.0}) {
+      new SourceRowEncoder(ShardFixture.SOURCE)
+          .appendTo(block, SOURCE_ID, Map.of("id", 1, "event_time", Instant.EPOCH, "x", x), 5);
+    }
+    new SourceRowEncoder(ShardFixture.SOURCE)
+        .appendTo(block, SOURCE_ID, Map.of("id", 1, "event_time", Instant.EPOCH, "x", 2.0), 4);
+    Result load = shard.submit(Write.Kind.MERGE, 0, block.toByteArray());
+    shard.runUntilIdle();
+
+    assertThat(load.supersededRows.stream()).containsExactly(2, 3, block.getRowCount() + 2);
   }
 
   private Result submitText(int length) {

@@ -20,6 +20,8 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
+import dev.genlock.core.row.DerivedColumns;
+import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
@@ -435,6 +437,22 @@ final class ShardFixture implements AutoCloseable {
                 .project(record, 0, length, row, 0, ViewProjector.createScratch()))
         .isPositive();
     return transform.getOutputLayout().getDouble(row, 0, 0);
+  }
+
+  /** Returns whether the first stored feature of a view is an error in its source's first row. */
+  boolean hasFailedColumn(int viewId) {
+    GenerationIndex.View view = node.generations.findView(viewId);
+    RowBlockWriter rows = new RowBlockWriter();
+    state.findRows(view.generation.sourceId()).scan(0, Integer.MAX_VALUE / 2, 0, rows);
+    RowBlockReader row = rows.createReader();
+    assertThat(row.next()).isTrue();
+    int position =
+        DerivedColumns.findColumn(
+            row.getBuffer(),
+            row.getRowOffset(),
+            row.getRowLength(),
+            view.listColumns().getFirst().getId());
+    return DerivedColumns.getStatus(row.getBuffer(), position) == FeatureStatus.TRANSFORM_ERROR;
   }
 
   /** Adds a view of twice {@code x} whose feature is stored, and which {@link #read} checks too. */

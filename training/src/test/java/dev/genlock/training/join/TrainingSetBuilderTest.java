@@ -321,17 +321,6 @@ class TrainingSetBuilderTest {
         .containsExactly("(NULL)", "(60)", "(NULL)", "(60)", "(120)", "(360)", "(NULL)", "(180)");
   }
 
-  /** A store orders such rows of two loads by their bytes, so file order cannot tell the winner. */
-  @Test
-  @ExpectedToFail("tie-between-loads-differs")
-  void differentRowsOfTwoFilesWithEqualTimesAreReported() throws Exception {
-    writeHistories(
-        "1,2020-01-01 10:00,60,2020-01-01 10:05", "1,2020-01-01 10:00,30,2020-01-01 10:05");
-
-    assertThat(build("entities.csv", "id,event_time\n1,2020-01-01 10:30\n").warnings())
-        .isNotEmpty();
-  }
-
   @Test
   @ExpectedToFail("edited-manifest-accepted")
   void manifestWithAnEditedRetentionIsRefused() throws Exception {
