@@ -48,6 +48,7 @@ public final class GenlockClient implements AutoCloseable {
   private final AdminClient admin;
   private final BulkClient bulk;
   private final WriteRecorder writeRecorder;
+  private final CorrectionRecorder correctionRecorder;
   private final @Nullable NettyNetwork ownedNetwork;
 
   private GenlockClient(
@@ -70,6 +71,7 @@ public final class GenlockClient implements AutoCloseable {
     this.admin = new AdminClient(context, engine.topology, engine.subscription, engine.retrier);
     this.bulk = new BulkClient(context, engine.topology, engine.retrier, engine.writes);
     this.writeRecorder = new WriteRecorder(context, admin);
+    this.correctionRecorder = new CorrectionRecorder(admin);
     this.ownedNetwork = ownedNetwork;
     loop.execute(engine::start);
   }
@@ -343,6 +345,10 @@ public final class GenlockClient implements AutoCloseable {
 
   public <R> CompletableFuture<R> callAdminAsync(AdminRequest<R> request, AdminOptions options) {
     return admin.callAdminAsync(request, options);
+  }
+
+  CorrectionRecorder getCorrectionRecorder() {
+    return correctionRecorder;
   }
 
   /** Fails the unfinished calls and closes the connections. Writes in flight may still be saved. */

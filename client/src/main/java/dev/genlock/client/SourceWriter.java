@@ -10,7 +10,6 @@ import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
 import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.protocol.admin.AdminOptions;
-import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.util.List;
 import java.util.Map;
@@ -165,12 +164,19 @@ public final class SourceWriter {
     String key = createsKey ? UUID.randomUUID().toString() : options.idempotencyKey();
     try {
       byte[] block = encodeRows(rows, ClientRequest.WriteKind.OVERWRITE, key, options.caller());
+      if (correctionEpoch != 0) {
+        context.await(
+            () ->
+                client
+                    .getCorrectionRecorder()
+                    .recordPart(source, correctionEpoch, rows.size(), options));
+      }
       long epoch =
           correctionEpoch != 0
               ? correctionEpoch
               : recordCorrection(totalRowCount, options.withIdempotencyKey(key));
       return new CorrectionPart(
-          overwriteBlock(block, epoch).includeDroppedRows(rows.size()), epoch);
+          writeCorrection(block, epoch).includeDroppedRows(rows.size()), epoch);
     } catch (GenlockException e) {
       throw createsKey && e.getCode().isRetryable()
           ? new GenlockException(
@@ -187,34 +193,38 @@ public final class SourceWriter {
     if (rowCount == 0 || options.dryRun()) {
       return new WriteResult(rowCount, 0);
     }
-    return overwriteBlock(rowBlock, recordCorrection(rowCount, options));
+    return writeCorrection(rowBlock, recordCorrection(rowCount, options));
   }
 
   /** Records a correction of {@code rowCount} rows in the history, and returns its epoch. */
   public long recordCorrection(int rowCount, AdminOptions options) {
-    return client
-        .callAdmin(
-            new AdminRequest.RecordCorrection(
-                source.definition().name(), source.number(), rowCount),
-            options)
-        .epoch();
+    return context.await(
+        () -> client.getCorrectionRecorder().recordCorrection(source, rowCount, options));
   }
 
   /** Writes a part of a recorded correction. Among its rows of one key, the newest wins. */
-  public WriteResult overwriteBlock(byte[] rowBlock, long correctionEpoch) {
+  private WriteResult writeCorrection(byte[] rowBlock, long correctionEpoch) {
     WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch);
     return context.await(() -> dispatcher.submit(source.keyspaceId(), rowBlock, mode, true));
   }
 
-  /** Writes the rows of the correction that {@link AdminRequest.RecordCorrection} has begun. */
+  /**
+   * Writes the rows of the correction that {@link #recordCorrection} has begun. For any other
+   * epoch, it first adds an entry to the history.
+   */
   public CompletableFuture<WriteResult> overwriteAsync(
       List<? extends Map<String, ?>> rows, long correctionEpoch) {
     return ClientContext.catchFailure(
-        () ->
-            submitRows(
-                rows,
-                new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch),
-                false));
+        () -> {
+          WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch);
+          byte[] block = encodeRows(rows);
+          int rowCount = rows.size();
+          return client
+              .getCorrectionRecorder()
+              .recordPart(source, correctionEpoch, rowCount, AdminOptions.DEFAULT)
+              .thenCompose(recorded -> dispatcher.submit(source.keyspaceId(), block, mode, false))
+              .thenApply(result -> result.includeDroppedRows(rowCount));
+        });
   }
 
   /** Throws what {@link #write(List)} would throw for an invalid row, and writes nothing. */

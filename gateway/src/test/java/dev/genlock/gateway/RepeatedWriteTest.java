@@ -52,6 +52,32 @@ class RepeatedWriteTest {
     checkRepeatAtNewGateway("http", true);
   }
 
+  @Test
+  void correctionWithAnEpochThatNoCorrectionHasAppearsInTheHistory() {
+    gateway.applyDefinitions("parts");
+    FeatureServiceGrpc.FeatureServiceBlockingStub stub =
+        GrpcClients.builder("http://127.0.0.1:" + gateway.getPort())
+            .build(FeatureServiceGrpc.FeatureServiceBlockingStub.class);
+    long epoch = stub.writeRows(createRequest("parts", true, TIME, 1).build()).getCorrectionEpoch();
+    stub.writeRows(createRequest("parts", true, TIME, 1).setCorrectionEpoch(epoch).build());
+    assertThat(countCorrections("parts")).isOne();
+
+    stub.writeRows(createRequest("parts", true, TIME, 2).setCorrectionEpoch(epoch - 1).build());
+
+    assertThat(countCorrections("parts")).isEqualTo(2);
+  }
+
+  private static long countCorrections(String source) {
+    return gateway
+        .get("/v1/history")
+        .expectSuccess()
+        .path("entries")
+        .valueStream()
+        .filter(entry -> entry.path("action").asString().equals("overwrite"))
+        .filter(entry -> entry.toString().contains(source + "@1"))
+        .count();
+  }
+
   private static void checkRepeatAtNewGateway(String api, boolean overwrite) {
     String source = api + "_" + overwrite;
     gateway.applyDefinitions(source);
@@ -93,18 +119,20 @@ class RepeatedWriteTest {
           GrpcClients.builder("http://127.0.0.1:" + gateway.getPort())
               .addHeader("idempotency-key", key)
               .build(FeatureServiceGrpc.FeatureServiceBlockingStub.class)
-              .writeRows(
-                  WriteRowsRequest.newBuilder()
-                      .setSource(source)
-                      .setGeneration(1)
-                      .setRowCount(1)
-                      .setOverwrite(overwrite)
-                      .addColumns(createColumn("shop_id", "int64", 7))
-                      .addColumns(createColumn("at", "timestamp", time.toEpochMilli() * 1000))
-                      .addColumns(
-                          createColumn("seconds", "float64", Double.doubleToLongBits(value)))
-                      .build());
+              .writeRows(createRequest(source, overwrite, time, value).build());
     }
+  }
+
+  private static WriteRowsRequest.Builder createRequest(
+      String source, boolean overwrite, Instant time, double value) {
+    return WriteRowsRequest.newBuilder()
+        .setSource(source)
+        .setGeneration(1)
+        .setRowCount(1)
+        .setOverwrite(overwrite)
+        .addColumns(createColumn("shop_id", "int64", 7))
+        .addColumns(createColumn("at", "timestamp", time.toEpochMilli() * 1000))
+        .addColumns(createColumn("seconds", "float64", Double.doubleToLongBits(value)));
   }
 
   private static Column createColumn(String name, String type, long bits) {

@@ -1,6 +1,5 @@
 package dev.genlock.ingest.load;
 
-import dev.genlock.core.row.RowOrder;
 import dev.genlock.client.WriteResult;
 import dev.genlock.core.definition.ColumnDefinition;
 import dev.genlock.core.definition.EntityDefinition;
@@ -14,6 +13,7 @@ import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowOrder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
