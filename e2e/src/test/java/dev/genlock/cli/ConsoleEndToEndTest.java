@@ -10,6 +10,7 @@ import dev.genlock.launcher.cluster.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -218,6 +220,48 @@ class ConsoleEndToEndTest {
     assertThat(getRows("Deployments that read it").getFirst())
         .startsWith("view_000@2 eta " + secondManifest + " active");
     waitUntilShown("1–10 of 1,201");
+  }
+
+  @Test
+  @ExpectedToFail("console-diff-keeps-old-rows")
+  void diffDropsItsRowsAsSoonAsAnotherPairIsSelected() {
+    openLink("Views");
+    openLink("view_000@2");
+    waitUntilAsserted(() -> assertThat(getRows("Differences").toString()).contains("60.0"));
+
+    Object text =
+        browser.executeScript(
+            """
+            const select = document.querySelector("select[aria-label='To generation']");
+            select.selectedIndex = 0;
+            select.dispatchEvent(new Event("change"));
+            return select.closest("section").innerText;
+            """);
+
+    assertThat(text).asString().doesNotContain("60.0");
+  }
+
+  /** Its failures change the counts and the order of the deployments that other tests list. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @ExpectedToFail("console-failing-reads-shown-ready")
+  void deploymentWhoseReadsAllFailIsFailing() throws IOException {
+    String revoked = gateway.promote("model_0030", "view_030@1:time");
+    gateway.promote("model_0030", "view_031@1:time");
+    String read = "{'deployment':'model_0030','manifest':'%s','entities':[{'shop_id':%s}]}";
+    Path token = gateway.issueToken("reader:model_0030");
+    // An invalid key opens the manifest without a successful read.
+    gateway.send(token, "/v1/vectors", read.formatted(revoked, "'text'"));
+    gateway.callAsAdmin("/v1/manifests/" + revoked + "/revoke", "{}");
+
+    browser.executeScript("location.hash = '#/deployments/model_0030'");
+    waitUntilAsserted(
+        () -> {
+          assertThat(gateway.send(token, "/v1/vectors", read.formatted(revoked, 1)).statusCode())
+              .isEqualTo(409);
+          assertThat(getRows("Health")).singleElement().asString().startsWith("failing All ");
+        });
+    assertThat(getRows("Reads in the last minute")).singleElement().asString().endsWith("– –");
   }
 
   @Test

@@ -4,9 +4,13 @@ import static dev.genlock.cli.TestCluster.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.client.WriterSession;
+import dev.genlock.core.row.EpochUnit;
 import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.ingest.kafka.KafkaIngester;
 import dev.genlock.protocol.admin.CreatedTimeBase;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +22,21 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that each record of a real broker is served, or that its loss is a gap. */
 class KafkaRecordLossEndToEndTest extends KafkaFixture {
+  private static final Map<String, String> EAGER_COMPACTION =
+      Map.of(
+          "cleanup.policy",
+          "compact",
+          "segment.ms",
+          "1",
+          "min.cleanable.dirty.ratio",
+          "0",
+          "delete.retention.ms",
+          "1");
+
   @Test
   void offsetOrdersADeleteWithinItsMillisecondAcrossARestartAndRemovedRecords() throws Exception {
     createTopic(1, Map.of());
@@ -73,17 +89,7 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
   @Test
   void deleteThatCompactionRemovedAfterTheCheckpointIsAGap() throws Exception {
-    createTopic(
-        1,
-        Map.of(
-            "cleanup.policy",
-            "compact",
-            "segment.ms",
-            "1",
-            "min.cleanable.dirty.ratio",
-            "0",
-            "delete.retention.ms",
-            "1"));
+    createTopic(1, EAGER_COMPACTION);
     sendRecord(now, 1, formatRow(1, now, 10));
     try (KafkaIngester _ = startIngester(null)) {
       waitUntilCaughtUp(1);
@@ -100,6 +106,48 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
     waitUntilWatermarkPasses(Instant.now());
     assertGap();
+  }
+
+  @Test
+  @ExpectedToFail("compacted-delete-after-load-is-no-gap")
+  void deleteThatCompactionRemovedBetweenASnapshotAndTheFirstStartIsAGap() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    Duration age = Duration.ofHours(1);
+    String row = formatRow(1, now.minus(age), 10);
+    sendRecord(now.minus(age), 1, row);
+    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), row);
+    cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace");
+    sendRecord(Instant.now().minus(age), 1, null);
+    waitUntil(
+        () -> {
+          sendRecord(Instant.now().minus(age), 2, formatRow(2, now, 20));
+          assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(2);
+        });
+    setTopicProperty("delete.retention.ms", "600000");
+
+    startIngester(null);
+
+    waitUntilWatermarkPasses(Instant.now());
+    assertThat(meters.get("genlock.ingest.gaps").counter().count()).isPositive();
+    assertGap();
+  }
+
+  @Test
+  @ExpectedToFail("reread-counts-saved-records-as-rejected")
+  void savedRecordsDoNotCountAsRejectedUnderLaterOptions() throws Exception {
+    createTopic(1, Map.of());
+    for (int key = 0; key < 150; key++) {
+      sendValue(0, formatRow(key, now, 1).replace("\"" + now + "\"", "" + now.getEpochSecond()));
+    }
+    try (KafkaIngester _ = startIngester(EpochUnit.S)) {
+      waitUntilCaughtUp(150);
+    }
+    sendValue(0, "not json");
+
+    startIngester(null);
+
+    waitUntilCaughtUp(151);
+    assertPromotable();
   }
 
   @Test
@@ -225,14 +273,26 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   private void enableCompaction() throws Exception {
-    AlterConfigOp compaction =
-        new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
-    admin
-        .incrementalAlterConfigs(
-            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(compaction)))
-        .all()
-        .get();
+    setTopicProperty("cleanup.policy", "compact");
     waitUntilCompactedBefore(1);
+  }
+
+  private void setTopicProperty(String name, String value) throws Exception {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    AlterConfigOp change =
+        new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    waitUntil(
+        () ->
+            assertThat(
+                    admin
+                        .describeConfigs(List.of(resource))
+                        .all()
+                        .get()
+                        .get(resource)
+                        .get(name)
+                        .value())
+                .isEqualTo(value));
   }
 
   private void assertGap() {

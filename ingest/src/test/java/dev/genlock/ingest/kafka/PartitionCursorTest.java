@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionCursorTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -47,6 +48,25 @@ class PartitionCursorTest {
     long skewedMicros = cursor.assignCreatedMicros(2, NOW_MILLIS + 298_000, MAX_CREATED_MICROS);
     assertThat(cursor.assignCreatedMicros(49_999_999, NOW_MILLIS, MAX_CREATED_MICROS))
         .isBetween(skewedMicros + 1, MAX_CREATED_MICROS);
+  }
+
+  @Test
+  @ExpectedToFail("replay-after-future-timestamp-undoes-push")
+  void timestampThatWasRejectedAsFutureRaisesNoCreatedTimeOfALaterReplay() {
+    long futureMillis = NOW_MILLIS + 3_600_000;
+    PartitionCursor original = new PartitionCursor("p", 0, List.of());
+    original.assignCreatedMicros(0, futureMillis, MAX_CREATED_MICROS);
+    long createdMicros = original.assignCreatedMicros(1, NOW_MILLIS, MAX_CREATED_MICROS);
+    original.advanceTo(2);
+    long laterMaxMicros = MAX_CREATED_MICROS + 7_200_000_000L;
+
+    PartitionCursor replay =
+        new PartitionCursor(
+            "p", 0, original.getMarkers().stream().map(CheckpointMarker::encodeBase).toList());
+
+    assertThat(replay.assignCreatedMicros(0, futureMillis, laterMaxMicros))
+        .isGreaterThan(laterMaxMicros);
+    assertThat(replay.assignCreatedMicros(1, NOW_MILLIS, laterMaxMicros)).isEqualTo(createdMicros);
   }
 
   @Test

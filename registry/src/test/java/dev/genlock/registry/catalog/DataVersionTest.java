@@ -12,6 +12,7 @@ import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Reshard;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest.AbandonDataChange;
 import dev.genlock.protocol.admin.AdminRequest.BeginReplace;
 import dev.genlock.protocol.admin.AdminRequest.GetHistory;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states of replace loads and rollbacks of data, and the expiry of what they replace. */
 class DataVersionTest extends DataVersionFixture {
@@ -108,6 +110,22 @@ class DataVersionTest extends DataVersionFixture {
     assertRefused(UNAVAILABLE, createReplace(1, getNow())).contains("switching");
     assertThat(call(new AbandonDataChange("stats", 1, second.changeId())).state())
         .isEqualTo(State.SWITCHING);
+  }
+
+  @Test
+  @ExpectedToFail("writer-cancels-other-generations-load")
+  void writerCancelsOnlyALoadOfItsOwnGeneration() {
+    call(createApply(formatSource(SETTINGS).replace("seconds", "minutes")));
+    AdminOptions writer = new AdminOptions(null, "job", false, null, List.of());
+    call(createReplace(2, getNow()), writer);
+    int changeId = call(createReplace(2, getNow()), writer).changeId();
+
+    assertRefused(CONFLICT, () -> call(createReplace(1, getNow()), writer))
+        .contains("stats@2", "abandon");
+    assertThat(findSource(2).findStagedVersion().tableId()).isEqualTo(changeId);
+
+    call(createReplace(1, getNow()));
+    assertThat(findSource(2).findStagedVersion()).isNull();
   }
 
   @Test
