@@ -25,7 +25,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -223,7 +222,6 @@ class ConsoleEndToEndTest {
   }
 
   @Test
-  @ExpectedToFail("console-diff-keeps-old-rows")
   void diffDropsItsRowsAsSoonAsAnotherPairIsSelected() {
     openLink("Views");
     openLink("view_000@2");
@@ -244,7 +242,6 @@ class ConsoleEndToEndTest {
   /** Its failures change the counts and the order of the deployments that other tests list. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @ExpectedToFail("console-failing-reads-shown-ready")
   void deploymentWhoseReadsAllFailIsFailing() throws IOException {
     String revoked = gateway.promote("model_0030", "view_030@1:time");
     gateway.promote("model_0030", "view_031@1:time");

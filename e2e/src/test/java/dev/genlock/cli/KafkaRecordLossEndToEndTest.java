@@ -22,7 +22,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that each record of a real broker is served, or that its loss is a gap. */
 class KafkaRecordLossEndToEndTest extends KafkaFixture {
@@ -109,7 +108,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("compacted-delete-after-load-is-no-gap")
   void deleteThatCompactionRemovedBetweenASnapshotAndTheFirstStartIsAGap() throws Exception {
     createTopic(1, EAGER_COMPACTION);
     Duration age = Duration.ofHours(1);
@@ -133,7 +131,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("reread-counts-saved-records-as-rejected")
   void savedRecordsDoNotCountAsRejectedUnderLaterOptions() throws Exception {
     createTopic(1, Map.of());
     for (int key = 0; key < 150; key++) {

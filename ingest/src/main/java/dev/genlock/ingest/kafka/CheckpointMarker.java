@@ -13,6 +13,8 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
   private static final int KIND_BIT_COUNT = 4;
   private static final int KIND_MASK = (1 << KIND_BIT_COUNT) - 1;
 
+  static final long MAX_VALUE = Long.MAX_VALUE >> KIND_BIT_COUNT;
+
   enum Kind {
     /** The time in microseconds at which a new writer began to read the offsets before this one. */
     FIRST_START_TIME(1),
@@ -21,7 +23,11 @@ record CheckpointMarker(Kind kind, String partition, long offset, long value) {
     /** The leader epoch of the last record before the offset. */
     LEADER_EPOCH(3),
     /** Rows after the checkpoint may be saved before their bases, as without compaction. */
-    UNSAVED_BASES(CreatedTimeBase.UNSAVED_MARKER_NUMBER);
+    UNSAVED_BASES(CreatedTimeBase.UNSAVED_MARKER_NUMBER),
+    /** The record at the offset had this timestamp in milliseconds, too far ahead to be a base. */
+    FUTURE_TIMESTAMP(5),
+    /** The rejections of the topic that count towards a gap. */
+    REJECTION_COUNT(6);
 
     private final int number;
 

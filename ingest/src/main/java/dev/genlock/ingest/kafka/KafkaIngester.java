@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -59,7 +60,14 @@ public final class KafkaIngester implements AutoCloseable {
 
   /** The state at one point of the topic, from which the next process resumes. */
   private record Checkpoint(
-      Map<String, Long> positions, Map<String, Long> startPositions, Set<CreatedTimeBase> bases) {}
+      Map<String, Long> positions, Map<String, Long> startPositions, Set<CreatedTimeBase> bases) {
+    /** The value holds for the whole topic, so any one partition can have it. */
+    void addTopicMarker(CheckpointMarker.Kind kind, long value) {
+      Map.Entry<String, Long> position = positions.entrySet().iterator().next();
+      bases.add(
+          new CheckpointMarker(kind, position.getKey(), position.getValue(), value).encodeBase());
+    }
+  }
 
   private final GenlockClient client;
   private final IngestSettings settings;
@@ -89,6 +97,11 @@ public final class KafkaIngester implements AutoCloseable {
   private @Nullable Instant unsavedStartTime;
   private long nextBatchNanos = System.nanoTime();
   private long consecutiveRejectionCount;
+  private boolean isFinalCheckpoint;
+
+  /** Bounds the reread records that count as rejected, as other options may have saved them. */
+  private long uncountedRejectionCount;
+
   private volatile long lagOffsetCount;
   private volatile boolean brokerReachable;
   private volatile boolean registryReachable = true;
@@ -120,13 +133,9 @@ public final class KafkaIngester implements AutoCloseable {
     deleteResolver = new DeleteResolver(client.getBulkClient(), writer.getSource(), decoder);
     uncheckpointedOffsets =
         new UncheckpointedOffsets(
-            CheckpointMarker.decodeMarkers(
-                    session.getResumeCreatedTimeBases(), CheckpointMarker.Kind.UNSAVED_BASES)
-                .stream()
-                .anyMatch(
-                    marker ->
-                        session.getResumePositions().getOrDefault(marker.partition(), -1L)
-                            == marker.offset()));
+            findOwnTopicMarkers(CheckpointMarker.Kind.UNSAVED_BASES).findAny().isPresent());
+    uncountedRejectionCount =
+        findOwnTopicMarkers(CheckpointMarker.Kind.REJECTION_COUNT).max().orElse(0);
     batch = new RowBatch(writer.getSource().id());
     intervalNanos =
         TimeUnit.MICROSECONDS.toNanos(
@@ -159,7 +168,7 @@ public final class KafkaIngester implements AutoCloseable {
       URI url = settings.schemaRegistry();
       schemaRegistry =
           url == null ? null : KafkaSecurity.createRegistryClient(url, settings.kafkaProperties());
-      reader = new TopicReader(settings, !writer.getSource().projectionIds().isEmpty());
+      reader = new TopicReader(settings, writer.getSource());
     } catch (KafkaException error) {
       throw translateException(settings, error);
     }
@@ -196,15 +205,21 @@ public final class KafkaIngester implements AutoCloseable {
       try (reader;
           schemaRegistry) {
         LOG.info("Reading {}", settings);
+        boolean isSaved = false;
         while (!stopping) {
           sampleEndOffsets();
           if (savedPositions.isEmpty()) {
             // The marker of unsaved bases must precede the first rows.
             saveProgress();
           }
-          if (copyRecords()) {
+          isSaved = copyRecords();
+          if (isSaved && !stopping) {
             saveProgress();
           }
+        }
+        if (isSaved) {
+          isFinalCheckpoint = true;
+          saveProgress();
         }
       }
       termination.complete(null);
@@ -280,6 +295,8 @@ public final class KafkaIngester implements AutoCloseable {
     }
     nextBatchNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(MIN_INTERVAL_MICROS);
     checkpoint.bases().addAll(reader.getCreatedTimeBases());
+    checkpoint.addTopicMarker(
+        CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros());
     Instant watermark = Objects.requireNonNull(watermarks.computeWatermark(checkpoint.positions()));
     while (!tryCheckpoint(checkpoint, watermark)) {
       if (stopping) {
@@ -328,7 +345,9 @@ public final class KafkaIngester implements AutoCloseable {
     Instant watermark = watermarks.computeWatermark(positions);
     if (watermark != null
         && !positions.isEmpty()
-        && (stopping || !positions.equals(savedPositions) || !watermark.equals(savedWatermark))) {
+        && (isFinalCheckpoint
+            || !positions.equals(savedPositions)
+            || !watermark.equals(savedWatermark))) {
       tryCheckpoint(captureCheckpoint(), watermark);
     }
   }
@@ -337,23 +356,30 @@ public final class KafkaIngester implements AutoCloseable {
     Map<String, Long> positions = reader.getPositions();
     Set<CreatedTimeBase> bases = new LinkedHashSet<>(reader.getCreatedTimeBases());
     reader.getMarkers().forEach(marker -> bases.add(marker.encodeBase()));
-    // These markers hold for the whole topic, so any one partition can have them.
-    Map.Entry<String, Long> position = positions.entrySet().iterator().next();
-    bases.add(
-        new CheckpointMarker(
-                CheckpointMarker.Kind.MAX_EVENT_TIME,
-                position.getKey(),
-                position.getValue(),
-                deleteOrder.getMaxEventMicros())
-            .encodeBase());
-    if ((!reader.isCompacted() && !stopping)
+    Checkpoint checkpoint = new Checkpoint(positions, reader.getStartPositions(), bases);
+    checkpoint.addTopicMarker(
+        CheckpointMarker.Kind.MAX_EVENT_TIME, deleteOrder.getMaxEventMicros());
+    checkpoint.addTopicMarker(
+        CheckpointMarker.Kind.REJECTION_COUNT,
+        uncountedRejectionCount
+            + rejectionWindows.values().stream()
+                .mapToLong(RejectionWindow::getRejectionCount)
+                .sum());
+    if ((!reader.isCompacted() && !isFinalCheckpoint)
         || uncheckpointedOffsets.containsAnyOffset(positions)) {
-      bases.add(
-          new CheckpointMarker(
-                  CheckpointMarker.Kind.UNSAVED_BASES, position.getKey(), position.getValue(), 0)
-              .encodeBase());
+      checkpoint.addTopicMarker(CheckpointMarker.Kind.UNSAVED_BASES, 0);
     }
-    return new Checkpoint(positions, reader.getStartPositions(), bases);
+    return checkpoint;
+  }
+
+  /** Returns the values that this writer's last checkpoint has for the whole topic. */
+  private LongStream findOwnTopicMarkers(CheckpointMarker.Kind kind) {
+    return CheckpointMarker.decodeMarkers(session.getResumeCreatedTimeBases(), kind).stream()
+        .filter(
+            marker ->
+                session.getResumePositions().getOrDefault(marker.partition(), -1L)
+                    == marker.offset())
+        .mapToLong(CheckpointMarker::value);
   }
 
   /** Waits for the earlier writes. Returns false if the registry did not answer. */
@@ -509,7 +535,10 @@ public final class KafkaIngester implements AutoCloseable {
       try {
         decoder.observeSavedRow(record, parseRecord(record), clusterMicros);
       } catch (GenlockException error) {
-        countRejection(record, cursor);
+        if (uncountedRejectionCount > 0) {
+          uncountedRejectionCount--;
+          countRejection(record, cursor);
+        }
       } catch (AmbiguousRecordException error) {
         LOG.debug("An earlier process has decided the record at {}", formatPosition(record), error);
       }

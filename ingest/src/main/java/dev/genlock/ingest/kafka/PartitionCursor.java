@@ -23,6 +23,7 @@ final class PartitionCursor {
 
   private final String name;
   private final NavigableMap<Long, Long> laterBases = new TreeMap<>();
+  private final NavigableMap<Long, CheckpointMarker> futureTimestamps = new TreeMap<>();
   private long nextOffset;
   private long baseMicros;
   private long previousTimestampMicros;
@@ -45,6 +46,8 @@ final class PartitionCursor {
             .mapToLong(CheckpointMarker::value)
             .min()
             .orElse(UNKNOWN_EPOCH);
+    CheckpointMarker.decodeMarkers(savedBases, Kind.FUTURE_TIMESTAMP)
+        .forEach(this::addFutureTimestamp);
     savedBases.stream()
         .filter(base -> !CheckpointMarker.isMarker(base))
         .forEach(base -> laterBases.merge(base.position(), base.baseMicros(), Math::max));
@@ -121,7 +124,7 @@ final class PartitionCursor {
   }
 
   List<CheckpointMarker> getMarkers() {
-    List<CheckpointMarker> markers = new ArrayList<>();
+    List<CheckpointMarker> markers = new ArrayList<>(futureTimestamps.values());
     if (firstStart != null && firstStart.offset() > nextOffset) {
       markers.add(firstStart);
     }
@@ -129,6 +132,14 @@ final class PartitionCursor {
       markers.add(new CheckpointMarker(Kind.LEADER_EPOCH, name, nextOffset, leaderEpoch));
     }
     return markers;
+  }
+
+  /** More rejections than the window's limit are a gap, so their replay need not be exact. */
+  private void addFutureTimestamp(CheckpointMarker marker) {
+    futureTimestamps.put(marker.offset(), marker);
+    if (futureTimestamps.size() > RejectionWindow.MAX_REJECTION_COUNT) {
+      futureTimestamps.pollFirstEntry();
+    }
   }
 
   /** Returns the timestamp of the previous record, or 0 if this cursor has read none. */
@@ -148,15 +159,21 @@ final class PartitionCursor {
   }
 
   /**
-   * Must be called in offset order. A timestamp after {@code maxCreatedMicros} is returned as it
-   * is, so that its record is rejected, and has no effect on later records.
+   * Must be called in offset order. A timestamp after {@code maxCreatedMicros} gives a time after
+   * it, so that its record is rejected, and has no effect on later records. That also holds for a
+   * replay after the time has come.
    */
   long assignCreatedMicros(long offset, long timestampMillis, long maxCreatedMicros) {
     advanceTo(offset);
     long timestampMicros =
         Math.clamp(timestampMillis, 0, Long.MAX_VALUE / MICROS_PER_MILLI) * MICROS_PER_MILLI;
-    if (timestampMicros > maxCreatedMicros) {
-      return timestampMicros;
+    // A truncated log may have another record at the offset.
+    CheckpointMarker earlier = futureTimestamps.get(offset);
+    long markedMillis = Math.min(timestampMillis, CheckpointMarker.MAX_VALUE);
+    if (timestampMicros > maxCreatedMicros
+        || (earlier != null && earlier.value() == markedMillis)) {
+      addFutureTimestamp(new CheckpointMarker(Kind.FUTURE_TIMESTAMP, name, offset, markedMillis));
+      return Math.max(timestampMicros, maxCreatedMicros + 1);
     }
     previousTimestampMicros = timestampMicros;
     raiseBase(offset, timestampMicros, maxCreatedMicros);

@@ -31,4 +31,8 @@ final class RejectionWindow {
         ? OptionalLong.of(first.offset())
         : OptionalLong.empty();
   }
+
+  int getRejectionCount() {
+    return rejections.size();
+  }
 }

@@ -1,6 +1,7 @@
 package dev.genlock.ingest.kafka;
 
 import dev.genlock.client.WriterSession;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.ingest.kafka.TopicAdmin.LogRange;
 import dev.genlock.protocol.admin.CreatedTimeBase;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -44,6 +46,9 @@ final class TopicReader implements AutoCloseable {
    */
   static final int REREAD_OFFSET_COUNT = 1000;
 
+  /** Keeps a checkpoint within the registry's limit on bases. */
+  private static final int MAX_FUTURE_TIMESTAMP_COUNT = 1000;
+
   /** Receives each record once, in the order of its partition, and each range of lost offsets. */
   interface Listener {
     void onRecord(
@@ -67,7 +72,7 @@ final class TopicReader implements AutoCloseable {
   }
 
   private final IngestSettings settings;
-  private final boolean feedsOlderGenerations;
+  private final SourceGeneration source;
   private final TopicAdmin admin;
   private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
   private final Set<TopicPartition> truncatedPartitions = new HashSet<>();
@@ -83,8 +88,8 @@ final class TopicReader implements AutoCloseable {
   private @Nullable Duration deleteRetention;
 
   /** Throws {@link KafkaException} for invalid properties. It does not wait for the broker. */
-  TopicReader(IngestSettings settings, boolean feedsOlderGenerations) {
-    this.feedsOlderGenerations = feedsOlderGenerations;
+  TopicReader(IngestSettings settings, SourceGeneration source) {
+    this.source = source;
     this.settings = settings;
     consumer = createConsumer();
     try {
@@ -249,7 +254,16 @@ final class TopicReader implements AutoCloseable {
   }
 
   List<CheckpointMarker> getMarkers() {
-    return cursors.values().stream().flatMap(cursor -> cursor.getMarkers().stream()).toList();
+    Map<Boolean, List<CheckpointMarker>> markers =
+        cursors.values().stream()
+            .flatMap(cursor -> cursor.getMarkers().stream())
+            .collect(
+                Collectors.partitioningBy(
+                    marker -> marker.kind() == CheckpointMarker.Kind.FUTURE_TIMESTAMP));
+    return Stream.concat(
+            markers.getOrDefault(false, List.of()).stream(),
+            markers.getOrDefault(true, List.of()).stream().limit(MAX_FUTURE_TIMESTAMP_COUNT))
+        .toList();
   }
 
   /** Returns whether the broker may remove records from within the log, which is no gap. */
@@ -291,16 +305,24 @@ final class TopicReader implements AutoCloseable {
       }
       String name = prefix + entry.getKey().partition();
       PartitionCursor cursor = addCursor(entry.getKey(), name, offset);
-      cursor.setStartOffset(feedsOlderGenerations ? range.endOffset() : offset);
+      cursor.setStartOffset(source.projectionIds().isEmpty() ? offset : range.endOffset());
       // The bases tell how far the source's other writers have saved this partition's rows.
       cursor.setFirstStart(
           getResumeBases(name).stream()
               .mapToLong(CreatedTimeBase::position)
               .max()
-              .orElse(range.endOffset()),
+              .orElse(hasSnapshotOlderThanDeletes(clusterMicros) ? offset : range.endOffset()),
           clusterMicros);
     }
     return Instant.ofEpochMilli(Math.max(0, oldestMillis));
+  }
+
+  /** Returns whether compaction may have removed deletes of rows that a replace load saved. */
+  private boolean hasSnapshotOlderThanDeletes(long clusterMicros) {
+    long asOfMicros = source.getServedVersion().asOfMicros();
+    return deleteRetention != null
+        && asOfMicros != Long.MIN_VALUE
+        && asOfMicros <= clusterMicros - TimeUnit.MICROSECONDS.convert(deleteRetention);
   }
 
   private PartitionCursor addCursor(TopicPartition partition, String name, long offset) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionCursorTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -51,7 +50,6 @@ class PartitionCursorTest {
   }
 
   @Test
-  @ExpectedToFail("replay-after-future-timestamp-undoes-push")
   void timestampThatWasRejectedAsFutureRaisesNoCreatedTimeOfALaterReplay() {
     long futureMillis = NOW_MILLIS + 3_600_000;
     PartitionCursor original = new PartitionCursor("p", 0, List.of());

@@ -33,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states of replace loads and rollbacks of data, and the expiry of what they replace. */
 class DataVersionTest extends DataVersionFixture {
@@ -113,7 +112,6 @@ class DataVersionTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("writer-cancels-other-generations-load")
   void writerCancelsOnlyALoadOfItsOwnGeneration() {
     call(createApply(formatSource(SETTINGS).replace("seconds", "minutes")));
     AdminOptions writer = new AdminOptions(null, "job", false, null, List.of());

@@ -88,6 +88,7 @@ function createListPage(filter) {
       ],
       ["Manifests", (d) => createDetailLink(d.manifests.length, d), "number"],
       ["Readers", (d) => createDetailLink(countProcesses(d.manifests), d), "number"],
+      createCallColumns().failures,
       createCallColumns().p99,
       createCallColumns().missing,
       ["Rollback", (deployment) => createBadge(...getRollbackState(deployment))],
@@ -130,7 +131,7 @@ function createDetailPage(name) {
   ]);
   const history = createHistoryTable({ pageSize: 10 });
   const { calls, failures, p50, p99 } = createCallColumns();
-  const reads = createTable("Java clients’ reads in the last minute", [calls, failures, p50, p99]);
+  const reads = createTable("Reads in the last minute", [calls, failures, p50, p99]);
   const statuses = createStatusTable({ showsDeployment: false });
   const lookupLink = createElement("a", { href: `#/lookup/${name}` }, "Look up an entity");
   const tables = [health, reads, statuses, manifests, rollback, history];

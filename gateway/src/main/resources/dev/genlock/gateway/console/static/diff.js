@@ -33,6 +33,7 @@ export function createDiffTable(kind) {
 
   function selectGenerations() {
     hasUserSelection = true;
+    table.setRows(null);
     loadDiff().catch((error) => (failure.textContent = error.message));
   }
 

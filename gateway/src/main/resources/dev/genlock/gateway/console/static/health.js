@@ -27,6 +27,10 @@ function computeHealth(deployment, getView) {
       warnings.push(...view.refusals.map((refusal) => refusal.message));
     }
   }
+  const { reads } = deployment;
+  if (reads?.failure_count > 0 && reads.call_count === 0) {
+    failures.push(`All ${reads.failure_count} reads of the last minute failed.`);
+  }
   const reasons = [...failures, ...warnings];
   if (failures.length > 0) return { style: "failure", label: "failing", reasons };
   if (warnings.length > 0) return { style: "warning", label: "degraded", reasons };

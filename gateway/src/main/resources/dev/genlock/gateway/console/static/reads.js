@@ -1,4 +1,4 @@
-// What Java clients reported about their reads in the last minute.
+// What Java clients and gateways reported about their reads in the last minute.
 
 import { computeSum, createLink, createText, formatCount } from "./elements.js";
 import { createTable } from "./table.js";
@@ -27,13 +27,17 @@ export function createCallColumns() {
     ({ reads }) => (reads ? format(reads) : createText("muted", "–")),
     "number",
   ];
+  const createLatencyColumn = (heading, field) =>
+    createColumn(heading, (reads) =>
+      reads.call_count > 0 ? formatLatency(reads[field]) : createText("muted", "–"),
+    );
   return {
     calls: createColumn("Calls", (reads) => formatCount(reads.call_count)),
     failures: createColumn("Failed", ({ failure_count: count }) =>
       createText(count > 0 ? "failure" : "", formatCount(count)),
     ),
-    p50: createColumn("p50", (reads) => formatLatency(reads.p50_millis)),
-    p99: createColumn("p99", (reads) => formatLatency(reads.p99_millis)),
+    p50: createLatencyColumn("p50", "p50_millis"),
+    p99: createLatencyColumn("p99", "p99_millis"),
     missing: createColumn("Missing", ({ views }) =>
       views.length > 0 ? createRate(computeMissingRate(views), "warning") : "",
     ),

@@ -238,7 +238,7 @@ public final class Coordinator {
                           call,
                           new Command.Backfill(backfill, report),
                           leader.createEmptyEvidence()));
-      case AdminRequest.SealLoad seal -> sealLoad(call, seal.source());
+      case AdminRequest.SealLoad seal -> sealLoad(call, seal);
       case AdminRequest.BeginDataChange begin -> beginDataChange(call, begin);
       case AdminRequest.RecordWrite write ->
           recordWrite(keys.qualifyWrite(write, call.options().caller()));
@@ -606,13 +606,13 @@ public final class Coordinator {
         .thenApply(AdminCodec::encodeReply);
   }
 
-  private CompletableFuture<byte[]> sealLoad(AdminEnvelope call, String source) {
-    return surveySource(source)
+  private CompletableFuture<byte[]> sealLoad(AdminEnvelope call, AdminRequest.SealLoad seal) {
+    return surveySource(seal.source())
         .thenCompose(evidence -> execute(call, evidence))
         .thenApply(
             reply -> {
               if (!call.options().dryRun()) {
-                ledger.releaseLoad(source);
+                ledger.releaseLoad(seal.source(), seal.generation());
               }
               return reply;
             });

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
@@ -133,7 +134,10 @@ final class MemoryAdmission {
     MemoryEstimator memory = new MemoryEstimator(editor, report).addKeys(keyCounts);
     memory.checkFits("the load of " + editor.getSourceName(source.id()));
     if (!dryRun) {
-      ledger.reserveForLoad(request.source(), memory.getRequiredBytesByNode(), false);
+      ledger.reserveForLoad(
+          new GenerationName(request.source(), request.generation()),
+          memory.getRequiredBytesByNode(),
+          false);
     }
     return new BeginLoadReply(
         editor.getEpoch(),
@@ -161,7 +165,7 @@ final class MemoryAdmission {
     SourceManager.getFedIds(editor.getSource(request.source(), request.generation()))
         .forEach(fedId -> keyCounts.put(fedId, request.rowCount()));
     ledger.reserveForLoad(
-        request.source(),
+        new GenerationName(request.source(), request.generation()),
         new MemoryEstimator(editor, report).addKeys(keyCounts).getRequiredBytesByNode(),
         true);
   }
@@ -199,7 +203,8 @@ final class MemoryAdmission {
                   rowBytes.put(editor.getSource(fedId).fingerprint(), sourceRowBytes);
                 }
               }
-              return ledger.createReport(rowBytes, source.definition().name());
+              return ledger.createReport(
+                  rowBytes, new GenerationName(source.definition().name(), source.number()));
             });
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.registry.catalog.coordinator;
 
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.image.SourceGeneration;
@@ -47,7 +48,7 @@ final class MemoryLedger {
   private final Map<Integer, Double> sourceRowBytes = new HashMap<>();
   private final SortedMap<Integer, Long> backfilledRowCounts = new TreeMap<>();
   private final Map<String, Measurement> viewMeasurements = new HashMap<>();
-  private final Map<String, Reservation> reservationsBySource = new TreeMap<>();
+  private final Map<GenerationName, Reservation> reservationsBySource = new TreeMap<>();
 
   MemoryLedger(Leader leader) {
     this.leader = leader;
@@ -84,11 +85,11 @@ final class MemoryLedger {
   }
 
   /**
-   * Reserves memory for a load, in place of the source's earlier reservation.
+   * Reserves memory for a load, in place of the generation's earlier reservation.
    *
    * @param staged whether the reservation ends with the source's staged data version
    */
-  void reserveForLoad(String source, Map<String, Long> bytesByNode, boolean staged) {
+  void reserveForLoad(GenerationName source, Map<String, Long> bytesByNode, boolean staged) {
     Reservation reservation = new Reservation();
     reservation.remainingBytes.putAll(bytesByNode);
     reservation.usedBytes = getUsedBytes(leader.host.describeNodes());
@@ -97,8 +98,11 @@ final class MemoryLedger {
     reservationsBySource.put(source, reservation);
   }
 
-  void releaseLoad(String source) {
-    reservationsBySource.remove(source);
+  void releaseLoad(String source, int generation) {
+    // A refused seal may have any name and number.
+    reservationsBySource
+        .keySet()
+        .removeIf(name -> name.name().equals(source) && name.number() == generation);
   }
 
   /** Returns what backfills and loads have reserved on each node and not filled yet. */
@@ -122,7 +126,7 @@ final class MemoryLedger {
    * @param rowBytes the sizes that were measured for it
    * @param loadedSource the source whose reservation the command replaces, or null
    */
-  MemoryReport createReport(Map<String, Double> rowBytes, @Nullable String loadedSource) {
+  MemoryReport createReport(Map<String, Double> rowBytes, @Nullable GenerationName loadedSource) {
     return createReport(
         leader.host.describeNodes(), rowBytes, loadedSource, leader.host.getReshardReservedBytes());
   }
@@ -130,7 +134,7 @@ final class MemoryLedger {
   private MemoryReport createReport(
       NodesReply nodes,
       Map<String, Double> measuredRowBytes,
-      @Nullable String loadedSource,
+      @Nullable GenerationName loadedSource,
       Map<String, Long> reshardBytes) {
     removeEndedWork();
     updateReservations(getUsedBytes(nodes));
@@ -209,7 +213,7 @@ final class MemoryLedger {
         .removeIf(
             entry ->
                 entry.getValue().staged
-                    ? editor.getDataHistory(entry.getKey()).pending() == null
+                    ? editor.getDataHistory(entry.getKey().name()).pending() == null
                     : nowNanos - entry.getValue().activeNanos > IDLE_LOAD_TIMEOUT_NANOS);
   }
 

@@ -5,9 +5,11 @@ import static dev.genlock.core.error.GenlockException.invalidArgument;
 import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.admin.Refusal;
@@ -39,8 +41,9 @@ public final class DataChangeManager {
   public static DataChangeReply beginChange(
       CatalogEditor editor,
       AdminRequest.BeginDataChange request,
-      String caller,
+      AdminOptions options,
       MemoryReport report) {
+    String caller = options.caller();
     SourceGeneration source = editor.getSource(request.source(), request.generation());
     DataChange earlier = editor.getDataHistory(request.source()).pending();
     if (earlier != null) {
@@ -49,6 +52,15 @@ public final class DataChangeManager {
             ErrorCode.UNAVAILABLE,
             "the shards of source %s are switching to another data version; retry"
                 .formatted(request.source()));
+      }
+      String earlierName = earlier.parts().getFirst().summary().source();
+      if (editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+          && !options.hasAdminRole()
+          && !earlierName.equals(editor.getSourceName(source.id()))) {
+        throw new GenlockException(
+            ErrorCode.CONFLICT,
+            "data change %d of %s is running; wait for its end, or have its writer or an admin abandon it"
+                .formatted(earlier.id(), earlierName));
       }
       String kind = request instanceof AdminRequest.BeginReplace ? "replace load" : "rollback";
       failChange(

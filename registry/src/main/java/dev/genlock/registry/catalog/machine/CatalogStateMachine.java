@@ -249,7 +249,8 @@ public final class CatalogStateMachine {
         return raiseClusterVersion(editor, raise.version());
       }
       case Command.StageDataChange stage -> {
-        return DataChangeManager.beginChange(editor, stage.request(), caller, stage.memory());
+        return DataChangeManager.beginChange(
+            editor, stage.request(), command.options(), stage.memory());
       }
       case Command.AdvanceDataChange advance ->
           DataSwitcher.advanceChange(editor, advance.reports(), command.evidence());
