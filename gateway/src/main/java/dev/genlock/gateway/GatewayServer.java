@@ -1,9 +1,11 @@
 package dev.genlock.gateway;
 
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import dev.genlock.client.ClientOptions;
 import dev.genlock.client.GenlockClient;
@@ -38,6 +40,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -161,6 +164,24 @@ public final class GatewayServer implements AutoCloseable {
     ConsoleFiles.register(builder);
     new MonitoringRoutes(client, meters).register(builder);
     return builder.build();
+  }
+
+  /** Returns the method and path pattern of each route, apart from the console's static files. */
+  public List<String> listApiRoutes() {
+    return server.config().serviceConfigs().stream()
+        .map(ServiceConfig::route)
+        .filter(route -> !ConsoleFiles.isConsolePath(route.patternString()))
+        .flatMap(
+            route ->
+                route.methods().stream()
+                    // A gRPC method is registered for all HTTP methods, and answers only POST.
+                    .filter(
+                        method ->
+                            route.methods().size() < HttpMethod.knownMethods().size()
+                                || method == HttpMethod.POST)
+                    .map(method -> method + " " + route.patternString()))
+        .distinct()
+        .toList();
   }
 
   public int getPort() {

@@ -180,7 +180,7 @@ class SecureClusterTest {
   }
 
   /** Returns a request for {@code keyCount} copies of one key. */
-  private static byte[] createRead(long routeId, long key, int keyCount) {
+  static byte[] createRead(long routeId, long key, int keyCount) {
     ByteBuffer frame =
         ByteBuffer.allocate(ReadFrames.REQUEST_HEADER_BYTES + 6 + 10 * keyCount)
             .order(ByteOrder.LITTLE_ENDIAN);
