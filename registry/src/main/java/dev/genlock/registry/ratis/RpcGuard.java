@@ -37,9 +37,10 @@ record RpcGuard(
     RestartGate gate,
     GroupStorage storage,
     AppendQueue appends,
-    AtomicLong leaderCommitIndex) {
+    AtomicLong leaderCommitIndex,
+    VoteFailures voteFailures) {
   RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
-    this(ownId, gate, storage, new AppendQueue(), new AtomicLong());
+    this(ownId, gate, storage, new AppendQueue(), new AtomicLong(), new VoteFailures());
   }
 
   RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
@@ -60,16 +61,24 @@ record RpcGuard(
       return createVoteRefusal(request);
     }
     storage.syncLogDirectory();
+    RaftPeerId peer = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+    long sentNanos = System.nanoTime();
+    RequestVoteReplyProto reply;
     try {
-      return services.requestVote(request);
+      reply = services.requestVote(request);
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
+        if (voteFailures.recordFailure(peer, sentNanos, System.nanoTime())) {
+          services.getProxies().resetProxy(peer);
+        }
         throw e;
       }
       // A channel that failed in an earlier election backs off for up to two minutes.
-      services.getProxies().resetProxy(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-      return services.requestVote(request);
+      services.getProxies().resetProxy(peer);
+      reply = services.requestVote(request);
     }
+    voteFailures.recordReply(peer);
+    return reply;
   }
 
   CompletableFuture<AppendEntriesReplyProto> receiveAppend(

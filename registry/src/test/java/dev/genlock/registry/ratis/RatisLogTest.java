@@ -9,6 +9,9 @@ import dev.genlock.registry.consensus.ConsensusLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,6 +77,26 @@ class RatisLogTest {
 
       group.waitUntilAllApplied("second");
       assertThat(group.getNode((leader + 1) % 5).values).containsSubsequence("first", "second");
+    }
+  }
+
+  /** After a cut, a connection can stay in TCP's retransmission backoff for many seconds. */
+  @Test
+  void candidateReplacesAConnectionThatAnswersNoVoteRequest() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS)) {
+      int leader = group.waitForLeader();
+      int silent = (leader + 1) % 3;
+      group.stop(silent);
+      group.stop(leader);
+
+      try (ServerSocket listener =
+          new ServerSocket(group.getConsensusPort(silent), 16, InetAddress.getLoopbackAddress())) {
+        listener.setSoTimeout(30_000);
+        try (Socket first = listener.accept();
+            Socket second = listener.accept()) {
+          assertThat(second.getPort()).isNotEqualTo(first.getPort());
+        }
+      }
     }
   }
 

@@ -64,6 +64,10 @@ final class TestGroup implements AutoCloseable {
     return root.resolve("member-" + index);
   }
 
+  int getConsensusPort(int index) {
+    return consensusPorts.get(index);
+  }
+
   Node getNode(int index) {
     return nodes.get(index);
   }
