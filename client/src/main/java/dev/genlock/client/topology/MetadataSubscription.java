@@ -32,6 +32,10 @@ public final class MetadataSubscription {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataSubscription.class);
   private static final long PING_INTERVAL_NANOS = 500_000_000L;
   private static final long PING_TIMEOUT_NANOS = 1_000_000_000L;
+
+  /** Longer than a node without contact to the registry holds the request. */
+  private static final long RENEWAL_TIMEOUT_NANOS = 3_000_000_000L;
+
   private static final long EPOCH_CHECK_INTERVAL_NANOS = 250_000_000L;
   private static final long CATCH_UP_TIMEOUT_NANOS = 100_000_000L;
   private static final long MAX_SUBSCRIBE_TIMEOUT_NANOS = 8_000_000_000L;
@@ -75,6 +79,7 @@ public final class MetadataSubscription {
 
   private int failureCount;
   private boolean requestingUpdate;
+  private boolean requestingRenewal;
 
   /** The ids of the unanswered requests of {@link #sendWatchedRequest}. */
   private final TreeSet<Long> watchedRequestIds = new TreeSet<>();
@@ -279,6 +284,21 @@ public final class MetadataSubscription {
       requestingUpdate = true;
       metadataNode.sendRequest(
           new ClientRequest.Ping(), PING_TIMEOUT_NANOS, reply -> requestingUpdate = false);
+    }
+  }
+
+  /** Like {@link #requestUpdate}, including the changes that the metadata node has yet to learn. */
+  public void requestRenewedUpdate() {
+    NodeLink metadataNode = findLink();
+    if (context.getClusterVersion() < ClusterVersion.RELEASE_0_3) {
+      // Nodes of release 0.2.0 cannot read the request.
+      requestUpdate();
+    } else if (metadataNode != null && !requestingRenewal) {
+      requestingRenewal = true;
+      metadataNode.sendRequest(
+          new ClientRequest.RenewLease(),
+          RENEWAL_TIMEOUT_NANOS,
+          reply -> requestingRenewal = false);
     }
   }
 

@@ -246,6 +246,10 @@ public final class ShardWriteQueue {
     if (failure.code() == ErrorCode.NOT_PRIMARY) {
       dispatcher.handleOutdatedPrimary();
     }
+    if (failureCount == 0
+        && (failure.code() == ErrorCode.NOT_PRIMARY || failure.code() == ErrorCode.UNAVAILABLE)) {
+      dispatcher.handleLostPrimary();
+    }
     if (failure.code().isRetryable()) {
       dispatcher.retryCount++;
       fragments.forEach(fragment -> fragment.call.lastFailure = failure.message());

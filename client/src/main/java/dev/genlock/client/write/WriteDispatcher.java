@@ -290,6 +290,11 @@ public final class WriteDispatcher {
     subscription.requestUpdate();
   }
 
+  /** A primary that stops on purpose has a successor before its writes fail. */
+  void handleLostPrimary() {
+    subscription.requestRenewedUpdate();
+  }
+
   public void handleTopologyChange() {
     new ArrayList<>(shardQueues.values()).forEach(ShardWriteQueue::handleTopologyChange);
   }
