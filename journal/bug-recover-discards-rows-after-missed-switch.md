@@ -8,6 +8,8 @@
 
 **Fix.** If the switch precedes the roster's `forcedRecoveryEpoch`, the primary first copies the served rows to the staged table (`MissedMerge`), so the shard loses the load as it loses any write. After a missed rollback it omits the undone load's rows. The unswitched table is the durable record of the work, so a new primary repeats it. The shard refuses reads and holds writes until it has switched. The loaded rows exist nowhere; the command names each source that lacks them.
 
+A report from before the recovery can end the switch after it, so a version that is `SERVED` counts as missed whatever its epoch. That was found by reading, and has no test.
+
 **Test.** `MissedSwitchRecoveryTest`, for one missed load, and for two of which the first was half loaded.
 
 **Cost.** The shard holds the rows twice until the switch, without a check of table memory.

@@ -8,7 +8,7 @@
 
 **Fix.** Caches take part in the survey of `bug-recover-picks-older-replica.md`. A chosen cache writes its state as a checkpoint, then its uncommitted entries, and ends the recovery only after that checkpoint is durable (`ShardLog.addDisk`). An intact durable disk that has the cache's committed entries is preferred, because it has the archives.
 
-**Test.** `RecoverySurvivorTest.cacheIsPreferredToEmptyDisks` and `recoveredCacheIsOnDiskBeforeItLeads`. There is no case script.
+**Test.** `RecoverySurvivorTest.cacheIsPreferredToEmptyDisks` and `recoveredCacheIsOnDiskBeforeItLeads`. There is no case script. One run on real processes recovered from a cache, killed it after its first write, and read the rows back from the other nodes.
 
 **Cost.** A cache has no archives, so the keyspace's sources lose their archived versions; a rollback would otherwise omit the shard's rows. The reply says so.
 

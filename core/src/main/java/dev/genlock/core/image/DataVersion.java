@@ -61,6 +61,16 @@ public record DataVersion(
     return new DataVersion(0, sourceId, Long.MIN_VALUE, State.SERVED, 0, Long.MIN_VALUE);
   }
 
+  /**
+   * Returns whether a shard that has not switched to this sealed version lost the switch in its
+   * forced recovery. A report from before the recovery can make a version SERVED after it.
+   *
+   * @param forcedRecoveryEpoch see {@link Roster}
+   */
+  public boolean mayPrecedeRecovery(long forcedRecoveryEpoch) {
+    return forcedRecoveryEpoch > 0 && (state == State.SERVED || stateEpoch < forcedRecoveryEpoch);
+  }
+
   public DataVersion withState(State newState, long newStateEpoch) {
     return new DataVersion(
         number,

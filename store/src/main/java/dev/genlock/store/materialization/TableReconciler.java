@@ -86,7 +86,7 @@ final class TableReconciler {
     if (servedId != source.served().tableId()) {
       // A new shard of a reshard can miss a switch. It archives the rows that it has staged, which
       // are not exported again, and catches up in the next entry. A recovered shard merges first.
-      boolean needsMerge = table != null && source.served().stateEpoch() < forcedRecoveryEpoch;
+      boolean needsMerge = table != null && source.served().mayPrecedeRecovery(forcedRecoveryEpoch);
       if (generations.findSourceOfVersion(stagedId) == null
           || stagedId == source.getStagedVersionId()) {
         addCommand(Kind.STAGE_VERSION, source.getId(), source.served().tableId());

@@ -159,7 +159,7 @@ public final class ServingView {
                 table -> {
                   SourceGeneration source = image.sources().get(table.getId());
                   return source != null
-                      && source.getSealedVersion().stateEpoch() < roster.forcedRecoveryEpoch()
+                      && source.getSealedVersion().mayPrecedeRecovery(roster.forcedRecoveryEpoch())
                       && source.getSealedVersion().tableId() != table.getVersionId();
                 });
   }
