@@ -388,7 +388,7 @@ MUTATIONS = [
         "registry",
         "WriterContinuityTest#delayedCopyOfACheckpointDoesNotReplaceALaterOne",
     ),
-    Mutation("stream-reserve", [("MemoryGuard", "usedBytes.getAsLong() >= limitBytes", "true")]),
+    Mutation("stream-reserve", [("MemoryGuard", "|| isLastinglyFull()", "|| true")]),
     Mutation(
         "reshard-restart",
         [("ReshardParticipant", "|| !writer.exporter.exportsTo(reshard.idleShardIds())", "")],

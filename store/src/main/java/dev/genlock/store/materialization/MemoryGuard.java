@@ -29,15 +29,21 @@ public final class MemoryGuard {
 
   private final String nodeId;
   private final LongSupplier usedBytes;
+  private final LongSupplier reclaimableBytes;
   private final IntToLongFunction getSourceBytes;
   private final long limitBytes;
 
   /** {@code getSourceBytes} gives the size of a source generation in all replicas of the node. */
   public MemoryGuard(
-      String nodeId, LongSupplier usedBytes, IntToLongFunction getSourceBytes, long limitBytes) {
+      String nodeId,
+      LongSupplier usedBytes,
+      LongSupplier reclaimableBytes,
+      IntToLongFunction getSourceBytes,
+      long limitBytes) {
     this.getSourceBytes = getSourceBytes;
     this.nodeId = nodeId;
     this.usedBytes = usedBytes;
+    this.reclaimableBytes = reclaimableBytes;
     this.limitBytes = limitBytes;
   }
 
@@ -67,8 +73,7 @@ public final class MemoryGuard {
           case LOAD, RESTORE -> true;
           case REPLACE -> throw createBackgroundFailure();
         };
-    if ((isLoad || usedBytes.getAsLong() >= limitBytes)
-        && needsMemory(state, write.rows(), _ -> true)) {
+    if ((isLoad || isLastinglyFull()) && needsMemory(state, write.rows(), _ -> true)) {
       throw isLoad
           ? createBackgroundFailure()
           : new GenlockException(
@@ -89,6 +94,12 @@ public final class MemoryGuard {
                 .formatted(nodeId, 100 * SMALL_SOURCE_FRACTION));
       }
     }
+  }
+
+  /** A small source must not fail for the memory of a failed backfill or of a compaction. */
+  private boolean isLastinglyFull() {
+    long excessBytes = usedBytes.getAsLong() - limitBytes;
+    return excessBytes >= 0 && excessBytes >= reclaimableBytes.getAsLong();
   }
 
   private boolean needsMemory(ShardState state, byte[] block, IntPredicate isRestrictedSource) {

@@ -153,6 +153,7 @@ public final class StoreNode {
             new MemoryGuard(
                 settings.nodeId(),
                 host.tables::getUsedBytes,
+                () -> host.tables.estimateReclaimableBytes() + replicas.getBackfillingTableBytes(),
                 replicas::getSourceBytes,
                 settings.memoryLimitBytes()));
     resharding =

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
 import dev.genlock.store.disk.ShardDisk;
 import dev.genlock.store.state.CheckpointHeader;
+import dev.genlock.store.state.ColumnState;
 import dev.genlock.store.state.LogEntry;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class ReplicaSet {
   private final Map<Integer, Long> deletionEpochs = new TreeMap<>();
 
   private Set<String> suspects = Set.of();
+  private long backfillingTableBytes = -1;
   private boolean hasImage;
   private long newestErasureEpoch;
 
@@ -81,6 +83,25 @@ public final class ReplicaSet {
         .map(replica -> replica.getState().findRows(sourceId))
         .mapToLong(rows -> rows == null ? 0 : rows.getByteCount())
         .sum();
+  }
+
+  /**
+   * Returns the size of the tables with a column that is not complete. That bounds the memory of
+   * the backfills, which a full node ends and removes. It is computed at most once per tick.
+   */
+  public long getBackfillingTableBytes() {
+    if (backfillingTableBytes < 0) {
+      backfillingTableBytes =
+          replicas.values().stream()
+              .flatMap(replica -> replica.getState().getSources().stream())
+              .filter(
+                  table ->
+                      table.getColumns().values().stream()
+                          .anyMatch(state -> state != ColumnState.COMPLETE))
+              .mapToLong(table -> table.getRows().getByteCount())
+              .sum();
+    }
+    return backfillingTableBytes;
   }
 
   /** Returns the nodes that have stalled the commits of this node's primaries. */
@@ -162,6 +183,7 @@ public final class ReplicaSet {
   }
 
   public void tick() {
+    backfillingTableBytes = -1;
     for (int shardId : List.copyOf(deletionEpochs.keySet())) {
       updateReplica(shardId, context.session.getImage().rosters().get(shardId));
     }

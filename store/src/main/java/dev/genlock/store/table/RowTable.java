@@ -288,6 +288,17 @@ public final class RowTable implements SourceTable {
     return true;
   }
 
+  /** Returns about how much less memory the table will use after its scheduled compaction. */
+  long estimateReclaimableBytes() {
+    if (dropped) {
+      return 0;
+    }
+    return heap.getBlockBytes()
+        + (drainingHeap == null
+            ? -heap.getLiveBytes()
+            : drainingHeap.getBlockBytes() - drainingHeap.getLiveBytes());
+  }
+
   private void moveRecord(long slot) {
     long source = SlotIndex.getRecord(slot);
     int size = Records.getSize(Records.readHeader(source));

@@ -25,6 +25,9 @@ public interface TableFactory {
   /** Returns the memory held, including what awaits reclamation. */
   long getUsedBytes();
 
+  /** Returns the part of {@link #getUsedBytes} that the scheduled compactions will free. */
+  long estimateReclaimableBytes();
+
   /** Protects one thread's reads. Calls do not nest. */
   interface Reader {
     /** Starts a batch of reads. Keep it short, because no memory is reused until it ends. */

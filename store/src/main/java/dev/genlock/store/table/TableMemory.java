@@ -101,6 +101,11 @@ public final class TableMemory implements TableFactory, AutoCloseable {
     return usedBytes;
   }
 
+  @Override
+  public long estimateReclaimableBytes() {
+    return compactionQueue.stream().mapToLong(RowTable::estimateReclaimableBytes).sum();
+  }
+
   /** Drops and frees every table. Memory that a reader pins for over a second is leaked instead. */
   @Override
   public void close() {

@@ -25,6 +25,9 @@ class MemoryGuardTest {
 
   @AutoClose private final ShardFixture shard = new ShardFixture();
 
+  private long reclaimablePercent;
+  private long sourcePercent;
+
   @BeforeEach
   void storeRow() {
     shard.push(new ShardFixture.Row(STORED_KEY, 1, 1.0));
@@ -48,6 +51,28 @@ class MemoryGuardTest {
     assertThat(isAccepted(105, WriteKind.PUSH, NEW_KEY, true)).isFalse();
   }
 
+  @Test
+  void compactionRefusesOnlyLargeSources() {
+    reclaimablePercent = 20;
+    assertThat(isAccepted(110, WriteKind.PUSH, NEW_KEY, false)).isTrue();
+    assertThat(isAccepted(120, WriteKind.PUSH, NEW_KEY, false)).isFalse();
+    sourcePercent = 10;
+    assertThat(isAccepted(110, WriteKind.PUSH, NEW_KEY, false)).isFalse();
+  }
+
+  @Test
+  void secondCopyOfACompactionIsReclaimable() {
+    RowTable table = shard.memory.createTable(1);
+    long fullBytes = writeRowsAndMeasurePeak(table, 900);
+    table.requestCompaction();
+    for (int step = 0; step < 40; step++) {
+      shard.memory.reclaim();
+    }
+    assertThat(shard.memory.getUsedBytes()).isGreaterThan(fullBytes * 13 / 10);
+    assertThat(shard.memory.getUsedBytes() - shard.memory.estimateReclaimableBytes())
+        .isBetween(fullBytes * 9 / 10, fullBytes);
+  }
+
   private boolean isAccepted(long usedPercent, WriteKind kind, long key, boolean isDelete) {
     RowBlockWriter block = new RowBlockWriter();
     new SourceRowEncoder(ShardFixture.SOURCE)
@@ -57,7 +82,7 @@ class MemoryGuardTest {
             Map.of("id", key, "event_time", Instant.EPOCH, "x", 2.0, "_delete", isDelete),
             0);
     try {
-      new MemoryGuard("test", () -> usedPercent, _ -> 0, 100)
+      new MemoryGuard("test", () -> usedPercent, () -> reclaimablePercent, _ -> sourcePercent, 100)
           .checkWrite(
               shard.state,
               new ClientRequest.Write(1, 1, 0, kind, null, false, block.toByteArray()));

@@ -122,7 +122,7 @@ final class ShardFixture implements AutoCloseable {
             limits,
             generations,
             workers,
-            new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, _ -> 0, 100),
+            new MemoryGuard("test", () -> isMemoryFull ? 100 : 0, () -> 0, _ -> 0, 100),
             () -> hasLease);
     producer = new EntryProducer(new ShardContext(node, state, () -> {}), KEYSPACE_ID, 0);
     addSource(SOURCE_ID, SOURCE);
