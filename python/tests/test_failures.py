@@ -170,3 +170,25 @@ def test_silently_dropped_connection_is_replaced(gateway):
 
 def test_clock_skew_is_retryable():
     assert genlock.GenlockError("CLOCK_SKEW", "").is_retryable
+
+
+def test_plain_connection_with_a_token_avoids_the_proxy_of_the_environment(gateway, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        monkeypatch.setenv("grpc_proxy", f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        for name in ("no_grpc_proxy", "no_proxy"):
+            monkeypatch.delenv(name, raising=False)
+
+        with genlock.connect(gateway.url, token="secret") as client:
+            client.open_reader("model", MANIFEST, timeout=5)
+
+        assert select.select([proxy], [], [], 0)[0] == []
+
+
+def test_async_client_may_be_created_before_its_event_loop(gateway):
+    client = genlock.connect_async(gateway.url)
+
+    async def open_reader():
+        async with client:
+            return await client.open_reader("model", MANIFEST)
+
+    assert asyncio.run(open_reader()).key_names == ()

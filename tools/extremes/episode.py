@@ -87,8 +87,13 @@ class Episode:
         indexes = range(first_index, first_index + count)
         return source.draw_rows(Random(seed), indexes, payload_bytes)
 
-    def check_read(self, source: Source, view: Json, row_count: int, is_complete: bool) -> None:
-        """Reads keys below `row_count`. If `is_complete`, each of them must have its row."""
+    def check_read(
+        self, source: Source, view: Json, row_count: int, is_complete: bool, erased_count: int = 0
+    ) -> None:
+        """Reads keys below `row_count`, of which those below `erased_count` must have no row.
+
+        If `is_complete`, each of the others must have its row.
+        """
         feature_count = len(self.gateway.get(get_view_path(view))["definition"]["features"])
         key_bytes = len(json.dumps(source.create_key(row_count)))
         limit = min(MAX_READ_ROWS, MAX_READ_VALUES // feature_count, MAX_BODY_BYTES // key_bytes)
@@ -100,7 +105,8 @@ class Episode:
         allowed_statuses = {"TRANSFORM_ERROR"} | (set() if is_complete else {"NOT_FOUND", "STALE"})
         for index, vector in zip(indexes, reply["vectors"], strict=True):
             value, status = vector["values"][0], vector["statuses"][0]
-            if value != index and status not in allowed_statuses:
+            is_expected = value == index or status in allowed_statuses
+            if not (status == "NOT_FOUND" if index < erased_count else is_expected):
                 raise ViolationError(f"key {index} of {view['name']} has {status} value {value}")
 
     def clean_up(self) -> None:

@@ -26,8 +26,9 @@ def erase_many_keys(episode: Episode) -> None:
         keys = {entity["name"]: [source.create_key(index)[entity["key"]] for index in indexes]}
         erasure = episode.gateway.post("/v1/erasures", {"keys": keys, "detach": True})
         first_index += count
-    episode.wait_for_state(f"/v1/erasures/{erasure['epoch']}", {"RECORDED", "EXECUTED"})
-    episode.check_read(source, view, row_count, is_complete=False)
+    state = episode.wait_for_state(f"/v1/erasures/{erasure['epoch']}", {"RECORDED", "EXECUTED"})
+    erased_count = 0 if entity["name"] == "shared" or state == "RECORDED" else first_index
+    episode.check_read(source, view, row_count, is_complete=False, erased_count=erased_count)
 
 
 def request_reshard(episode: Episode, path: str, shard_count: int) -> None:

@@ -277,5 +277,5 @@ def connect_async(
     token: str | None = None,
     ca_file: str | os.PathLike[str] | None = None,
 ) -> AsyncClient:
-    """Like ``connect``. Call it inside the event loop that will use the client."""
+    """Like ``connect``. The client belongs to the event loop that first uses it."""
     return AsyncClient(Connection(url, token, ca_file, is_blocking=False))

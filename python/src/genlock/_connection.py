@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import ssl
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -69,8 +70,6 @@ class Connection:
         self._tls: ssl.SSLContext | None = None
         if ca_file and not is_tls:
             raise create_argument_error(f"ca_file is given, but url {self._url} is not https")
-        target = f"dns:///[{host}]:{port}" if ":" in host else f"dns:///{host}:{port}"
-        api: Any = grpc if is_blocking else grpc.aio
         certificates = None
         if is_tls:
             ca_file = ca_file or os.environ.get("GENLOCK_CA_FILE")
@@ -80,21 +79,34 @@ class Connection:
         self._http_read_resume_time = 0.0
         self._metadata: tuple[tuple[str, str], ...] = ()
         self._load_token()
-        if not _claim_grpc():
-            return
-        if is_tls:
-            credentials = grpc.ssl_channel_credentials(certificates)
-            self._channel = api.secure_channel(target, credentials, _CHANNEL_OPTIONS)
-        else:
-            self._channel = api.insecure_channel(target, _CHANNEL_OPTIONS)
-        self._methods = {
-            method.name: self._channel.unary_unary(
-                _SERVICE_PATH + method.name,
-                getattr(messages, f"{method.name}Request").SerializeToString,
-                getattr(messages, f"{method.name}Response").FromString,
-            )
-            for method in messages.DESCRIPTOR.services_by_name["FeatureService"].methods
-        }
+        self._certificates = certificates
+        self._channel: Any = None
+        self._methods: dict[str, Any] = {}
+        self._channel_lock = threading.Lock()
+
+    def _open_channel(self) -> None:
+        """Runs at the first call, because an asyncio channel belongs to the running loop."""
+        host, port = self._address
+        target = f"dns:///[{host}]:{port}" if ":" in host else f"dns:///{host}:{port}"
+        api: Any = grpc if self._is_blocking else grpc.aio
+        with self._channel_lock:
+            if self._methods:
+                return
+            if self._tls:
+                credentials = grpc.ssl_channel_credentials(self._certificates)
+                self._channel = api.secure_channel(target, credentials, _CHANNEL_OPTIONS)
+            else:
+                # A proxy that the environment names would see the token.
+                proxy_option = ("grpc.enable_http_proxy", host not in _LOOPBACK_HOSTS)
+                self._channel = api.insecure_channel(target, [*_CHANNEL_OPTIONS, proxy_option])
+            self._methods = {
+                method.name: self._channel.unary_unary(
+                    _SERVICE_PATH + method.name,
+                    getattr(messages, f"{method.name}Request").SerializeToString,
+                    getattr(messages, f"{method.name}Response").FromString,
+                )
+                for method in messages.DESCRIPTOR.services_by_name["FeatureService"].methods
+            }
 
     def _load_token(self) -> None:
         token = _find_token(self._explicit_token)
@@ -207,6 +219,8 @@ class Connection:
             try:
                 if not _claim_grpc():
                     return await self._call_over_http(method, request, metadata, timeout, is_change)
+                if not self._methods:
+                    self._open_channel()
                 result = self._methods[method](request, timeout=timeout, metadata=metadata)
                 return result if self._is_blocking else await result
             except grpc.RpcError as error:
@@ -241,7 +255,7 @@ class Connection:
 
     async def close(self) -> None:
         self._read_sockets.close()
-        if _claim_grpc():
+        if self._channel is not None and _claim_grpc():
             result = self._channel.close()
             if not self._is_blocking:
                 await result

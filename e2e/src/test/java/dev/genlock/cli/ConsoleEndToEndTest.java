@@ -190,6 +190,50 @@ class ConsoleEndToEndTest {
   }
 
   @Test
+  void exactFilterKeepsItsCase() {
+    assertThat(
+            browser.executeAsyncScript(
+                """
+     import("./filter.js").then(({ matchesFilter, parseFilter }) => arguments[0](
+       ["demand@1", "Demand@1"].map((text) => matchesFilter(["Demand@1"], parseFilter(text)))));
+     """))
+        .isEqualTo(List.of(false, true));
+  }
+
+  @Test
+  void vectorKeepsItsDigitsInABrowserWithoutRawJson() {
+    String values = "[9007199254740993,-1.5E-7,\"a\\\" 12\",true,[1,2]]";
+
+    Object text =
+        browser.executeAsyncScript(
+            """
+     const [values, done] = arguments;
+     delete JSON.rawJSON;
+     const realFetch = fetch;
+     window.fetch = async (url, options) => String(url).endsWith("/v1/vectors")
+       ? new Response(`{"vectors":[{"values":${values}}]}`) : realFetch(url, options);
+     import("./api.js")
+       .then(async (api) => api.formatValue((await api.postVectors({})).vectors[0].values))
+       .then(done, (error) => done(String(error)));
+     """,
+            values);
+
+    assertThat(text).isEqualTo(values);
+  }
+
+  @Test
+  void excludedNodeShowsItsProblem() {
+    browser.executeScript(
+        """
+     const realFetch = fetch;
+     window.fetch = async (url, options) => new Response((await (await realFetch(url, options)).text())
+       .replace(/"live":true(.*?)"problem":null/, '"live":false$1"problem":"its disk is slow"'));
+     """);
+
+    waitUntilShown("excluded its disk is slow");
+  }
+
+  @Test
   void longListsArePagedAndFiltered() {
     openLink("Deployments");
     waitUntilShown("1–25 of 1,200");

@@ -145,7 +145,12 @@ class DefinitionChangeEndToEndTest extends CheckedClusterTest {
     Path second =
         applyDefinitions(definitions.replace("type: int64, unit: s", "type: float64, unit: s"));
     // The code is GENERATION_NOT_READY once the registry has recorded the old source's progress.
-    cluster.runCommand("promote", name, second).assertFailure(1, "@2 has 0 fresh rows");
+    assertThat(
+            cluster
+                .runCommand("promote", name, second)
+                .assertFailure(1, "@2 has 0 fresh rows")
+                .stderr())
+        .containsPattern("INSUFFICIENT_COVERAGE|GENERATION_NOT_READY");
 
     pushRow("_stats@2", 1, "'zone_id': 7, 'seconds': 90.5");
     cluster.runForJson("promote", name, second);

@@ -19,7 +19,7 @@ class FrameBudgetTest {
   @MethodSource("listStoreCounts")
   void smallAndLargeCallsStayWithinTheBudget(int storeCount) {
     try (CachedClusterFixture fixture = new CachedClusterFixture(storeCount)) {
-      fixture.measureWrites(6400, 100, 6);
+      fixture.measureWrites(6400, 2, 1);
       for (int rowsPerCall : new int[] {2, 100}) {
         Measurement measurement = fixture.measureWrites(6400, rowsPerCall, 3);
         System.out.printf(

@@ -109,7 +109,7 @@ class InFlightRowsTest {
     Scenario scenario =
         new Scenario(schema, new ScenarioSettings(1, interval, interval, Duration.ofSeconds(2)));
     CompletableFuture<Void> setup =
-        scenario.startIdleOperator(cluster.startCaller("operator", operations::add));
+        scenario.startOperator(cluster.startCaller("operator", operations::add));
     runUntilDone(scheduler, setup);
     scheduler.runUntil(scheduler.getNowNanos() + TimeUnit.SECONDS.toNanos(4));
     scenario.startReader(cluster.startCaller("reader-1", operations::add));

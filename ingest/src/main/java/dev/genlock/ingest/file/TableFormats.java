@@ -66,7 +66,7 @@ final class TableFormats {
     try (DirectoryStream<Path> children =
         Files.newDirectoryStream(directory, "{_temporary,.spark-staging-*}")) {
       for (Path staging : children) {
-        if (!Files.exists(success) || hasFileSince(staging, Files.getLastModifiedTime(success))) {
+        if (!Files.exists(success) || hasPathSince(staging, Files.getLastModifiedTime(success))) {
           throw invalidArgument(
               ("%1$s has %2$s but no later _SUCCESS, so the job that writes it has not finished; wait"
                       + " for it or run it again, or delete %2$s if the files are complete")
@@ -76,13 +76,13 @@ final class TableFormats {
     }
   }
 
-  private static boolean hasFileSince(Path directory, FileTime time) throws IOException {
+  /** A job that has only just begun has created directories, but no file yet. */
+  private static boolean hasPathSince(Path directory, FileTime time) throws IOException {
     try (Stream<Path> newerPaths =
         Files.find(
             directory,
             Integer.MAX_VALUE,
-            (_, attributes) ->
-                attributes.isRegularFile() && attributes.lastModifiedTime().compareTo(time) >= 0)) {
+            (_, attributes) -> attributes.lastModifiedTime().compareTo(time) >= 0)) {
       return newerPaths.findAny().isPresent();
     }
   }

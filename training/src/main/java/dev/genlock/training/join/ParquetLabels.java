@@ -126,11 +126,15 @@ final class ParquetLabels {
     if (column.type().startsWith("VARCHAR")) {
       return false;
     }
+    // A decimal's round trip rounds off the error of a FLOAT, which a cast to DOUBLE shows.
+    String condition =
+        "%1$s::%2$s::%3$s IS DISTINCT FROM %1$s"
+            + (type.contains("FLOAT") ? " OR %1$s::%2$s::%4$s IS DISTINCT FROM %1$s::%4$s" : "");
     try {
       return !hasRow(
           column,
-          "%1$s::%2$s::%3$s IS DISTINCT FROM %1$s"
-              .formatted(column.identifier(), type, column.type()));
+          condition.formatted(
+              column.identifier(), type, column.type(), type.replace("FLOAT", "DOUBLE")));
     } catch (SQLException castError) {
       return false;
     }

@@ -10,9 +10,18 @@ export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 const UNREACHABLE_MESSAGE = `the gateway at ${location.host} does not answer`;
 
-/** Keeps the text of each number, because an int64 value may not fit in a JavaScript number. */
-const keepDigits = (_key, value, context) =>
-  typeof value === "number" && context ? JSON.rawJSON(context.source) : value;
+const STRING_OR_NUMBER = /("(?:[^"\\]|\\.)*")|-?\d[\d.eE+-]*/g;
+
+/** Parses each number as `{ digits }`, because an int64 value may not fit in a JavaScript number. */
+const parseKeepingDigits = (text) =>
+  JSON.parse(text.replace(STRING_OR_NUMBER, (token, string) => string ?? `{"digits":"${token}"}`));
+
+/** Returns the JSON text of a value in the reply of `postVectors`. */
+export function formatValue(value) {
+  return Array.isArray(value)
+    ? `[${value.map(formatValue).join(",")}]`
+    : (value?.digits ?? JSON.stringify(value));
+}
 
 async function sendRequest(path, parameters, timeoutMillis, body) {
   const url = new URL(`../${path}`, document.baseURI);
@@ -43,16 +52,17 @@ export async function fetchJson(path, parameters = {}) {
   return checkReply(await sendRequest(`v1/${path}`, parameters, TIMEOUT_MILLIS)).body;
 }
 
-/** Like `fetchJson`, for a read of vectors. Only `JSON.stringify` can print their values. */
+/** Like `fetchJson`, for a read of vectors. Only `formatValue` can print their values. */
 export async function postVectors(request) {
   const reply = await sendRequest("v1/vectors", {}, TIMEOUT_MILLIS, JSON.stringify(request));
-  return { ...checkReply(reply).body, vectors: JSON.parse(reply.text, keepDigits).vectors };
+  return { ...checkReply(reply).body, vectors: parseKeepingDigits(reply.text).vectors };
 }
 
 /** Returns why a request gets no reply. The gateway answers `/health` without the registry. */
 export async function diagnoseOutage() {
   try {
-    const { status } = await sendRequest("health", {}, HEALTH_TIMEOUT_MILLIS);
+    const { status, body } = await sendRequest("health", {}, HEALTH_TIMEOUT_MILLIS);
+    if (body.error?.code === "CLOCK_SKEW") return body.error.message;
     return status === 200
       ? "the registry has not answered yet; it is busy or has no leader"
       : "the registry has lost its majority, or this gateway reaches no store node with a lease";

@@ -5,14 +5,15 @@ const TERM_SEPARATOR = /[\s,;=()]+/;
 
 export const formatStateTerm = (state) => STATE_PREFIX + state.toLowerCase();
 export const splitTerms = (text) => text.split(TERM_SEPARATOR).filter(Boolean);
-export const parseFilter = (text) => splitTerms(text.toLowerCase());
+export const parseFilter = (text) => splitTerms(text);
 
-/** `name@N` and `state:label` match a whole term. Any other word matches a part of one. */
+const isStateWord = (word) => word.toLowerCase().startsWith(STATE_PREFIX);
+
+/** `name@N`, in its case, and `state:label` match a whole term. Any other word matches a part. */
 function matchesWord(term, word) {
-  const text = term.toLowerCase();
-  return /.@\d+$/.test(word) || word.startsWith(STATE_PREFIX)
-    ? text === word
-    : text.replace(STATE_PREFIX, "").includes(word);
+  if (/.@\d+$/.test(word)) return term === word;
+  const [text, part] = [term.toLowerCase(), word.toLowerCase()];
+  return isStateWord(word) ? text === part : text.replace(STATE_PREFIX, "").includes(part);
 }
 
 export const matchesFilter = (terms, words) =>
@@ -24,7 +25,7 @@ export function findHiddenMatches(terms, words, element) {
   const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
   while (walker.nextNode()) visibleTerms.push(...splitTerms(walker.currentNode.data));
   const hiddenWords = words.filter(
-    (word) => !word.startsWith(STATE_PREFIX) && !matchesFilter(visibleTerms, [word]),
+    (word) => !isStateWord(word) && !matchesFilter(visibleTerms, [word]),
   );
   return [...new Set(terms.filter((term) => hiddenWords.some((word) => matchesWord(term, word))))];
 }

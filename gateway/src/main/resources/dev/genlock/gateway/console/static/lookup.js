@@ -1,6 +1,6 @@
 // Reads one entity as a model would, and explains its missing values. Keys stay out of the URL.
 
-import { fetchJson, postVectors } from "./api.js";
+import { fetchJson, formatValue, postVectors } from "./api.js";
 import { createBadge, createCode, createElement, formatTime } from "./elements.js";
 import { createTable } from "./table.js";
 
@@ -61,7 +61,7 @@ export function createLookupPage(deploymentName) {
     "Features",
     [
       ["Feature", (row) => row.name],
-      ["Value", (row) => (row.value === null ? "" : createCode(JSON.stringify(row.value))), "wrap"],
+      ["Value", (row) => (row.value === null ? "" : createCode(formatValue(row.value))), "wrap"],
       ["Status", (row) => createBadge(STATUS_STYLES[row.status] ?? "warning", row.status)],
       ["Event time (UTC)", (row) => formatTime(row.eventTime)],
       ["Explanation", (row) => row.explanation, "wrap"],

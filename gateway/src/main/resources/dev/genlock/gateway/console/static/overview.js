@@ -101,7 +101,8 @@ function createLatencySection(title, samples) {
 }
 
 function getStoreState(node) {
-  if (!node.live) return ["failure", "failed"];
+  if (!node.live) return ["failure", node.problem ? "excluded" : "failed"];
+  if (node.problem) return ["warning", "slow"];
   return node.draining ? ["warning", "draining"] : ["success", "live"];
 }
 
@@ -127,6 +128,7 @@ export function createOverviewPage(_target, filter) {
     [
       ["Node", (node) => node.id],
       ["State", (node) => createBadge(...getStoreState(node))],
+      ["Problem", (node) => node.problem, "wrap"],
       ["Zone", (node) => node.zone],
       ["Address", (node) => createCode(node.address)],
       [
