@@ -303,6 +303,36 @@ MUTATIONS = [
         "CorrectionTest",
     ),
     Mutation(
+        "correction-during-merge",
+        [("RowMerger", "isLate || orderMicros > nowMicros", "isLate")],
+        "store",
+        "CorrectionTest#futureRowThatLosesBetweenAMergesReadAndCopyIsRememberedAfterTheSwitch",
+    ),
+    Mutation(
+        "correction-after-snapshot",
+        [
+            (
+                "VersionMerge",
+                "node.merger.copyRevokedTimes(shard.state(), source, row, nowMicros);",
+                "",
+            )
+        ],
+        "store",
+        "RowModelTest",
+    ),
+    Mutation(
+        "correction-in-archive",
+        [("RowMerger", "getOrderMicros() > source.getAsOfMicros(tableId)", "false")],
+        "store",
+        "CorrectionTest#mergeRestoresNoRevokedRowFromAnArchive",
+    ),
+    Mutation(
+        "correction-future-as-of",
+        [("RowMerger", "source.getNewestAsOfMicros() + 1", "0")],
+        "store",
+        "RowModelTest",
+    ),
+    Mutation(
         "retention-removal-lag",
         [("SourceGeneration", "nowMicros - LeaseTimes.FENCE_NANOS / 1000", "nowMicros")],
         "store",

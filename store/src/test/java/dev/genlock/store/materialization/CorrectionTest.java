@@ -173,14 +173,21 @@ class CorrectionTest {
 
   @Test
   void futureRowThatLosesBetweenAMergesReadAndCopyIsRememberedAfterTheSwitch() {
+    shard.addStoredView();
     shard.push(new Row(1, 1240, -1.0));
     shard.beginLoad(900);
     shard.setStagedState(DataVersion.State.MERGING);
-    // The merge reads its page, and waits for memory.
-    shard.isMemoryFull = true;
-    shard.runUntilIdle();
-    shard.push(new Row(1, 1100, -2.0));
-    shard.isMemoryFull = false;
+    // The merge reads its page, and waits for a worker.
+    while (shard.workerJobs.isEmpty()) {
+      shard.runStep();
+    }
+    Runnable copyJob = shard.workerJobs.remove();
+    ShardFixture.Result push = shard.submit(Write.Kind.PUSH, 0, SOURCE_ID, new Row(1, 1100, -2.0));
+    while (!push.isDone) {
+      shard.runStep();
+      shard.runWorkers();
+    }
+    copyJob.run();
     shard.seal();
     shard.overwrite(new Row(1, 990, 1.0));
     shard.push(new Row(1, 1100, -2.0));

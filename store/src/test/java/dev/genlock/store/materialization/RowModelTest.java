@@ -1,0 +1,219 @@
+package dev.genlock.store.materialization;
+
+import static dev.genlock.store.materialization.ShardFixture.SOURCE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.DataVersion;
+import dev.genlock.store.materialization.ShardFixture.Result;
+import dev.genlock.store.materialization.ShardFixture.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Mixes writes, replays, corrections, loads, rollbacks and erasures of one key, whose rows are
+ * often dated in the future. Whatever a merge has copied so far, the served row must be the
+ * model's.
+ */
+class RowModelTest {
+  private static final int SEED_COUNT = Integer.getInteger("genlock.rowModelSeeds", 300);
+  private static final int STEP_COUNT = 60;
+  private static final long KEY = 1;
+
+  @Test
+  void servedRowIsAFunctionOfTheAcknowledgedOperations() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try (ShardFixture shard = new ShardFixture()) {
+        new Run(shard, seed).runSteps();
+      }
+    }
+  }
+
+  /**
+   * {@code sequence} stands for the created time, and {@code epoch} is 0 unless it is a correction.
+   */
+  private record Stored(Row row, long orderSeconds, long epoch, int sequence) {
+    static final Comparator<Stored> ORDER =
+        Comparator.comparingLong(Stored::orderSeconds)
+            .thenComparingLong(Stored::epoch)
+            .thenComparingInt(Stored::sequence);
+  }
+
+  private static final class Version {
+    final int number;
+    final long asOfSeconds;
+
+    /** The loaded row, or the correction that has replaced it. */
+    @Nullable Stored ownRow;
+
+    Version(int number, long asOfSeconds) {
+      this.number = number;
+      this.asOfSeconds = asOfSeconds;
+    }
+  }
+
+  private static final class Run {
+    private final ShardFixture shard;
+    private final SplittableRandom random;
+    private final List<String> steps = new ArrayList<>();
+    private final List<Version> versions = new ArrayList<>(List.of(new Version(0, Long.MIN_VALUE)));
+    private final List<Long> writtenTimes = new ArrayList<>();
+    private final Set<Long> revokedTimes = new HashSet<>();
+    private Version served = versions.getFirst();
+    private @Nullable Version staged;
+    private @Nullable Stored written;
+    private long erasedSeconds;
+
+    Run(ShardFixture shard, int seed) {
+      this.shard = shard;
+      random = new SplittableRandom(seed);
+      steps.add("seed " + seed);
+      shard.changeImage(editor -> editor.raiseClusterVersion(ClusterVersion.RELEASE_0_3));
+      if (random.nextBoolean()) {
+        shard.addStoredView();
+      }
+    }
+
+    void runSteps() {
+      while (steps.size() < STEP_COUNT) {
+        switch (random.nextInt(24)) {
+          case 0, 1, 2, 3, 4 -> push(pickSeconds());
+          case 5, 6, 7, 8 -> push(writtenTimes.isEmpty() ? pickSeconds() : pickWrittenSeconds());
+          case 9, 10, 11, 12 -> correct(pickSeconds());
+          case 13, 14, 15, 16, 17, 18 -> advanceVersion();
+          case 19 -> shard.restartProducer();
+          case 20 -> erase();
+          default -> shard.nowSeconds += random.nextInt(12);
+        }
+        Stored expected = findServedRow();
+        assertThat(shard.read(KEY))
+            .as("%s", steps)
+            .isEqualTo(expected == null ? null : expected.row.x());
+      }
+    }
+
+    private long pickSeconds() {
+      return shard.nowSeconds + random.nextInt(-15, random.nextBoolean() ? 3 : 40);
+    }
+
+    private long pickWrittenSeconds() {
+      return writtenTimes.get(random.nextInt(writtenTimes.size()));
+    }
+
+    private Row createRow(String action, long seconds) {
+      Row row = new Row(KEY, seconds, random.nextInt(8) == 0 ? null : (double) steps.size());
+      steps.add("%d: %s %s".formatted(shard.nowSeconds, action, row));
+      return row;
+    }
+
+    private @Nullable Stored findServedRow() {
+      return written != null && written.orderSeconds > served.asOfSeconds ? written : served.ownRow;
+    }
+
+    private void addWrittenRow(Stored row) {
+      writtenTimes.add(row.orderSeconds);
+      if (written == null || Stored.ORDER.compare(row, written) > 0) {
+        written = row;
+      }
+    }
+
+    private void push(long seconds) {
+      // Among equal times the created time decides, so a repeated time is a newer row.
+      Row row = createRow("push", seconds);
+      assertThat(write(Write.Kind.PUSH, 0, row).failure).isNull();
+      if (seconds > erasedSeconds && !revokedTimes.contains(seconds)) {
+        addWrittenRow(new Stored(row, seconds, 0, steps.size()));
+      }
+    }
+
+    private void correct(long seconds) {
+      Row row = createRow("correct", seconds);
+      long epoch = shard.changeImage(_ -> {});
+      Result result = write(Write.Kind.CORRECTION, epoch, row);
+      Stored current = findServedRow();
+      long currentSeconds = current == null ? seconds : current.orderSeconds;
+      long presentSeconds = Math.max(seconds, shard.nowSeconds);
+      if (result.failure != null) {
+        assertThat(result.failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(currentSeconds).as("%s", steps).isGreaterThan(presentSeconds);
+      } else if (seconds > erasedSeconds) {
+        Stored stored =
+            new Stored(
+                row, Math.clamp(currentSeconds, seconds, presentSeconds), epoch, steps.size());
+        if (currentSeconds > presentSeconds) {
+          writtenTimes.stream().filter(time -> time > presentSeconds).forEach(revokedTimes::add);
+          written = null;
+        } else if (stored.orderSeconds <= served.asOfSeconds) {
+          served.ownRow = stored;
+        }
+        addWrittenRow(stored);
+      }
+    }
+
+    private void erase() {
+      if (random.nextInt(3) > 0) {
+        return;
+      }
+      steps.add(shard.nowSeconds + ": erase");
+      erasedSeconds = Math.max(shard.nowSeconds, shard.state.getLatestRowMicros() / 1_000_000);
+      assertThat(writtenTimes).allMatch(time -> time <= erasedSeconds);
+      shard.addSurveyedErasure(KEY);
+      shard.runUntilIdle();
+      shard.nowSeconds = erasedSeconds + 1;
+      written = null;
+      versions.forEach(version -> version.ownRow = null);
+    }
+
+    private void advanceVersion() {
+      if (staged != null) {
+        if (random.nextBoolean()) {
+          steps.add(shard.nowSeconds + ": merge");
+          shard.setStagedState(DataVersion.State.MERGING);
+          shard.runStep();
+          return;
+        }
+        steps.add(shard.nowSeconds + ": switch");
+        shard.seal();
+        served = staged;
+        staged = null;
+      } else if (random.nextBoolean()) {
+        staged = new Version(versions.size(), shard.nowSeconds + random.nextInt(-20, 4));
+        versions.add(staged);
+        int token = shard.beginLoad(staged.asOfSeconds);
+        Row row =
+            createRow("load as of " + staged.asOfSeconds, staged.asOfSeconds - random.nextInt(8));
+        if (random.nextBoolean()) {
+          write(Write.Kind.SNAPSHOT, token, row);
+          staged.ownRow =
+              row.seconds() > erasedSeconds ? new Stored(row, row.seconds(), 0, 0) : null;
+        } else {
+          steps.add("without the row");
+        }
+      } else {
+        Version target = versions.get(random.nextInt(versions.size()));
+        if (target.number != served.number) {
+          steps.add(shard.nowSeconds + ": roll back to " + target.number);
+          shard.beginRollback(target.number);
+          staged = target;
+        }
+      }
+    }
+
+    /** Runs only the entries that the write needs, so that a merge stays unfinished. */
+    private Result write(Write.Kind kind, long argument, Row row) {
+      Result result = shard.submit(kind, argument, SOURCE_ID, row);
+      while (!result.isDone) {
+        shard.runStep();
+        shard.runWorkers();
+      }
+      return result;
+    }
+  }
+}
