@@ -14,6 +14,6 @@ future as-of time may hide further rows, `RowMerger.checkFutureRows` refuses wit
 The history checker has lost `mayResembleReplay`, and allows no new row to be superseded.
 
 **Cost.** Such a correction waits up to 5 minutes, and below cluster version 3 so does that of any future row. A new row with exactly the event time of a revoked one counts as its replay. A merge looks up
-each written row that it copies in the served table; that was not timed. The replay ranges that 0.2.0 stored are ignored, which matters only for rows that are still in the future at `cluster upgrade`.
+each written row that it copies in the served table; that was not timed. A row that 0.2.0 stored keeps its range, and a further correction of it waits until its position has passed.
 
 **Rejected.** Refusing every correction of a future row is simpler, but that is the main use of a correction. A list of any length would change the row format, which clients of 0.2.0 read.

@@ -29,3 +29,6 @@ copies a page before it applies the write. Printing the rows of the seed confirm
 
 The model accepts either outcome for a new row while a future version may have been served. An independent review found its first form too wide, because it ignored when a version stopped being served.
 The narrower form was not reviewed again. With it the three `correction-` mutations fail by seed 6, and 27,000 seeds had no safety violation. At the earlier rate they would have shown about one.
+
+`CorrectionTest.futureRowThatLosesBetweenAMergesReadAndCopyIsRememberedAfterTheSwitch` now shows the fault of seed 30182981, and the mutation `correction-during-merge` checks that. The earlier attempts passed
+because the fixture restarted the merge at the seal, which copied the row again.

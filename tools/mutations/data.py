@@ -285,7 +285,7 @@ MUTATIONS = [
         [
             (
                 "TrailerMerger",
-                "RowTrailer.getSupersededTimes(lost, lostOffset, lostLength).stream()",
+                "lostTimes.stream()",
                 "LongStream.empty()",
             )
         ],

@@ -1,5 +1,7 @@
 package dev.genlock.core.row;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The fields that store nodes append to the source rows of a key that was corrected or erased, or
  * has several rows that are dated in the future. {@link RowHeader#TRAILER_FLAG} announces them.
@@ -9,11 +11,15 @@ package dev.genlock.core.row;
  * long  epoch of the newest correction or erasure that preceded the row
  * long  barrier time: the row is ordered as if it were dated no earlier
  * long  Long.MAX_VALUE minus the latest of the {@link SupersededTimes}
- * long  Long.MAX_VALUE minus the second
+ * long  Long.MAX_VALUE minus the earliest of them, in big-endian order, or 0
  * </pre>
  *
  * A row without a trailer has the epoch 0, the barrier time {@code Long.MIN_VALUE}, and no
- * superseded times. Release 0.2.0 kept other values in the last two fields, which are ignored.
+ * superseded times.
+ *
+ * <p>A <i>legacy</i> trailer is one of release 0.2.0. Its third field is the time of its
+ * correction, and its fourth a lower bound of the superseded future times. Its barrier can be in
+ * the future.
  */
 public final class RowTrailer {
   public static final int SIZE = 4 * Long.BYTES;
@@ -40,10 +46,10 @@ public final class RowTrailer {
 
   public static SupersededTimes getSupersededTimes(byte[] row, int offset, int length) {
     long latestMicros = Long.MAX_VALUE - getField(row, offset, length, 2, Long.MAX_VALUE);
-    if (latestMicros <= 0 || !Timestamps.isInRange(latestMicros)) {
+    if (latestMicros == 0 || isLegacy(row, offset, length)) {
       return SupersededTimes.NONE;
     }
-    long secondMicros = Long.MAX_VALUE - getField(row, offset, length, 3, Long.MAX_VALUE);
+    long secondMicros = getEarliestMicros(row, offset, length);
     return new SupersededTimes(
         latestMicros, secondMicros > 0 && secondMicros < latestMicros ? secondMicros : 0);
   }
@@ -68,9 +74,46 @@ public final class RowTrailer {
     return getBarrierMicros(row, offset, length) >= RowHeader.getEventTimeMicros(row, offset);
   }
 
+  public static boolean isLegacy(byte[] row, int offset, int length) {
+    return getField(row, offset, length, 2, Long.MAX_VALUE) < Long.MAX_VALUE / 2;
+  }
+
   /** Returns a copy of a row with the given trailer. */
   public static byte[] setTrailer(
       byte[] row, int offset, int length, long epoch, long barrierMicros, SupersededTimes times) {
+    byte[] result =
+        addTrailer(
+            row, offset, length, epoch, barrierMicros, Long.MAX_VALUE - times.latestMicros());
+    return setEarliestMicros(result, times.stream().min().orElse(Long.MAX_VALUE));
+  }
+
+  /**
+   * Returns a copy of {@code row} with the legacy trailer of {@code holder}, if it is a new row
+   * that would lose to that trailer's barrier, and otherwise null.
+   */
+  public static byte @Nullable [] inheritLegacyTrailer(
+      byte[] row, int offset, int length, byte[] holder, int holderOffset, int holderLength) {
+    long eventTimeMicros = RowHeader.getEventTimeMicros(row, offset);
+    long barrierMicros = getBarrierMicros(holder, holderOffset, holderLength);
+    long correctionMicros = getField(holder, holderOffset, holderLength, 2, Long.MAX_VALUE);
+    long earliestMicros = getEarliestMicros(holder, holderOffset, holderLength);
+    return eventTimeMicros > correctionMicros
+            && eventTimeMicros < Math.min(barrierMicros, earliestMicros)
+        ? setEarliestMicros(
+            addTrailer(
+                row,
+                offset,
+                length,
+                getEpoch(holder, holderOffset, holderLength),
+                barrierMicros,
+                correctionMicros),
+            earliestMicros)
+        : null;
+  }
+
+  /** Returns a copy of a row with a trailer of the first three fields. */
+  public static byte[] addTrailer(
+      byte[] row, int offset, int length, long epoch, long barrierMicros, long thirdField) {
     int valueLength = getValueLength(row, offset, length);
     int end = DerivedColumns.getSourceLength(row, offset, length);
     byte[] result = new byte[valueLength + SIZE + length - end];
@@ -78,10 +121,7 @@ public final class RowTrailer {
     result[RowHeader.FLAGS_OFFSET] |= RowHeader.TRAILER_FLAG;
     LittleEndian.putLong(result, valueLength, epoch);
     LittleEndian.putLong(result, valueLength + Long.BYTES, barrierMicros);
-    LittleEndian.putLong(
-        result, valueLength + 2 * Long.BYTES, Long.MAX_VALUE - times.latestMicros());
-    LittleEndian.putLong(
-        result, valueLength + 3 * Long.BYTES, Long.MAX_VALUE - times.secondMicros());
+    LittleEndian.putLong(result, valueLength + 2 * Long.BYTES, thirdField);
     System.arraycopy(row, offset + end, result, valueLength + SIZE, length - end);
     return result;
   }
@@ -115,6 +155,16 @@ public final class RowTrailer {
       result[RowHeader.FLAGS_OFFSET] ^= RowHeader.TRAILER_FLAG;
     }
     return result;
+  }
+
+  private static long getEarliestMicros(byte[] row, int offset, int length) {
+    return Long.MAX_VALUE - Long.reverseBytes(getField(row, offset, length, 3, 0));
+  }
+
+  private static byte[] setEarliestMicros(byte[] row, long micros) {
+    int fieldOffset = getValueLength(row, 0, row.length) + 3 * Long.BYTES;
+    LittleEndian.putLong(row, fieldOffset, Long.reverseBytes(Long.MAX_VALUE - micros));
+    return row;
   }
 
   private static long getField(byte[] row, int offset, int length, int index, long absentValue) {

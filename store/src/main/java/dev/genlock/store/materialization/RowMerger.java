@@ -173,6 +173,8 @@ final class RowMerger {
       long currentMicros = getCurrentOrderMicros();
       long unknownMicros =
           generations.revokesRows()
+                  && !RowTrailer.isLegacy(
+                      entry.currentRow, entry.currentOffset, entry.currentLength)
               ? Math.max(getCurrentTimes().secondMicros(), source.getNewestAsOfMicros() + 1)
               : currentMicros;
       long earliestMicros = Math.min(currentMicros, unknownMicros);
@@ -275,6 +277,11 @@ final class RowMerger {
       return false;
     } else {
       markAsWrittenAfterErasure();
+      if (hasCurrentRow) {
+        setRow(
+            RowTrailer.inheritLegacyTrailer(
+                row, offset, length, entry.currentRow, entry.currentOffset, entry.currentLength));
+      }
     }
     SourceGeneration generation = source.generation();
     Long expiredBeforeMicros = generation.expiredBeforeMicros();

@@ -29,12 +29,20 @@ final class TrailerMerger {
       return null;
     }
     long keptMicros = RowTrailer.getOrderMicros(kept, keptOffset, keptLength);
+    SupersededTimes lostTimes = RowTrailer.getSupersededTimes(lost, lostOffset, lostLength);
+    if (RowTrailer.isLegacy(kept, keptOffset, keptLength)
+        && keptMicros > asOfMicros
+        && lostTimes.equals(SupersededTimes.NONE)) {
+      return null;
+    }
+    if (isLostInFuture && RowTrailer.isLegacy(lost, lostOffset, lostLength)) {
+      // The times that it has superseded are unknown, so the second time bounds them.
+      lostTimes = new SupersededTimes(lostMicros, lostMicros - 1);
+    }
     SupersededTimes keptTimes = RowTrailer.getSupersededTimes(kept, keptOffset, keptLength);
     LongStream allTimes =
         LongStream.concat(
-            LongStream.concat(
-                keptTimes.stream(),
-                RowTrailer.getSupersededTimes(lost, lostOffset, lostLength).stream()),
+            LongStream.concat(keptTimes.stream(), lostTimes.stream()),
             isLostInFuture ? LongStream.of(lostMicros) : LongStream.empty());
     // A written row, or a correction of it, supersedes the past times up to its own in every
     // version.

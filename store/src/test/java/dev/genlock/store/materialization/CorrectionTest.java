@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.DataVersion;
+import dev.genlock.core.row.RowBlockReader;
+import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTrailer;
 import dev.genlock.store.materialization.ShardFixture.Row;
 import java.time.Duration;
 import java.util.Arrays;
@@ -258,6 +261,35 @@ class CorrectionTest {
     shard.nowSeconds = 1350;
     shard.sweepExpiredRows();
     assertThat(shard.read(1)).isNull();
+  }
+
+  @Test
+  void correctionOfRelease2YieldsToNewRowsAndSurvivesReplays() {
+    RowBlockReader row = new RowBlockReader(shard.encodeRows(SOURCE_ID, new Row(1, 990, 1.0)));
+    row.next();
+    byte[] corrected =
+        RowTrailer.addTrailer(
+            row.getBuffer(),
+            row.getRowOffset(),
+            row.getRowLength(),
+            1,
+            1_240_000_000,
+            1_000_000_000);
+    RowBlockWriter block = new RowBlockWriter();
+    block.append(SOURCE_ID, row, corrected, 0, corrected.length);
+    shard.state.loadChunk(block.toByteArray());
+    shard.cache.loadChunk(block.toByteArray());
+
+    for (int seconds : new int[] {1010, 1020}) {
+      assertThat(shard.push(new Row(1, seconds, (double) seconds)).isEmpty()).isTrue();
+      assertThat(
+              shard
+                  .push(new Row(1, 1240, -1.0), new Row(1, 995, -2.0), new Row(1, 1005, -3.0))
+                  .cardinality())
+          .isEqualTo(3);
+      assertThat(shard.read(1)).isEqualTo(seconds);
+    }
+    correctFrom(1240, new Row(1, 990, 2.0));
   }
 
   @Test

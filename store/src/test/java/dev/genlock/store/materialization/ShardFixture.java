@@ -216,7 +216,9 @@ final class ShardFixture implements AutoCloseable {
   void setStagedState(State newState) {
     changeVersions(
         version ->
-            version.state().isStaged() ? version.withState(newState, image.epoch() + 1) : version);
+            version.state().isStaged() && version.state() != newState
+                ? version.withState(newState, image.epoch() + 1)
+                : version);
   }
 
   /** Merges the staged version, switches to it, and returns the merge's report. */
