@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deployment has moved from stats@1 to stats@2, which does not feed it, and rolls back. */
 class GenerationComparisonTest extends SourceClusterFixture {
@@ -151,5 +153,19 @@ class GenerationComparisonTest extends SourceClusterFixture {
     runUntil(() -> cluster.getImage().keyspaces().get(1).reshard() == null);
 
     assertRollbackIsRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void deletesOfASnapshotWithoutALaterAsOfTimeAreMissed(int leadSeconds) {
+    loadSnapshot(1, 100, startTime.plusSeconds(leadSeconds));
+    loadSnapshot(2, 100, startTime.plusSeconds(leadSeconds));
+    promoteBothGenerations();
+
+    loadSnapshot(2, 60, startTime);
+    assertRollbackIsRefused();
+
+    loadSnapshot(1, 60, startTime);
+    callAdmin(ROLLBACK);
   }
 }

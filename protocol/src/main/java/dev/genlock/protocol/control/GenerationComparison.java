@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param historyMicros the time up to which it may hold keys that older generations never had
  * @param deletionMicros the time at which a replace load has deleted the keys that it does not
  *     hold, or {@code Long.MIN_VALUE}
+ * @param loadNumber the number of its served data version, which orders the loads of the source
  */
 public record GenerationComparison(
     int sourceId,
@@ -27,7 +28,8 @@ public record GenerationComparison(
     long olderFloorMicros,
     long missedFromMicros,
     long historyMicros,
-    long deletionMicros) {
+    long deletionMicros,
+    int loadNumber) {
 
   /**
    * The rows of one other generation that have been missed for longer than the tolerance.

@@ -1,5 +1,6 @@
 package dev.genlock.store.node;
 
+import static dev.genlock.protocol.control.SourceComparison.TOLERANCE_MICROS;
 import static dev.genlock.protocol.control.SourceComparison.isAhead;
 
 import dev.genlock.core.row.RowBlockReader;
@@ -85,6 +86,8 @@ final class TableComparison {
     boolean changesRequiredRows =
         newTarget.replacedMicros() != target.replacedMicros()
             || newTarget.olderFloorMicros() != target.olderFloorMicros()
+            || newTarget.loadNumber() != target.loadNumber()
+            || newOther.loadNumber() != other.loadNumber()
             || newOther.historyMicros() != other.historyMicros()
             || newOther.deletionMicros() != other.deletionMicros();
     target = newTarget;
@@ -288,13 +291,21 @@ final class TableComparison {
     return resources.finder.findRow(targetRows, key);
   }
 
-  /** A replace load deletes a key without a tombstone, so this returns one in its place. */
+  /**
+   * A replace load deletes a key without a tombstone, so this returns one in its place. An export
+   * that only drops keys has no later as-of time, so it also deletes the rows of an earlier load.
+   */
   private StoredRow findOtherRow(byte[] key, StoredRow targetRow) {
     StoredRow row = resources.finder.findRow(otherRows, key);
-    boolean isDeletedByLoad =
-        !row.isPresent()
-            && targetRow.eventMicros() >= other.expiredMicros()
-            && targetRow.eventMicros() <= other.deletionMicros();
-    return isDeletedByLoad ? new StoredRow(other.deletionMicros(), true, false) : row;
+    long targetMicros = targetRow.eventMicros();
+    long deletionMicros = other.deletionMicros();
+    if (row.isPresent() || deletionMicros == NONE || targetMicros < other.expiredMicros()) {
+      return row;
+    }
+    if (targetMicros <= target.replacedMicros() && target.loadNumber() < other.loadNumber()) {
+      long afterLoadMicros = Math.max(target.replacedMicros(), targetMicros + TOLERANCE_MICROS) + 1;
+      return new StoredRow(Math.max(deletionMicros, afterLoadMicros), true, false);
+    }
+    return targetMicros <= deletionMicros ? new StoredRow(deletionMicros, true, false) : row;
   }
 }

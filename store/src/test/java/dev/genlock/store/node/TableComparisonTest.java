@@ -43,13 +43,13 @@ class TableComparisonTest {
 
   private static GenerationComparison createTarget(long replacedMicros, long missedFromMicros) {
     return new GenerationComparison(
-        TARGET_ID, List.of(OTHER_ID), replacedMicros, NONE, NEVER, missedFromMicros, NONE, NONE);
+        TARGET_ID, List.of(OTHER_ID), replacedMicros, NONE, NEVER, missedFromMicros, NONE, NONE, 0);
   }
 
   private static GenerationComparison createOther(
       long expiredMicros, long historyMicros, long deletionMicros) {
     return new GenerationComparison(
-        OTHER_ID, List.of(), NONE, expiredMicros, NEVER, NEVER, historyMicros, deletionMicros);
+        OTHER_ID, List.of(), NONE, expiredMicros, NEVER, NEVER, historyMicros, deletionMicros, 1);
   }
 
   private TableComparison startComparison(long maxQueuedBytes) {

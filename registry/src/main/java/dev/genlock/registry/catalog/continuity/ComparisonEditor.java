@@ -14,7 +14,7 @@ public final class ComparisonEditor {
   private final long nowMicros;
   private final SortedMap<Integer, MissedRows> missedRows = new TreeMap<>();
   private long olderFloorMicros;
-  private long firstDeletionMicros;
+  private long firstDeletionNumber;
 
   ComparisonEditor(ProgressEditor progress, long nowMicros) {
     this.progress = progress;
@@ -23,7 +23,7 @@ public final class ComparisonEditor {
     ComparisonState state = before.getComparisonState();
     state.missedRows().forEach(this::putRecord);
     olderFloorMicros = state.olderFloorMicros();
-    firstDeletionMicros = state.firstDeletionMicros();
+    firstDeletionNumber = state.firstDeletionNumber();
     Successor old = before.successor();
     if (old != null && !missedRows.containsKey(old.number())) {
       long eventMicros = old.newestEventMicros();
@@ -40,7 +40,7 @@ public final class ComparisonEditor {
 
   ComparisonState toState() {
     return new ComparisonState(
-        List.copyOf(missedRows.values()), olderFloorMicros, firstDeletionMicros);
+        List.copyOf(missedRows.values()), olderFloorMicros, firstDeletionNumber);
   }
 
   /** From now on, the rows of older generations that are dated after {@code floorMicros} count. */
@@ -49,8 +49,8 @@ public final class ComparisonEditor {
   }
 
   /** Records a replace load that lacks keys which other generations may hold. */
-  public void recordDeletion(long asOfMicros) {
-    firstDeletionMicros = Math.min(firstDeletionMicros, asOfMicros);
+  public void recordDeletion(int versionNumber) {
+    firstDeletionNumber = Math.min(firstDeletionNumber, versionNumber);
   }
 
   /** Records that {@code generation} holds rows between two event times that this one lacks. */

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param missedRows at most one record for each other generation
  * @param olderFloorMicros the event time after which it needs the rows of older generations too;
  *     {@link #NEVER} until a deployment can return to it
- * @param firstDeletionMicros the earliest as-of time of a replace load that lacked keys which other
+ * @param firstDeletionNumber the first data version whose replace load lacked keys which other
  *     generations may hold, or {@link #NEVER}
  */
 public record ComparisonState(
-    List<MissedRows> missedRows, long olderFloorMicros, long firstDeletionMicros) {
+    List<MissedRows> missedRows, long olderFloorMicros, long firstDeletionNumber) {
   public static final long NEVER = Long.MAX_VALUE;
   static final ComparisonState EMPTY = new ComparisonState(List.of(), NEVER, NEVER);
 

@@ -117,12 +117,14 @@ public final class ComparisonManager {
     if (!isEnabled(editor)) {
       return;
     }
-    long asOfMicros = Objects.requireNonNull(source.findStagedVersion()).asOfMicros();
+    DataVersion staged = Objects.requireNonNull(source.findStagedVersion());
+    long asOfMicros = staged.asOfMicros();
     for (SourceGeneration target : listTargets(editor, source)) {
       SourceProgress progress = editor.getProgress(target.id());
       if (target.keyspaceId() == source.keyspaceId()) {
-        if (deletedRowCount > 0 || progress.streamMicros() == NONE) {
-          edit(editor, source.id(), comparison -> comparison.recordDeletion(asOfMicros));
+        if (deletedRowCount > 0
+            || (progress.streamMicros() == NONE && asOfMicros >= progress.replacedMicros())) {
+          edit(editor, source.id(), comparison -> comparison.recordDeletion(staged.number()));
         }
       } else if (deletedRowCount > 0
           && isAhead(asOfMicros, progress.replacedMicros())
@@ -217,7 +219,7 @@ public final class ComparisonManager {
 
   private static GenerationComparison createRequest(CatalogEditor editor, SourceGeneration source) {
     ComparisonState state = getState(editor, source.id());
-    long asOfMicros = source.getServedVersion().asOfMicros();
+    DataVersion served = source.getServedVersion();
     return new GenerationComparison(
         source.id(),
         listSameKeyIds(editor, source),
@@ -228,7 +230,8 @@ public final class ComparisonManager {
             .mapToLong(MissedRows::oldestEventMicros)
             .reduce(NEVER, Math::min),
         editor.getProgress(source.id()).computeHistoryMicros(),
-        asOfMicros >= state.firstDeletionMicros() ? asOfMicros : NONE);
+        served.number() >= state.firstDeletionNumber() ? served.asOfMicros() : NONE,
+        served.number());
   }
 
   private static List<Integer> listSameKeyIds(CatalogEditor editor, SourceGeneration target) {
