@@ -6,11 +6,13 @@ import dev.genlock.client.write.ShardWriteQueue;
 import dev.genlock.client.write.WriteBuffer;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.Keyspace;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
+import dev.genlock.core.row.SourceRowEncoder;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminRequest;
@@ -148,6 +150,26 @@ class WriteTest extends ClientFixture {
     assertThat(getNode("a").savedWrites)
         .extracting(ClientRequest.Write::sharesQueue)
         .containsExactlyInAnyOrder(true, true, false, false);
+  }
+
+  @Test
+  void beginsTheRestoreOfACostlySourceWithSmallMessages() {
+    SourceGeneration source = cluster.sources.get("orders");
+    getNode("a").costlySourceId = source.id();
+    getNode("a").replyDelayMillis = 3000;
+    openWriter();
+    RowBlockWriter block = new RowBlockWriter();
+    SourceRowEncoder encoder = new SourceRowEncoder(source.definition());
+    for (long key = 0; key < 2000; key++) {
+      encoder.appendTo(block, source.id(), createRow(key, 0), 0);
+    }
+
+    awaitResult(
+        client.writeBlockAsync(
+            source.keyspaceId(), block.toByteArray(), ClientRequest.WriteKind.RESTORE, null));
+
+    assertThat(listSavedKeys("a")).hasSize(2000);
+    assertThat(getNode("a").savedWrites).allMatch(write -> write.rows().length < 5000);
   }
 
   @Test

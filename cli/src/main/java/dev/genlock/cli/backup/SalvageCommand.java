@@ -8,6 +8,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.protocol.admin.CatalogReply;
+import dev.genlock.protocol.control.RegistryPosition;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import dev.genlock.registry.server.RegistryDirectory;
 import dev.genlock.store.salvage.StoreDirectories;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -108,6 +110,11 @@ public final class SalvageCommand implements Callable<Integer> {
                 () ->
                     GenlockException.invalidArgument(
                         "no store directory has the file data/layout, which a node of this release writes after it has registered"));
+    if (catalogSource.backupDirectory != null) {
+      checkNotOutdated(
+          BackupDirectory.open(catalogSource.backupDirectory).readIndex(),
+          stores.getRegistryPositions().values());
+    }
     ClusterLayout layout = catalog.chooseLayout(savedLayout);
     ClusterImage image = layout.toImage();
     List<Integer> incompleteShardIds = stores.listIncompleteShards(image);
@@ -143,6 +150,20 @@ public final class SalvageCommand implements Callable<Integer> {
             export.reply(), sources, erasures.stream().distinct().toList(), Instant.now(), true),
         export.changes(),
         incompleteShardIds);
+  }
+
+  /** A backup has no rosters, so those of old directories would pass for current ones. */
+  static void checkNotOutdated(BackupIndex backup, Collection<RegistryPosition> positions) {
+    if (!Objects.requireNonNullElse(backup.salvaged(), false)
+        && positions.stream()
+            .allMatch(
+                position -> position.timeMicros() != 0 && position.epoch() < backup.epoch())) {
+      throw new GenlockException(
+          ErrorCode.CONFLICT,
+          ("every store directory is older than backup %s at epoch %d; add the directories of the"
+                  + " other store nodes, or restore the backup itself")
+              .formatted(backup.id(), backup.epoch()));
+    }
   }
 
   private static String describeIncompleteShards(List<Integer> shardIds) {

@@ -61,7 +61,8 @@ public final class ShardWriteQueue {
       Topology topology,
       WriteDispatcher dispatcher) {
     this.key = key;
-    window = new WriteWindow(key.mode().kind() == ClientRequest.WriteKind.REPLACE);
+    window =
+        new WriteWindow(key.mode().kind() == ClientRequest.WriteKind.REPLACE, key.isCostlyLoad());
     this.shard = shard;
     this.context = context;
     this.topology = topology;

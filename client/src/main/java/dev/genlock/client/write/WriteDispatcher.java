@@ -45,7 +45,16 @@ public final class WriteDispatcher {
    *
    * @param costlySourceId the shard queue's only source, or 0 if it serves all that are not costly
    */
-  record QueueKey(int shardId, WriteMode mode, int costlySourceId) {}
+  record QueueKey(int shardId, WriteMode mode, int costlySourceId) {
+    /** The shard may need far longer than a timeout for a full message of such rows. */
+    boolean isCostlyLoad() {
+      return costlySourceId != 0 && mode.isBulk();
+    }
+
+    int getMaxFragmentBytes() {
+      return isCostlyLoad() ? WriteWindow.MIN_MESSAGE_BYTES : ShardWriteQueue.MAX_MESSAGE_BYTES;
+    }
+  }
 
   /** One write call. It succeeds when every fragment of it has been saved. */
   static final class Call {
@@ -230,7 +239,7 @@ public final class WriteDispatcher {
       Fragment fragment = openFragments.get(queueKey);
       if (fragment == null
           || fragment.rows.size() + keyLength + reader.getRowLength()
-              > ShardWriteQueue.MAX_MESSAGE_BYTES) {
+              > queueKey.getMaxFragmentBytes()) {
         fragment = new Fragment(call, shard);
         openFragments.put(queueKey, fragment);
         call.unsavedFragmentCount++;
@@ -299,11 +308,20 @@ public final class WriteDispatcher {
     new ArrayList<>(shardQueues.values()).forEach(ShardWriteQueue::handleTopologyChange);
   }
 
+  /** The shards of a costly source share a worker, so the progress of one counts for all. */
   private boolean hasLoadStalledSince(long timeNanos) {
+    Set<Integer> advancingSourceIds = new HashSet<>();
+    shardQueues.forEach(
+        (key, shardQueue) -> {
+          if (key.isCostlyLoad() && shardQueue.getProgressNanos() - timeNanos > 0) {
+            advancingSourceIds.add(key.costlySourceId());
+          }
+        });
     return shardQueues.entrySet().stream()
         .anyMatch(
             entry ->
                 entry.getKey().mode().isBulk()
+                    && !advancingSourceIds.contains(entry.getKey().costlySourceId())
                     && entry.getValue().getProgressNanos() - timeNanos <= 0);
   }
 

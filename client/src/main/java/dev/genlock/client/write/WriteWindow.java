@@ -13,6 +13,7 @@ final class WriteWindow {
   private static final int MAX_LOAD_BYTES = 4 * MAX_STREAM_BYTES;
 
   private static final int MIN_BYTES = 16 << 10;
+  static final int MIN_MESSAGE_BYTES = MIN_BYTES / 4;
   private static final long TARGET_LATENCY_NANOS = 2_000_000_000L;
 
   /** A faster reply never reduces the limit, because the shard may have been idle. */
@@ -30,9 +31,9 @@ final class WriteWindow {
   /** A message in flight, with the shard queue's saved bytes at the time that it was sent. */
   record InFlightMessage(int byteCount, long sentNanos, long savedBytesBefore) {}
 
-  WriteWindow(boolean isReplaceLoad) {
+  WriteWindow(boolean isReplaceLoad, boolean startsAtMinimum) {
     maxBytes = isReplaceLoad ? MAX_LOAD_BYTES : MAX_STREAM_BYTES;
-    limitBytes = maxBytes;
+    limitBytes = startsAtMinimum ? MIN_BYTES : maxBytes;
   }
 
   int getMaxMessageBytes() {

@@ -3,8 +3,10 @@ package dev.genlock.launcher.cluster;
 import dev.genlock.core.json.JsonCodec;
 import dev.genlock.protocol.admin.NodesReply;
 import dev.genlock.protocol.security.ClientCredentials;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -23,6 +25,13 @@ public final class HealthProbe implements AutoCloseable {
 
   public boolean isReady(LocalNode node) {
     return fetchBody(node.getMetricsUrl().resolve("/health")).isPresent();
+  }
+
+  /** Returns whether the gateway answers that the token is not valid. */
+  boolean isTokenRefused(URI gatewayUrl) {
+    return fetchResponse(gatewayUrl.resolve("/v1/cluster"))
+        .filter(response -> response.statusCode() == HttpURLConnection.HTTP_UNAUTHORIZED)
+        .isPresent();
   }
 
   /** Returns the registry's counts of shards, unless the gateway or the registry is unavailable. */
@@ -46,10 +55,15 @@ public final class HealthProbe implements AutoCloseable {
   }
 
   private Optional<byte[]> fetchBody(URI url) {
+    return fetchResponse(url)
+        .filter(response -> response.statusCode() == 200)
+        .map(HttpResponse::body);
+  }
+
+  private Optional<HttpResponse<byte[]>> fetchResponse(URI url) {
     return http.sendAsync(
             HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT), BodyHandlers.ofByteArray())
-        .thenApply(
-            response -> Optional.of(response.body()).filter(_ -> response.statusCode() == 200))
+        .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())
         .join();
   }

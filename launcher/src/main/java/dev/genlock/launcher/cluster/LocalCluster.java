@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  /** Running nodes accept a new token key within this time. */
+  private static final Duration TOKEN_KEY_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
@@ -391,6 +395,14 @@ public final class LocalCluster implements AutoCloseable {
   /** After a restart, nodes are ready before their shards have primaries and all replicas. */
   private void waitUntilShardsServe() {
     try (HealthProbe probe = new HealthProbe(getCredentials())) {
+      if (options.secure()
+          && !waitUntil(TOKEN_KEY_TIMEOUT, () -> !probe.isTokenRefused(getUrl()))) {
+        Path tokenFile = getAuthority().getAdminTokenFile();
+        throw new GenlockException(
+            ErrorCode.UNAUTHENTICATED,
+            "all nodes are running, but they refuse the token in %s; run 'genlock token issue --credentials %s --name admin --role admin -o %1$s'"
+                .formatted(tokenFile, getAuthority().getNodeDirectory().getParent()));
+      }
       if (!waitUntil(
           START_TIMEOUT,
           () ->

@@ -87,6 +87,19 @@ class SalvagedCatalogTest extends RestoreFixture {
         .containsOnly(GenerationState.READY);
   }
 
+  @Test
+  void longerRetentionIsAcknowledgedOnceTheStoreNodesHaveSavedIt() {
+    retireViews();
+    apply(formatSource(SETTINGS + ", retention: 1h"));
+    host.reportedEpochs.put("store-1", host.getImage().epoch());
+    long savedNanos = host.loop.getNanoTime() + 1_000_000_000L;
+    host.loop.schedule(1_000_000_000L, host.reportedEpochs::clear);
+
+    apply(formatSource(SETTINGS));
+
+    assertThat(host.loop.getNanoTime() - savedNanos).isBetween(0L, 500_000_000L);
+  }
+
   private void retireViews() {
     for (int number = 1; number <= 3; number++) {
       call(new AdminRequest.RetireView("prep", number, true));

@@ -90,7 +90,12 @@ final class EntryProducer {
     int backgroundRowBytes = node.entry.getRowBytes();
     int writeBytes =
         waiting.addRows(
-            limits, (write, rows) -> node.merger.addRows(state, write, rows, nowMicros), appended);
+            limits,
+            (write, rows) -> {
+              node.memory.checkSlice(state, write);
+              node.merger.addRows(state, write, rows, nowMicros);
+            },
+            appended);
     omittedWriteBytes = Math.max(0, writeBytes - (node.entry.getRowBytes() - backgroundRowBytes));
     return backgroundBytes + writeBytes;
   }

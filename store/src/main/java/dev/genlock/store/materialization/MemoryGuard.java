@@ -73,7 +73,8 @@ public final class MemoryGuard {
           case LOAD, RESTORE -> true;
           case REPLACE -> throw createBackgroundFailure();
         };
-    if ((isLoad || isLastinglyFull()) && needsMemory(state, write.rows(), _ -> true)) {
+    if ((isLoad || isLastinglyFull())
+        && needsMemory(state, new RowBlockReader(write.rows()), _ -> true)) {
       throw isLoad
           ? createBackgroundFailure()
           : new GenlockException(
@@ -87,7 +88,7 @@ public final class MemoryGuard {
           sourceId ->
               bytesBySourceId.computeIfAbsent(sourceId, getSourceBytes::applyAsLong)
                   > SMALL_SOURCE_FRACTION * limitBytes;
-      if (needsMemory(state, write.rows(), isLarge)) {
+      if (needsMemory(state, new RowBlockReader(write.rows()), isLarge)) {
         throw new GenlockException(
             ErrorCode.INSUFFICIENT_MEMORY,
             "the tables of node %s have reached its memory limit, except for the %.0f%% that are reserved for small sources; add nodes, retire generations or set a retention"
@@ -102,9 +103,20 @@ public final class MemoryGuard {
     return excessBytes >= 0 && excessBytes >= reclaimableBytes.getAsLong();
   }
 
-  private boolean needsMemory(ShardState state, byte[] block, IntPredicate isRestrictedSource) {
+  /** Checks a load again before each slice, because queued rows grow by their derived columns. */
+  void checkSlice(ShardState state, Write write) {
+    if ((write.isMergeLoad || write.kind == Write.Kind.RESTORE)
+        && !allowsBackgroundWork()
+        && needsMemory(state, write.readRemainingRows(), _ -> true)) {
+      throw createBackgroundFailure();
+    }
+  }
+
+  private boolean needsMemory(
+      ShardState state, RowBlockReader row, IntPredicate isRestrictedSource) {
+    byte[] block = row.getBuffer();
     boolean allowsTombstones = usedBytes.getAsLong() < TOMBSTONE_FRACTION * limitBytes;
-    for (RowBlockReader row = new RowBlockReader(block); row.next(); ) {
+    while (row.next()) {
       Table rows = state.findRows(row.getTableId());
       int storedLength =
           rows == null

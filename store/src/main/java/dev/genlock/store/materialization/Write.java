@@ -38,6 +38,9 @@ final class Write {
   /** The session whose token must still be the newest when the rows enter an entry. */
   ClientRequest.@Nullable Writer session;
 
+  /** Whether the rows of a MERGE are those of a load, and not of a stream. */
+  boolean isMergeLoad;
+
   /** Where the rows go. */
   enum Kind {
     /** To every data version that accepts their time. A newer event time proves progress. */
@@ -103,6 +106,7 @@ final class Write {
         kind == Kind.RESTORE ? generations::findPlanWithoutProjections : generations::findPlan;
     Write write = new Write(request.rows(), kind, argument, plans, nowNanos, callback);
     write.session = kind == Kind.SNAPSHOT ? null : request.writer();
+    write.isMergeLoad = request.kind() == ClientRequest.WriteKind.LOAD;
     return write;
   }
 

@@ -4,6 +4,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.ImageDelta;
 import dev.genlock.core.image.Roster;
+import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.protocol.control.NodeStatus;
 import dev.genlock.protocol.control.RegistryMessage;
@@ -37,6 +38,7 @@ import dev.genlock.store.table.TableFactory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -306,6 +308,9 @@ public final class StoreNode {
   }
 
   private final class SessionListener implements RegistrySession.Listener {
+    /** The last image that has lengthened a retention. */
+    private long retentionEpoch;
+
     @Override
     public void onRegistered(String clusterId) {
       if (host.disk.getClusterId() == null) {
@@ -315,6 +320,9 @@ public final class StoreNode {
 
     @Override
     public void onLease(ClusterImage previous, List<ImageDelta> deltas) {
+      if (deltas.stream().anyMatch(delta -> lengthensRetention(previous, delta))) {
+        retentionEpoch = session.getImage().epoch();
+      }
       if (!deltas.isEmpty()) {
         onImage.run();
         links.updateImage(session.getImage(), deltas);
@@ -326,6 +334,16 @@ public final class StoreNode {
       if (!deltas.isEmpty()) {
         acknowledger.handleImage();
       }
+    }
+
+    private static boolean lengthensRetention(ClusterImage previous, ImageDelta delta) {
+      return delta.sources().updated().stream()
+          .anyMatch(
+              source -> {
+                SourceGeneration old = previous.sources().get(source.id());
+                return !Objects.equals(
+                    source.expiredBeforeMicros(), old == null ? null : old.expiredBeforeMicros());
+              });
     }
 
     @Override
@@ -354,13 +372,21 @@ public final class StoreNode {
     @Override
     public void collectStatus(
         RegistryMessage.StatusRequest request, Consumer<NodeStatus> callback) {
-      // The status reports which erasures have been executed.
+      // The status reports which erasures have been executed, and which retentions are saved.
       SortedMap<Long, Erasure> erasures = session.getImage().erasures();
+      long erasureEpoch = erasures.isEmpty() ? 0 : erasures.lastEntry().getValue().epoch();
+      long awaitedEpoch = retentionEpoch;
       session
           .getSavedLayout()
           .runWhenSaved(
-              erasures.isEmpty() ? 0 : erasures.lastEntry().getValue().epoch(),
-              () -> sampleStatus(request, callback));
+              Math.max(erasureEpoch, awaitedEpoch),
+              () -> {
+                if (awaitedEpoch == retentionEpoch) {
+                  sampleStatus(request, callback);
+                } else {
+                  collectStatus(request, callback);
+                }
+              });
     }
 
     private void sampleStatus(

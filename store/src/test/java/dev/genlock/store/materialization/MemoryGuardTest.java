@@ -17,7 +17,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
   private static final long STORED_KEY = 1;
@@ -94,7 +93,6 @@ class MemoryGuardTest {
   }
 
   @Test
-  @ExpectedToFail("restore-exceeds-table-memory")
   void queuedRowsOfARestoreStopAtTheLimit() {
     ShardFixture.Result result =
         shard.submit(Write.Kind.RESTORE, 0, SOURCE_ID, new ShardFixture.Row(NEW_KEY, 1, 1.0));

@@ -221,7 +221,9 @@ public final class Coordinator {
     return switch (call.request()) {
       case AdminRequest.Query<?> query ->
           leader.awaitBarrier().thenCompose(_ -> answerQuery(query, call.options()));
-      case AdminRequest.Apply apply -> executeApply(call, apply);
+      case AdminRequest.Apply apply ->
+          executeApply(call, apply)
+              .thenCompose(reply -> LayoutFence.awaitRetentions(leader).thenApply(_ -> reply));
       case AdminRequest.CreateManifest create ->
           registerManifest(call, editor -> ManifestManager.buildManifest(editor, create));
       case AdminRequest.ImportManifest request ->

@@ -1,0 +1,52 @@
+package dev.genlock.registry.catalog.coordinator;
+
+import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
+import dev.genlock.core.image.LeaseTimes;
+import dev.genlock.protocol.control.RegistryMessage;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Delays the reply to an apply until the live store nodes have saved every lengthened retention,
+ * because a salvage would restore the rows under the shorter one. A node's status waits for that.
+ */
+final class LayoutFence {
+  private static final long POLL_INTERVAL_NANOS = 50_000_000L;
+
+  private LayoutFence() {}
+
+  /** It does not ask which apply changed a retention, so that a repeated one waits too. */
+  static CompletableFuture<Void> awaitRetentions(Leader leader) {
+    ClusterImage image = leader.host.getImage();
+    if (!image.hasClusterVersion(ClusterVersion.RELEASE_0_3)
+        || image.sources().values().stream().allMatch(s -> s.expiredBeforeMicros() == null)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long deadlineNanos = leader.host.getLoop().getNanoTime() + LeaseTimes.FENCE_NANOS;
+    return CompletableFuture.allOf(
+        image.nodes().keySet().stream()
+            .map(nodeId -> awaitNode(leader, nodeId, image.epoch(), deadlineNanos))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static CompletableFuture<Boolean> awaitNode(
+      Leader leader, String nodeId, long epoch, long deadlineNanos) {
+    if (!leader.host.getImage().isLive(nodeId)
+        || leader.host.getLoop().getNanoTime() - deadlineNanos >= 0) {
+      return CompletableFuture.completedFuture(false);
+    }
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    leader.host.requestStatus(
+        nodeId,
+        RegistryMessage.StatusRequest.SHARDS_ONLY,
+        status -> {
+          if (status != null && status.epoch() >= epoch) {
+            leader.resume(saved, true);
+          } else {
+            leader.host.getLoop().schedule(POLL_INTERVAL_NANOS, () -> leader.resume(saved, false));
+          }
+        });
+    return saved.thenCompose(
+        isSaved -> isSaved ? saved : awaitNode(leader, nodeId, epoch, deadlineNanos));
+  }
+}
