@@ -142,7 +142,9 @@ final class LinkThrottle {
       bytesPerSecond = reduceRate(bytesPerSecond, REPLY_REDUCTION_FACTOR, usedBytesPerSecond);
       reductionNanos = sample.nowNanos;
     }
-    boolean isUncongested = delayNanos != NO_SAMPLE && delayNanos <= THRESHOLD_NANOS;
+    // An extrapolated delay is only a lower bound, and a raised one may be the start of a surge.
+    long measuredNanos = sample.delays.commonNanos();
+    boolean isUncongested = measuredNanos != NO_SAMPLE && measuredNanos <= LOW_DELAY_NANOS;
     return new ReplyLimit(
         sample.nowNanos - reductionNanos > REPLY_LIMIT_NANOS ? NO_REPLY_LIMIT : bytesPerSecond,
         reductionNanos,
