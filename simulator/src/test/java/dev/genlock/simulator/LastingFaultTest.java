@@ -234,6 +234,23 @@ class LastingFaultTest extends SourceClusterFixture {
     assertThat(getStore(1).getDisk().listContents().size()).isLessThan(6 * 32 * 3);
   }
 
+  @Test
+  @ExpectedToFail("slow-joiner-never-joins")
+  void slowJoinerJoinsWhileWritesContinue() {
+    startCluster(3);
+    getStore(3).getHost().stopProcess(false);
+    runForMillis(5000);
+    getStore(3).getDisk().slowDown(30_000_000);
+    for (int count = 0; count < 3000; count++) {
+      if (count == 20) {
+        getStore(3).start();
+      }
+      awaitResult(writer.writeAsync(createRows(0, KEY_COUNT, "x".repeat(100))));
+    }
+    assertThat(cluster.getImage().rosters().values())
+        .allMatch(roster -> roster.durable().size() == 3);
+  }
+
   private void assertFullyReplicatedWithout(String nodeId) {
     assertThat(cluster.getImage().rosters().values())
         .map(Roster::durable)
