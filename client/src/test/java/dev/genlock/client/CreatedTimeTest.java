@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.CreatedTimeReply;
+import dev.genlock.protocol.serving.ClientReply;
 import dev.genlock.protocol.serving.ClientRequest;
 import java.time.Instant;
 import java.util.HashMap;
@@ -14,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CreatedTimeTest extends ClientFixture {
   private SourceWriter openWriter() {
@@ -74,6 +80,30 @@ class CreatedTimeTest extends ClientFixture {
     assertThat(client.getClockSkewMicros()).isBetween(119_000_000L, 120_000_000L);
     loop.wallClockErrorMicros = -120_000_000;
     assertThat(client.getClockSkewMicros()).isBetween(-120_000_000L, -119_000_000L);
+  }
+
+  @Test
+  @ExpectedToFail("cluster-upgrade-forgets-write-keys")
+  void keyFromBeforeTheClusterUpgradeKeepsItsCreatedTime() {
+    cluster.clusterVersion = ClusterVersion.RELEASE_0_3 - 1;
+    SourceWriter writer = openWriter();
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("first");
+    cluster.script =
+        body ->
+            body instanceof ClientRequest.Admin
+                ? new ClientReply.Admin(
+                    AdminCodec.encodeReply(new CreatedTimeReply(loop.getTrueTimeMicros())))
+                : null;
+    loop.afterExternalSubmit = () -> loop.runForMillis(100);
+    writer.write(List.of(createRow(7, 1)), options);
+    cluster.clusterVersion = ClusterVersion.RELEASE_0_3;
+    cluster.publish();
+    loop.runForMillis(100);
+
+    writer.write(List.of(createRow(7, 1)), options);
+
+    List<ClientRequest.Write> writes = getNode("a").savedWrites;
+    assertThat(writes.get(1).rows()).isEqualTo(writes.get(0).rows());
   }
 
   @Test

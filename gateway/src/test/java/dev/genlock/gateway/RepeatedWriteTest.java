@@ -5,19 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.linecorp.armeria.client.grpc.GrpcClients;
+import dev.genlock.client.GenlockClient;
+import dev.genlock.client.SourceWriter;
 import dev.genlock.gateway.v1.Column;
 import dev.genlock.gateway.v1.FeatureServiceGrpc;
 import dev.genlock.gateway.v1.Values;
 import dev.genlock.gateway.v1.WriteRowsRequest;
+import dev.genlock.protocol.admin.AdminOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test writes 1 and then 2 to a source of its own, and repeats the first write. */
 class RepeatedWriteTest {
@@ -78,17 +84,45 @@ class RepeatedWriteTest {
         .count();
   }
 
+  @Test
+  @ExpectedToFail("failed-correction-repeat-undoes-write")
+  void repeatOfACorrectionThatSavedNothingKeepsOnlyTheRowsWrittenSince() {
+    gateway.applyDefinitions("failed");
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("repair");
+    List<Map<String, Object>> correction = List.of(createRow(7, 0, 1), createRow(8, 0, 1));
+    try (GenlockClient client = gateway.connectClient()) {
+      SourceWriter writer = client.openWriter("failed", 1, null);
+      writer.write(List.of(createRow(7, 5, -1), createRow(8, 5, -1)));
+      // The store refuses the epoch, after the registry has recorded the key.
+      assertThatThrownBy(() -> writer.overwritePart(correction, options, 2, Long.MAX_VALUE))
+          .hasMessageContaining("correctionEpoch");
+      writer.write(List.of(createRow(7, 10, 2)));
+
+      assertThat(writer.overwrite(correction, options).supersededRowCount()).isOne();
+
+      assertThat(readValue("failed")).isEqualTo(2);
+      assertThat(client.openViewReader("failed", 1).getVector(Map.of("shop_id", 8)).getDouble(0))
+          .isEqualTo(1);
+    }
+  }
+
+  private static Map<String, Object> createRow(int key, int laterSeconds, double value) {
+    return Map.of("shop_id", key, "at", TIME.plusSeconds(laterSeconds), "seconds", value);
+  }
+
   private static void checkRepeatAtNewGateway(String api, boolean overwrite) {
     String source = api + "_" + overwrite;
+    // A correction's key is also that of a registry change, so only other writes can share theirs.
+    String key = overwrite ? source : "first";
     gateway.applyDefinitions(source);
-    write(api, source, overwrite, 1, source + "-first");
-    write(api, source, false, 2, source + "-second");
+    write(api, source, overwrite, 1, key);
+    write(api, source, false, 2, "second");
     gateway.restartGateway();
 
-    write(api, source, overwrite, 1, source + "-first");
+    write(api, source, overwrite, 1, key);
 
     assertThat(readValue(source)).isEqualTo(2);
-    assertThatThrownBy(() -> write(api, source, overwrite, 3, source + "-first"))
+    assertThatThrownBy(() -> write(api, source, overwrite, 3, key))
         .hasMessageContaining("different rows");
   }
 
