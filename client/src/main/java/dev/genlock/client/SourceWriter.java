@@ -5,6 +5,7 @@ import dev.genlock.client.write.WriteDispatcher;
 import dev.genlock.client.write.WriteMode;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowTies;
@@ -100,7 +101,11 @@ public final class SourceWriter {
     boolean needsKey =
         options.idempotencyKey() != null && !rows.stream().allMatch(SourceWriter::hasCreatedTime);
     byte[] block =
-        encodeRows(rows, mode.kind(), needsKey ? options.idempotencyKey() : null, options.caller());
+        encodeRows(
+            rows,
+            recordAttempt(
+                    rows, mode.kind(), needsKey ? options.idempotencyKey() : null, options.caller())
+                .createdMicros());
     return context
         .await(() -> dispatcher.submit(source.keyspaceId(), block, mode, true))
         .includeDroppedRows(rows.size());
@@ -163,7 +168,13 @@ public final class SourceWriter {
     boolean createsKey = options.idempotencyKey() == null && correctionEpoch == 0;
     String key = createsKey ? UUID.randomUUID().toString() : options.idempotencyKey();
     try {
-      byte[] block = encodeRows(rows, ClientRequest.WriteKind.OVERWRITE, key, options.caller());
+      WriteRecorder.Attempt attempt =
+          recordAttempt(rows, ClientRequest.WriteKind.OVERWRITE, key, options.caller());
+      byte[] block = encodeRows(rows, attempt.createdMicros());
+      long firstAttemptMicros =
+          attempt.isRepeat() && context.getClusterVersion() >= ClusterVersion.RELEASE_0_3
+              ? attempt.createdMicros()
+              : 0;
       if (correctionEpoch != 0) {
         context.await(
             () ->
@@ -176,7 +187,7 @@ public final class SourceWriter {
               ? correctionEpoch
               : recordCorrection(totalRowCount, options.withIdempotencyKey(key));
       return new CorrectionPart(
-          writeCorrection(block, epoch).includeDroppedRows(rows.size()), epoch);
+          writeCorrection(block, epoch, firstAttemptMicros).includeDroppedRows(rows.size()), epoch);
     } catch (GenlockException e) {
       throw createsKey && e.getCode().isRetryable()
           ? new GenlockException(
@@ -193,7 +204,7 @@ public final class SourceWriter {
     if (rowCount == 0 || options.dryRun()) {
       return new WriteResult(rowCount, 0);
     }
-    return writeCorrection(rowBlock, recordCorrection(rowCount, options));
+    return writeCorrection(rowBlock, recordCorrection(rowCount, options), 0);
   }
 
   /** Records a correction of {@code rowCount} rows in the history, and returns its epoch. */
@@ -203,8 +214,10 @@ public final class SourceWriter {
   }
 
   /** Writes a part of a recorded correction. Among its rows of one key, the newest wins. */
-  private WriteResult writeCorrection(byte[] rowBlock, long correctionEpoch) {
-    WriteMode mode = new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch);
+  private WriteResult writeCorrection(
+      byte[] rowBlock, long correctionEpoch, long firstAttemptMicros) {
+    WriteMode mode =
+        new WriteMode(ClientRequest.WriteKind.OVERWRITE, null, correctionEpoch, firstAttemptMicros);
     return context.await(() -> dispatcher.submit(source.keyspaceId(), rowBlock, mode, true));
   }
 
@@ -244,15 +257,14 @@ public final class SourceWriter {
     return encodeRows(rows, reserveCreatedTimes(rows.size()));
   }
 
-  private byte[] encodeRows(
+  private WriteRecorder.Attempt recordAttempt(
       List<? extends Map<String, ?>> rows,
       ClientRequest.WriteKind kind,
       @Nullable String idempotencyKey,
       String caller) {
     return idempotencyKey == null
-        ? encodeRows(rows)
-        : encodeRows(
-            rows, recorder.recordWrite(source, idempotencyKey, caller, kind, encodeRows(rows, 0)));
+        ? new WriteRecorder.Attempt(reserveCreatedTimes(rows.size()), false)
+        : recorder.recordWrite(source, idempotencyKey, caller, kind, encodeRows(rows, 0));
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.genlock.client.admin.AdminClient;
 import dev.genlock.client.connection.ClientContext;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.SourceGeneration;
@@ -18,6 +19,9 @@ import java.util.Arrays;
 
 /** Gives all attempts of a write that has an idempotency key one created time. Thread-safe. */
 final class WriteRecorder {
+  /** {@code isRepeat} is true if an earlier attempt has proposed {@code createdMicros}. */
+  record Attempt(long createdMicros, boolean isRepeat) {}
+
   private final ClientContext context;
   private final AdminClient admin;
 
@@ -34,7 +38,7 @@ final class WriteRecorder {
    *
    * @param rowBlock the rows, with a default created time that is the same in all attempts
    */
-  long recordWrite(
+  Attempt recordWrite(
       SourceGeneration source,
       String idempotencyKey,
       String caller,
@@ -47,17 +51,29 @@ final class WriteRecorder {
             source.number(),
             computeHash(key),
             computeHash(key, new byte[] {(byte) kind.getWireNumber()}, rowBlock),
-            context.clock.reserveCreatedTime());
+            context.clock.reserveCreatedTime(),
+            kind == ClientRequest.WriteKind.OVERWRITE);
     try {
-      if (context.getClusterVersion() >= ClusterVersion.RELEASE_0_3) {
-        return admin.callAdmin(request, AdminOptions.DEFAULT.withCaller(caller)).createdMicros();
-      }
-      synchronized (localLedger) {
-        return localLedger.recordWrite(request, source.id(), context.loop.getNanoTime() / 1000);
-      }
+      long createdMicros = recordInLedger(request, source.id(), caller);
+      return new Attempt(createdMicros, createdMicros != request.createdMicros());
     } catch (GenlockException e) {
-      throw e.withContext("idempotency key " + GenlockException.formatValue(idempotencyKey));
+      // A full ledger has room again later. Its own code keeps this client from retrying at the
+      // registry.
+      throw (e.getCode() == ErrorCode.LIMIT_EXCEEDED
+              ? new GenlockException(ErrorCode.OVERLOADED, e.getMessage(), e)
+              : e)
+          .withContext("idempotency key " + GenlockException.formatValue(idempotencyKey));
     }
+  }
+
+  private long recordInLedger(AdminRequest.RecordWrite request, int sourceId, String caller) {
+    synchronized (localLedger) {
+      if (context.getClusterVersion() < ClusterVersion.RELEASE_0_3
+          || localLedger.hasKey(request.keyHash())) {
+        return localLedger.recordWrite(request, sourceId, context.loop.getNanoTime() / 1000);
+      }
+    }
+    return admin.callAdmin(request, AdminOptions.DEFAULT.withCaller(caller)).createdMicros();
   }
 
   private static long computeHash(byte[]... parts) {

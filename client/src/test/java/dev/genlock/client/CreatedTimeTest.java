@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CreatedTimeTest extends ClientFixture {
   private SourceWriter openWriter() {
@@ -83,7 +82,6 @@ class CreatedTimeTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail("cluster-upgrade-forgets-write-keys")
   void keyFromBeforeTheClusterUpgradeKeepsItsCreatedTime() {
     cluster.clusterVersion = ClusterVersion.RELEASE_0_3 - 1;
     SourceWriter writer = openWriter();

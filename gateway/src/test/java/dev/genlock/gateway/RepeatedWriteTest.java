@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test writes 1 and then 2 to a source of its own, and repeats the first write. */
 class RepeatedWriteTest {
@@ -85,7 +84,6 @@ class RepeatedWriteTest {
   }
 
   @Test
-  @ExpectedToFail("failed-correction-repeat-undoes-write")
   void repeatOfACorrectionThatSavedNothingKeepsOnlyTheRowsWrittenSince() {
     gateway.applyDefinitions("failed");
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("repair");

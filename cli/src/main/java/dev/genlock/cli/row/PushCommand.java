@@ -6,6 +6,7 @@ import dev.genlock.cli.command.GatewayCommand;
 import dev.genlock.cli.command.InputFiles;
 import dev.genlock.cli.command.Output;
 import dev.genlock.core.definition.GenerationName;
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.json.JsonCodec;
 import java.io.IOException;
@@ -72,7 +73,7 @@ public final class PushCommand extends GatewayCommand {
       names = "--idempotency-key",
       paramLabel = "KEY",
       description = "A repeated command with the same key undoes no later write. Default: random.")
-  private String idempotencyKey = UUID.randomUUID().toString();
+  private @Nullable String statedKey;
 
   @Override
   protected void execute() throws IOException {
@@ -113,13 +114,29 @@ public final class PushCommand extends GatewayCommand {
   }
 
   private JsonNode sendRows(GenerationName generation, ObjectNode body) {
+    return sendRows(generation, body, statedKey != null ? statedKey : UUID.randomUUID().toString());
+  }
+
+  private JsonNode sendRows(
+      GenerationName generation, ObjectNode body, @Nullable String idempotencyKey) {
     try {
-      String path = GatewayClient.createGenerationPath("sources", generation) + "/rows";
-      return getGateway().post(dryRun ? path + "?dry_run=true" : path, body, idempotencyKey);
+      String path =
+          GatewayClient.createGenerationPath("sources", generation)
+              + "/rows"
+              + (dryRun ? "?dry_run=true" : "");
+      return idempotencyKey == null
+          ? getGateway().post(path, body)
+          : getGateway().post(path, body, idempotencyKey);
     } catch (GenlockException error) {
+      // The source has used up its keys, and nothing was written.
+      if (error.getCode() == ErrorCode.OVERLOADED && statedKey == null && idempotencyKey != null) {
+        return sendRows(generation, body, null);
+      }
       Matcher rowError = ROW_ERROR.matcher(String.valueOf(error.getMessage()));
       if (!rowError.matches()) {
-        throw dryRun ? error : ChangeCommand.addRetryAdvice(error, idempotencyKey);
+        throw dryRun || idempotencyKey == null
+            ? error
+            : ChangeCommand.addRetryAdvice(error, idempotencyKey);
       }
       throw new GenlockException(error.getCode(), rowError.group(2), error)
           .withContext(rowLocations.get(Integer.parseInt(rowError.group(1))));

@@ -182,7 +182,8 @@ public final class ShardWriteQueue {
             key.mode().kind(),
             key.mode().writer(),
             key.costlySourceId() == 0,
-            rows.array()),
+            rows.array(),
+            key.mode().firstAttemptMicros()),
         timeoutNanos,
         reply -> {
           if (reply instanceof ClientReply.Written) {

@@ -413,7 +413,13 @@ public sealed interface AdminRequest<R> {
    * Proposes the created time of a write that has an idempotency key. The reply has the first
    * proposal for {@code keyHash}. It needs cluster version 3.
    */
-  record RecordWrite(String source, int generation, long keyHash, long rowsHash, long createdMicros)
+  record RecordWrite(
+      String source,
+      int generation,
+      long keyHash,
+      long rowsHash,
+      long createdMicros,
+      boolean correction)
       implements AdminRequest<CreatedTimeReply>, SourceWrite {
     @Override
     public Class<CreatedTimeReply> getReplyType() {

@@ -1,5 +1,6 @@
 package dev.genlock.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.genlock.core.definition.Durations;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
@@ -18,19 +19,31 @@ import java.util.concurrent.TimeUnit;
 public final class WriteLedger {
   static final Duration MIN_AGE = Duration.ofMinutes(10);
   static final Duration MAX_AGE = Duration.ofHours(24);
-  static final int MAX_ENTRY_COUNT = 250_000;
 
-  /** A source may always have so many entries, so that another's writes cannot block its repair. */
-  static final int RESERVED_ENTRY_COUNT = 100;
+  /** From this size on, entries are removed at {@link #MIN_AGE}. */
+  static final int RETAINED_ENTRY_COUNT = 250_000;
 
-  /** The first attempt of a write, which the ledger received at {@code recordedMicros}. */
+  static final int MAX_ENTRY_COUNT = 500_000;
+
+  /**
+   * A share may hold this many times the free entries. One alone can thus fill 4/5 of the ledger,
+   * and a small share is refused only after several large ones.
+   */
+  static final int SHARE_FACTOR = 4;
+
+  /**
+   * The first attempt of a write, which the ledger received at {@code recordedMicros}.
+   *
+   * @param shareId the source's id, negated for a correction
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Entry(
-      long keyHash, long rowsHash, int sourceId, long createdMicros, long recordedMicros) {}
+      long keyHash, long rowsHash, int shareId, long createdMicros, long recordedMicros) {}
 
   /** By key hash, the oldest first. */
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
 
-  private final Map<Integer, Integer> entryCountsBySource = new HashMap<>();
+  private final Map<Integer, Integer> shareSizes = new HashMap<>();
 
   /** Returns the created time of the first request with the same key. */
   public long recordWrite(AdminRequest.RecordWrite write, int sourceId, long nowMicros) {
@@ -43,34 +56,44 @@ public final class WriteLedger {
       return first.createdMicros();
     }
     removeOldEntries(nowMicros);
-    if (entries.size() >= MAX_ENTRY_COUNT
-        && entryCountsBySource.getOrDefault(sourceId, 0) >= RESERVED_ENTRY_COUNT) {
+    int shareId = write.correction() ? -sourceId : sourceId;
+    int shareSize = shareSizes.getOrDefault(shareId, 0);
+    if (shareSize >= SHARE_FACTOR * (MAX_ENTRY_COUNT - entries.size())) {
       throw GenlockException.limitExceeded(
-          ("%d writes with an idempotency key were recorded in the last %s, which is the limit;"
-                  + " set _created_time in every row, or send fewer and larger writes")
-              .formatted(entries.size(), Durations.format(MIN_AGE)));
+          "source %s has had %d %s with an idempotency key in the last %s, which is its limit; retry later%s"
+              .formatted(
+                  write.source(),
+                  shareSize,
+                  write.correction() ? "corrections" : "writes",
+                  Durations.format(MIN_AGE),
+                  write.correction()
+                      ? ""
+                      : ", set _created_time in every row, or send fewer and larger writes"));
     }
     addEntry(
-        new Entry(write.keyHash(), write.rowsHash(), sourceId, write.createdMicros(), nowMicros));
+        new Entry(write.keyHash(), write.rowsHash(), shareId, write.createdMicros(), nowMicros));
     return write.createdMicros();
   }
 
   private void removeOldEntries(long nowMicros) {
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry oldest = iterator.next();
-      Duration retention = entries.size() >= MAX_ENTRY_COUNT ? MIN_AGE : MAX_AGE;
+      Duration retention = entries.size() >= RETAINED_ENTRY_COUNT ? MIN_AGE : MAX_AGE;
       if (nowMicros - oldest.recordedMicros() <= TimeUnit.MICROSECONDS.convert(retention)) {
         return;
       }
       iterator.remove();
-      entryCountsBySource.computeIfPresent(
-          oldest.sourceId(), (id, count) -> count == 1 ? null : count - 1);
+      shareSizes.computeIfPresent(oldest.shareId(), (id, count) -> count == 1 ? null : count - 1);
     }
+  }
+
+  public boolean hasKey(long keyHash) {
+    return entries.containsKey(keyHash);
   }
 
   public void addEntry(Entry entry) {
     entries.put(entry.keyHash(), entry);
-    entryCountsBySource.merge(entry.sourceId(), 1, Integer::sum);
+    shareSizes.merge(entry.shareId(), 1, Integer::sum);
   }
 
   public List<Entry> getEntries() {

@@ -3,6 +3,8 @@ package dev.genlock.protocol.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.genlock.protocol.codec.MessageCodec;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +16,9 @@ class WriteLedgerTest {
 
   private long recordWrite(int sourceId, long keyHash, long nowMicros) {
     return ledger.recordWrite(
-        new AdminRequest.RecordWrite("orders", 1, keyHash, 0, nowMicros), sourceId, nowMicros);
+        new AdminRequest.RecordWrite("orders", 1, keyHash, 0, nowMicros, false),
+        sourceId,
+        nowMicros);
   }
 
   @Test
@@ -29,16 +33,33 @@ class WriteLedgerTest {
 
   @Test
   void fullLedgerRefusesTheBusySourceInsteadOfForgettingRecentWrites() {
-    for (int key = 0; key < WriteLedger.MAX_ENTRY_COUNT; key++) {
+    for (int key = 0; key < WriteLedger.MAX_ENTRY_COUNT / 5 * 4; key++) {
       recordWrite(1, key, 0);
     }
 
     assertThatThrownBy(() -> recordWrite(1, -1, MIN_AGE_MICROS))
         .hasMessageContaining("_created_time");
     assertThat(recordWrite(1, 0, MIN_AGE_MICROS)).isZero();
-    assertThat(recordWrite(2, -2, MIN_AGE_MICROS)).isEqualTo(MIN_AGE_MICROS);
+    for (int key = 2; key < 50_000; key++) {
+      assertThat(recordWrite(2, -key, MIN_AGE_MICROS)).isEqualTo(MIN_AGE_MICROS);
+    }
+    var correction = new AdminRequest.RecordWrite("orders", 1, Long.MAX_VALUE, 0, 5, true);
+    assertThat(ledger.recordWrite(correction, 1, MIN_AGE_MICROS)).isEqualTo(5);
 
     assertThat(recordWrite(1, -1, MIN_AGE_MICROS + 1)).isEqualTo(MIN_AGE_MICROS + 1);
-    assertThat(ledger.getEntries()).hasSize(WriteLedger.MAX_ENTRY_COUNT);
+    assertThat(ledger.getEntries()).hasSize(WriteLedger.RETAINED_ENTRY_COUNT);
+  }
+
+  record Snapshot(List<WriteLedger.Entry> entries) {}
+
+  @Test
+  void entriesSurviveTheirEncoding() {
+    recordWrite(1, Long.MIN_VALUE, 3);
+    Snapshot snapshot = new Snapshot(ledger.getEntries());
+
+    assertThat(
+            MessageCodec.decodeVersioned(
+                (byte) 1, MessageCodec.encodeVersioned((byte) 1, snapshot), Snapshot.class))
+        .isEqualTo(snapshot);
   }
 }

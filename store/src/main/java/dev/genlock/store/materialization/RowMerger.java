@@ -270,7 +270,8 @@ final class RowMerger {
     boolean hasCurrentRow = findCurrentRow(state, source.getId(), key);
     boolean isCorrection = write.kind == Write.Kind.CORRECTION;
     if (isCorrection) {
-      if (!tryMarkAsCorrection(hasCurrentRow, write.argument)) {
+      if ((hasCurrentRow && isCurrentRowLaterWrite(write))
+          || !tryMarkAsCorrection(hasCurrentRow, write.argument)) {
         return false;
       }
     } else if (hasCurrentRow && isRevokedByCurrentRow()) {
@@ -465,6 +466,18 @@ final class RowMerger {
             RowHeader.getEventTimeMicros(row, offset), erasure.timeMicros())) {
       setTrailer(erasure.epoch(), Long.MIN_VALUE, SupersededTimes.NONE);
     }
+  }
+
+  /**
+   * Returns whether {@code correction} is a repeat whose first attempt left no trailer on this key,
+   * and the current row, which was created since then, would have replaced that attempt's row.
+   */
+  private boolean isCurrentRowLaterWrite(Write correction) {
+    return correction.firstAttemptMicros != 0
+        && getCurrentEpoch() < correction.argument
+        && RowHeader.getCreatedTimeMicros(entry.currentRow, entry.currentOffset)
+            > correction.firstAttemptMicros
+        && getCurrentOrderMicros() > RowHeader.getEventTimeMicros(row, offset);
   }
 
   private long getOrderMicros() {

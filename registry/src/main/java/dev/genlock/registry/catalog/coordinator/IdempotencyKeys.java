@@ -58,7 +58,8 @@ final class IdempotencyKeys {
         write.generation(),
         write.keyHash() ^ callerHash,
         write.rowsHash(),
-        write.createdMicros());
+        write.createdMicros(),
+        write.correction());
   }
 
   /**
