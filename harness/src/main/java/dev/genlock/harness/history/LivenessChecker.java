@@ -38,19 +38,18 @@ final class LivenessChecker {
     if (periods.isEmpty()) {
       report.accept(new Violation(Promise.LIVENESS, "the history has no quiet period", null));
     }
-    periods.forEach(this::checkPeriod);
+    periods.forEach(period -> checkPeriod(period, periods));
   }
 
-  private void checkPeriod(Operation period) {
+  private void checkPeriod(Operation period, List<Operation> periods) {
     SortedMap<String, Boolean> succeededByKind =
         new TreeMap<>(Map.of("read", false, "write", false));
     for (Operation operation : history.operations()) {
-      if (operation.invokeNanos() < period.invokeNanos()
-          || operation.completeNanos() > period.completeNanos()) {
+      if (!isWithin(operation, period)) {
         continue;
       }
       String kind = findKind(operation.call());
-      if (kind != null) {
+      if (kind != null && isOwnCall(operation, period, periods)) {
         succeededByKind.merge(kind, operation.succeeded(), Boolean::logicalOr);
       }
       if (operation.hasUnknownOutcome() || operation.error() == ErrorCode.CLOCK_SKEW) {
@@ -63,6 +62,24 @@ final class LivenessChecker {
             report.accept(new Violation(Promise.LIVENESS, "no " + kind + " succeeded", period));
           }
         });
+  }
+
+  /**
+   * Each process has a period of its own. Some calls are refused by design, so a call counts only
+   * in the period that ends last of those that contain it. Reads and writes count in all.
+   */
+  private static boolean isOwnCall(Operation operation, Operation period, List<Operation> periods) {
+    return operation.call() instanceof Read
+        || operation.call() instanceof Write
+        || periods.stream()
+            .noneMatch(
+                other ->
+                    other.completeNanos() > period.completeNanos() && isWithin(operation, other));
+  }
+
+  private static boolean isWithin(Operation operation, Operation period) {
+    return operation.invokeNanos() >= period.invokeNanos()
+        && operation.completeNanos() <= period.completeNanos();
   }
 
   private static @Nullable String findKind(Call call) {

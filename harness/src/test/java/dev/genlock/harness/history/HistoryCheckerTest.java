@@ -347,6 +347,21 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void judgesARefusedLoadByTheQuietPeriodThatEndsLast() {
+    Operation period = operations.getLast();
+    long start = period.invokeNanos() / 1_000_000_000;
+    long end = period.completeNanos() / 1_000_000_000;
+    DataCall.Replace load =
+        new DataCall.Replace(ORACLE.getSource(VIEW, 1), 0, 0, 0, 0, 0, List.of());
+    add(start, start, load, ErrorCode.CONFLICT);
+    add(start, end + 5, new Operation.QuietPeriod(), null);
+    assertThat(check()).containsExactly(Promise.LIVENESS);
+
+    add(end + 1, end + 2, load, null);
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
   void findsViolationAcrossMergedFiles(@TempDir Path directory) throws IOException {
     write(4, 5, row(1));
     read(6, 7, missing());
