@@ -10,6 +10,7 @@ import dev.genlock.client.FeatureBatch;
 import dev.genlock.client.FeatureReader;
 import dev.genlock.client.GenlockClient;
 import dev.genlock.client.ReplaceLoad;
+import dev.genlock.core.definition.GenerationName;
 import dev.genlock.core.manifest.Manifest;
 import dev.genlock.launcher.cluster.ClusterOptions;
 import dev.genlock.launcher.cluster.Directories;
@@ -123,7 +124,10 @@ class SalvageEndToEndTest {
 
     try (TestCluster cluster = new TestCluster(OPTIONS.withFreeBasePort().withStoreNodeCount(1));
         GenlockClient client = cluster.connectClient()) {
+      Instant catalogTime = Instant.parse(result.at("/backup/time").asString());
+      long minAgeSeconds = Duration.between(catalogTime, Instant.now()).toSeconds();
       cluster.runCommand("restore", salvaged, "--erasures", salvaged).assertSuccess();
+      long maxAgeSeconds = Duration.between(catalogTime, Instant.now()).toSeconds();
 
       assertThat(cluster.runForJson("erasures", "list").path("key_count").asInt()).isOne();
       FeatureReader reader = client.openReader("prep", prepManifest);
@@ -142,10 +146,16 @@ class SalvageEndToEndTest {
           .hasMessageContaining(retiredManifest.id() + " is retired");
       assertThat(cluster.runForJson("status").at("/cluster/epoch").asLong())
           .isGreaterThan(lastEpoch);
-      assertThat(cluster.applyView("prep", "min")).hasFileName("prep@203.json");
+      String manifestName = cluster.applyView("prep", "min").getFileName().toString();
+      long number = GenerationName.parse(manifestName.replace(".json", "")).number();
+      assertThat(number).isBetween(203 + minAgeSeconds, 203 + maxAgeSeconds);
       // The restore's gap refuses a promotion, so the view is read directly.
       cluster.applyView("added", "s");
-      assertThat(cluster.runCommand("get", "added@203", "restaurant_id=7").assertSuccess().stdout())
+      assertThat(
+              cluster
+                  .runCommand("get", "added@" + number, "restaurant_id=7")
+                  .assertSuccess()
+                  .stdout())
           .contains("30007");
     }
   }
