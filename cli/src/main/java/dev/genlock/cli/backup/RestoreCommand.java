@@ -9,6 +9,7 @@ import dev.genlock.client.GenlockClient;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.ErasureReply;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -93,7 +95,11 @@ public final class RestoreCommand implements Callable<Integer> {
     RestoreRetentions retentions =
         new RestoreRetentions(index, decoded.image().sources(), statedRetentions);
     Map<String, AdminRequest.RetentionChange> retentionChanges = retentions.listChanges();
-    List<Erasure> erasures = readErasures(directory, decoded.state().purgedErasureEpoch());
+    List<Erasure> erasures =
+        ErasureManager.extendToBackupRows(
+            readErasures(directory, decoded.state().purgedErasureEpoch()),
+            directory.readErasures(),
+            Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time())));
     try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       bar.startPhase("Verifying", index.countRows());
       for (BackupIndex.Source source : index.sources()) {

@@ -14,6 +14,7 @@ import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
@@ -196,6 +197,16 @@ class RestoredCatalogTest extends RestoreFixture {
     assertThatThrownBy(
             () -> ErasureManager.selectRestoredErasures(saved, List.of(List.of(later)), 0))
         .hasMessageContaining("the limit is");
+  }
+
+  @Test
+  void onlyAnErasureThatFollowedTheBackupRemovesItsLaterRows() {
+    List<Erasure> records =
+        Stream.of(1, 3, 4).map(time -> createErasure(time, 16).withCoversStoredRows(true)).toList();
+
+    assertThat(ErasureManager.extendToBackupRows(records, List.of(records.get(1)), 2))
+        .extracting(Erasure::coversStoredRows)
+        .containsExactly(true, true, false);
   }
 
   private static Erasure createErasure(long epoch, int digestByteCount) {

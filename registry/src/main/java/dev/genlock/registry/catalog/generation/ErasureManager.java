@@ -141,6 +141,23 @@ public final class ErasureManager {
     return List.copyOf(records.values());
   }
 
+  /**
+   * Makes the erasures that followed a backup remove its rows whatever their dates. Their times
+   * cover only the rows that the cluster still held, and the backup may have later ones of a source
+   * that was retired since.
+   */
+  public static List<Erasure> extendToBackupRows(
+      List<Erasure> records, List<Erasure> backupRecords, long backupEndMicros) {
+    Set<Content> earlier = backupRecords.stream().map(Content::of).collect(Collectors.toSet());
+    return records.stream()
+        .map(
+            record ->
+                record.timeMicros() > backupEndMicros && !earlier.contains(Content.of(record))
+                    ? record.withCoversStoredRows(false)
+                    : record)
+        .toList();
+  }
+
   /** Removes the purged erasures before a time. The others have work left that depends on them. */
   public static ErasureChangeReply dropErasures(
       CatalogEditor editor, AdminRequest.DropErasures request) {
