@@ -64,7 +64,7 @@ class RelayRouterTest {
 
     replicateEntry();
     assertThat(acknowledgers).hasSize(otherIds.size());
-    assertThat(lastAckMillis).isLessThan(110);
+    assertThat(lastAckMillis).isLessThan(50);
   }
 
   @Test
