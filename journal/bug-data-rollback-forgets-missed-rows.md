@@ -6,7 +6,7 @@
 
 **Cause.** The only copy of the record was in the proofs of the version that the rollback skipped.
 
-**Fix.** The load turns the record into a gap that its snapshot hides. It counts again under any older snapshot.
+**Fix.** The load sets the record aside. It counts again under any older snapshot. The first fix turned it into a hidden gap, which [no comparison could end](bug-undone-loads-leave-false-gap.md).
 
 **Test.** `DataVersionContinuityTest.lagBehindARetiredGenerationReturnsWithARollbackOfSeveralVersions`.
 

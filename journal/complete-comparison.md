@@ -23,7 +23,7 @@ Only the newest missed row is kept: while the target lacks it, the lag's end tim
 The result says whether it is complete. The gate opens only on a complete one, and only a complete one ends a lag.
 
 The registry keeps one `MissedRows` record per other generation, with its oldest and newest event time. A retirement, or a retention floor beyond the oldest, means that no scan can verify it any more.
-A replace load turns it into a gap that the load's snapshot hides, so any data rollback behind that snapshot brings it back.
+A replace load sets it aside, and any data rollback behind that snapshot brings it back.
 
 ## Judgement calls
 

@@ -168,4 +168,23 @@ class GenerationComparisonTest extends SourceClusterFixture {
     loadSnapshot(1, 60, startTime);
     callAdmin(ROLLBACK);
   }
+
+  @Test
+  void rollbackOfOneBadLoadInBothGenerationsLeavesNoGap() {
+    loadSnapshot(1, 100, startTime);
+    loadSnapshot(2, 100, startTime);
+    promoteBothGenerations();
+    Instant asOf = getNow();
+    loadSnapshot(2, 60, asOf);
+    assertRollbackIsRefused();
+    loadSnapshot(1, 60, asOf);
+
+    callAdmin(new AdminRequest.RollBackSource("stats", 1, null));
+    runForMillis(3000);
+    assertRollbackIsRefused();
+    callAdmin(new AdminRequest.RollBackSource("stats", 2, null));
+    runForMillis(3000);
+
+    callAdmin(ROLLBACK);
+  }
 }

@@ -36,11 +36,17 @@ public record GenerationComparison(
    *
    * @param oldestMicros no missed row is older, or {@code Long.MAX_VALUE} if there is none
    * @param newestMicros no missed row is newer, or {@code Long.MIN_VALUE} if there is none
+   * @param lackedMicros no row that is missed or in flight is newer
    * @param matchedMicros the newest row that the generation holds for a key of the other one
    * @param complete whether every row that is not in flight has been compared
    */
   public record Difference(
-      int otherId, long oldestMicros, long newestMicros, long matchedMicros, boolean complete) {
+      int otherId,
+      long oldestMicros,
+      long newestMicros,
+      long lackedMicros,
+      long matchedMicros,
+      boolean complete) {
     public boolean hasMissedRows() {
       return newestMicros != Long.MIN_VALUE;
     }
@@ -50,6 +56,7 @@ public record GenerationComparison(
           otherId,
           Math.min(oldestMicros, other.oldestMicros),
           Math.max(newestMicros, other.newestMicros),
+          Math.max(lackedMicros, other.lackedMicros),
           Math.max(matchedMicros, other.matchedMicros),
           complete && other.complete);
     }

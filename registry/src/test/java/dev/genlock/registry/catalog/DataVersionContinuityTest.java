@@ -3,10 +3,12 @@ package dev.genlock.registry.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.genlock.core.error.ErrorCode;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.GenerationState;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.DataChangeReply;
+import dev.genlock.protocol.control.GenerationComparison;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -233,5 +235,23 @@ class DataVersionContinuityTest extends DataVersionFixture {
     applyAndBackfill(formatSource(settings + "2h") + formatView("prep", 1, "1h"));
 
     promote("eta", createManifest("prep@1:*"));
+  }
+
+  @Test
+  void upgradeCountsTheDeletesOfEarlierLoadsButNotTheOlderRowsOfAnUnroutedGeneration() {
+    host.resetImage(ClusterVersion.INITIAL);
+    applySource(SETTINGS);
+    push(1);
+    applySource(SETTINGS + ", revision: v2");
+    replace(2, getNow());
+    Instant asOf = getNow();
+    replace(2, asOf);
+
+    call(new AdminRequest.UpgradeCluster());
+    getStatus();
+
+    GenerationComparison request = host.lastStatusRequest.generations().getLast();
+    assertThat(request.deletionMicros()).isEqualTo(Timestamps.toMicros(asOf));
+    assertThat(request.otherIds()).isEmpty();
   }
 }

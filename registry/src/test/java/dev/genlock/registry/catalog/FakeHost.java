@@ -343,7 +343,12 @@ final class FakeHost implements CatalogHost {
                         .findFirst()
                         .orElse(
                             new GenerationComparison.Difference(
-                                id, Long.MAX_VALUE, Long.MIN_VALUE, newestMicros, true))),
+                                id,
+                                Long.MAX_VALUE,
+                                Long.MIN_VALUE,
+                                sourceRows.getOrDefault(id, new SourceRows()).newestEventMicros,
+                                newestMicros,
+                                true))),
         set.inFlightSinceMicros());
   }
 

@@ -72,6 +72,7 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
                     findSource(otherGeneration).id(),
                     oldestMicros,
                     missedMicros,
+                    missedMicros,
                     matchedMicros,
                     complete)),
             inFlightSinceMicros));
@@ -383,5 +384,15 @@ class ProducerMoveContinuityTest extends ContinuityFixture {
     addColumns();
 
     assertThat(getStatus().sources().getLast().lagging()).isTrue();
+  }
+
+  @Test
+  void completeComparisonOverridesTheTimeOfANewestRowThatWasErased() {
+    moveProducer("never");
+    assertNotMaintained("lagging");
+
+    reportDifference(2, Long.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, true);
+
+    assertCanRollBack();
   }
 }

@@ -65,6 +65,7 @@ final class TableComparison {
   private ScanPhase phase = ScanPhase.OTHER_TABLE;
   private long cursor;
   private int queuedScannedRowCount;
+  private long newestQueuedMicros = NONE;
   private long overflowMicros = NONE;
   private @Nullable LackedRow newestMissed;
   private long oldestMissedMicros = Long.MAX_VALUE;
@@ -173,10 +174,12 @@ final class TableComparison {
 
   GenerationComparison.Difference getDifference() {
     refreshTables();
+    long missedMicros = newestMissed == null ? NONE : newestMissed.row.eventMicros();
     return new GenerationComparison.Difference(
         other.sourceId(),
         oldestMissedMicros,
-        newestMissed == null ? NONE : newestMissed.row.eventMicros(),
+        missedMicros,
+        Math.max(missedMicros, newestQueuedMicros),
         matchedMicros,
         phase == ScanPhase.FINISHED && queuedScannedRowCount == 0);
   }
@@ -236,6 +239,7 @@ final class TableComparison {
     } else if (scanned || hasRoom(newestMissed == null ? 1 : 4)) {
       LackedRow lacked = new LackedRow(key, otherRow, nowMicros, scanned);
       queue.add(lacked);
+      newestQueuedMicros = Math.max(newestQueuedMicros, otherRow.eventMicros());
       resources.queuedBytes += lacked.getByteCount();
       queuedScannedRowCount += scanned ? 1 : 0;
     } else {
@@ -260,6 +264,7 @@ final class TableComparison {
     LackedRow lacked = queue.removeFirst();
     resources.queuedBytes -= lacked.getByteCount();
     queuedScannedRowCount -= lacked.scanned ? 1 : 0;
+    newestQueuedMicros = queue.isEmpty() ? NONE : newestQueuedMicros;
   }
 
   /** A row that has expired in the other generation stays lacked while the target holds its key. */
@@ -299,7 +304,10 @@ final class TableComparison {
     StoredRow row = resources.finder.findRow(otherRows, key);
     long targetMicros = targetRow.eventMicros();
     long deletionMicros = other.deletionMicros();
-    if (row.isPresent() || deletionMicros == NONE || targetMicros < other.expiredMicros()) {
+    if (!row.deleted()
+        || row.eventMicros() > deletionMicros
+        || deletionMicros == NONE
+        || targetMicros < other.expiredMicros()) {
       return row;
     }
     if (targetMicros <= target.replacedMicros() && target.loadNumber() < other.loadNumber()) {

@@ -113,7 +113,8 @@ class TableComparisonTest {
     runStep(6);
 
     assertThat(comparison.getDifference())
-        .isEqualTo(new Difference(OTHER_ID, 200 * SECOND, 200 * SECOND, 300 * SECOND, true));
+        .isEqualTo(
+            new Difference(OTHER_ID, 200 * SECOND, 200 * SECOND, 200 * SECOND, 300 * SECOND, true));
   }
 
   @Test
@@ -219,6 +220,15 @@ class TableComparisonTest {
 
     target = createTarget(NONE, NEVER);
     assertThat(finishComparison().newestMicros()).isEqualTo(100 * SECOND);
+  }
+
+  @Test
+  void oldTombstoneInASnapshotDeletesAtTheSnapshotsTime() {
+    writeRow(TARGET_ID, 1, 100);
+    writeRow(OTHER_ID, 1, 50, RowHeader.TOMBSTONE_FLAG);
+    other = createOther(NONE, NONE, 200 * SECOND);
+
+    assertThat(finishComparison().newestMicros()).isEqualTo(200 * SECOND);
   }
 
   static IntStream listSeeds() {

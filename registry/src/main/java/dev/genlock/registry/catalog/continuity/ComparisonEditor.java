@@ -13,6 +13,7 @@ public final class ComparisonEditor {
   private final SourceProgress before;
   private final long nowMicros;
   private final SortedMap<Integer, MissedRows> missedRows = new TreeMap<>();
+  private final SortedMap<Integer, MissedRows> replacedRows = new TreeMap<>();
   private long olderFloorMicros;
   private long firstDeletionNumber;
 
@@ -22,6 +23,7 @@ public final class ComparisonEditor {
     before = progress.toProgress();
     ComparisonState state = before.getComparisonState();
     state.missedRows().forEach(this::putRecord);
+    state.replacedRows().forEach(replaced -> replacedRows.put(replaced.generation(), replaced));
     olderFloorMicros = state.olderFloorMicros();
     firstDeletionNumber = state.firstDeletionNumber();
     Successor old = before.successor();
@@ -40,7 +42,10 @@ public final class ComparisonEditor {
 
   ComparisonState toState() {
     return new ComparisonState(
-        List.copyOf(missedRows.values()), olderFloorMicros, firstDeletionNumber);
+        List.copyOf(missedRows.values()),
+        List.copyOf(replacedRows.values()),
+        olderFloorMicros,
+        firstDeletionNumber);
   }
 
   /** From now on, the rows of older generations that are dated after {@code floorMicros} count. */
@@ -112,29 +117,42 @@ public final class ComparisonEditor {
   /** Drops the records whose rows would have expired in this generation too. */
   public void removeExpiredRecords(long floorMicros) {
     missedRows.values().removeIf(missed -> missed.newestEventMicros() < floorMicros);
+    replacedRows.values().removeIf(missed -> missed.newestEventMicros() < floorMicros);
   }
 
   /**
-   * Turns the missed rows that a replace load has decided into a gap. The load's snapshot hides
-   * that gap, so it returns with any data version that is older than those rows.
+   * Sets aside the missed rows that a replace load has decided, and brings back those that the
+   * served version has not, as after a rollback of that load.
    */
-  public void endReplacedRecords(int ownGeneration) {
+  public void updateReplacedRecords() {
     long replacedMicros = before.replacedMicros();
-    for (MissedRows missed : List.copyOf(missedRows.values())) {
-      if (missed.oldestEventMicros() > replacedMicros) {
-        continue;
+    for (MissedRows replaced : List.copyOf(replacedRows.values())) {
+      if (replaced.newestEventMicros() > replacedMicros) {
+        replacedRows.remove(replaced.generation());
+        addReplacedPart(replaced);
+        recordMissedRows(
+            replaced.generation(), replaced.oldestEventMicros(), replaced.newestEventMicros());
       }
-      long endMicros = Math.min(missed.newestEventMicros(), before.snapshotMicros());
-      progress.addGap(
-          new Gap(
-              Math.min(missed.oldestEventMicros(), endMicros),
-              endMicros,
-              missed.describeRows(ownGeneration, endMicros)));
+    }
+    for (MissedRows missed : List.copyOf(missedRows.values())) {
+      addReplacedPart(missed);
       if (missed.newestEventMicros() <= replacedMicros) {
         missedRows.remove(missed.generation());
       } else {
-        putRecord(missed.withOldestEvent(replacedMicros + 1));
+        putRecord(missed.withOldestEvent(Math.max(missed.oldestEventMicros(), replacedMicros + 1)));
       }
+    }
+  }
+
+  private void addReplacedPart(MissedRows missed) {
+    if (missed.oldestEventMicros() <= before.replacedMicros()) {
+      MissedRows known = replacedRows.getOrDefault(missed.generation(), missed);
+      long newestMicros = Math.max(known.newestEventMicros(), missed.newestEventMicros());
+      replacedRows.put(
+          missed.generation(),
+          missed.withEventRange(
+              Math.min(known.oldestEventMicros(), missed.oldestEventMicros()),
+              Math.min(newestMicros, before.replacedMicros())));
     }
   }
 

@@ -7,15 +7,19 @@ import org.jspecify.annotations.Nullable;
  * How a source generation relates to those that do not feed it.
  *
  * @param missedRows at most one record for each other generation
+ * @param replacedRows likewise, those that a replace load has ended, which its rollback brings back
  * @param olderFloorMicros the event time after which it needs the rows of older generations too;
  *     {@link #NEVER} until a deployment can return to it
  * @param firstDeletionNumber the first data version whose replace load lacked keys which other
  *     generations may hold, or {@link #NEVER}
  */
 public record ComparisonState(
-    List<MissedRows> missedRows, long olderFloorMicros, long firstDeletionNumber) {
+    List<MissedRows> missedRows,
+    List<MissedRows> replacedRows,
+    long olderFloorMicros,
+    long firstDeletionNumber) {
   public static final long NEVER = Long.MAX_VALUE;
-  static final ComparisonState EMPTY = new ComparisonState(List.of(), NEVER, NEVER);
+  static final ComparisonState EMPTY = new ComparisonState(List.of(), List.of(), NEVER, NEVER);
 
   public @Nullable MissedRows findMissedRows(int generation) {
     return missedRows.stream()

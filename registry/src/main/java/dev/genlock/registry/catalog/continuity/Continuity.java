@@ -73,7 +73,7 @@ public record Continuity(
                     "source %s is lagging: %s%s; write them to it, or load a later snapshot with --mode replace"
                         .formatted(
                             getName(),
-                            missed.describeRows(source.number(), missed.newestEventMicros()),
+                            missed.describeRows(source.number()),
                             progress.newestEventMicros() == NONE ? ", and it has no rows" : "")));
   }
 

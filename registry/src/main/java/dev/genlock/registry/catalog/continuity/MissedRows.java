@@ -22,8 +22,12 @@ public record MissedRows(
     boolean resumed) {
 
   MissedRows withOldestEvent(long eventMicros) {
+    return withEventRange(eventMicros, newestEventMicros);
+  }
+
+  MissedRows withEventRange(long oldestMicros, long newestMicros) {
     return new MissedRows(
-        generation, eventMicros, newestEventMicros, sinceMicros, observedMicros, resumed);
+        generation, oldestMicros, newestMicros, sinceMicros, observedMicros, resumed);
   }
 
   MissedRows withResumed() {
@@ -32,18 +36,18 @@ public record MissedRows(
   }
 
   /** Describes the rows to the generation with the number {@code ownGeneration}. */
-  String describeRows(int ownGeneration, long eventMicros) {
+  String describeRows(int ownGeneration) {
     return "the %s generation %d holds rows that it missed, the newest dated %s"
         .formatted(
             generation > ownGeneration ? "newer" : "older",
             generation,
-            Timestamps.format(eventMicros));
+            Timestamps.format(newestEventMicros));
   }
 
   Gap toGap(int ownGeneration) {
     return new Gap(
         sinceMicros,
         Math.max(Math.max(sinceMicros, observedMicros), newestEventMicros),
-        describeRows(ownGeneration, newestEventMicros));
+        describeRows(ownGeneration));
   }
 }

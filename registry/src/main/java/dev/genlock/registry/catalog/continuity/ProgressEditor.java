@@ -127,6 +127,11 @@ public final class ProgressEditor {
     deliveries = deliveries == null ? null : deliveries.withDirectWrite(timeMicros);
   }
 
+  /** Records the as-of time of the served version, which versions below 3 did not always keep. */
+  public void recordReplace(long asOfMicros) {
+    replacedMicros = Math.max(replacedMicros, asOfMicros);
+  }
+
   /** Records that the retention was lengthened. No earlier snapshot has all rows any more. */
   public void recordRetentionChange(long timeMicros) {
     deliveries = deliveries == null ? null : deliveries.withRetentionChange(timeMicros);
@@ -346,6 +351,9 @@ public final class ProgressEditor {
     provenEventTime = proofs.provenEventTime();
     lastAsOf = proofs.lastAsOf();
     observedProgressMicros = Math.min(observedProgressMicros, getLastProgressMicros());
+    if (deliveries != null) {
+      editComparison(ComparisonEditor::updateReplacedRecords);
+    }
   }
 
   private void cover(List<Interval> intervals) {

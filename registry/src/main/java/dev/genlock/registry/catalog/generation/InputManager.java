@@ -11,6 +11,8 @@ import dev.genlock.registry.catalog.continuity.WriterId;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import dev.genlock.registry.catalog.rollout.ComparisonManager;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -24,6 +26,7 @@ public final class InputManager {
     if (!editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3)) {
       return;
     }
+    List<Integer> convertedIds = new ArrayList<>();
     editor.progress.forEach(
         (id, progress) -> {
           if (progress.deliveries() == null) {
@@ -34,10 +37,10 @@ public final class InputManager {
             if (floorMicros != null) {
               editor.editProgress(id, converted -> converted.recordRetentionChange(floorMicros));
             }
-            // Earlier versions did not record whether a deployment has been routed to it.
-            ComparisonManager.requireOlderRows(editor, id);
+            convertedIds.add(id);
           }
         });
+    ComparisonManager.convertGenerations(editor, convertedIds);
   }
 
   static void editFedInputs(

@@ -15,6 +15,7 @@ import dev.genlock.registry.catalog.continuity.ComparisonState;
 import dev.genlock.registry.catalog.continuity.MissedRows;
 import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.state.CatalogEditor;
+import dev.genlock.registry.catalog.state.DataHistory;
 import dev.genlock.registry.catalog.state.Evidence;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +98,56 @@ public final class ComparisonManager {
     edit(editor, sourceId, c -> c.requireOlderRows(Math.min(floorMicros, editor.nowMicros)));
   }
 
+  /**
+   * Derives what earlier cluster versions did not record of the generations {@code sourceIds}:
+   * whether a deployment can return to each, and whether its load may have deleted rows.
+   */
+  public static void convertGenerations(CatalogEditor editor, List<Integer> sourceIds) {
+    if (sourceIds.isEmpty()) {
+      return;
+    }
+    Set<Integer> routedIds =
+        editor.image.deployments.getAll().values().stream()
+            .flatMap(deployment -> deployment.routes().stream())
+            .flatMap(route -> route.viewIds().stream())
+            .map(viewId -> editor.views.get(viewId).sourceId())
+            .collect(Collectors.toSet());
+    for (int id : sourceIds) {
+      SourceGeneration source = editor.getSource(id);
+      editor.editProgress(
+          id, progress -> progress.recordReplace(source.getServedVersion().asOfMicros()));
+      if (routedIds.contains(id)
+          || !Objects.equals(editor.sources.currentIds().get(source.definition().name()), id)) {
+        requireOlderRows(editor, id);
+      }
+    }
+    for (int id : sourceIds) {
+      SourceGeneration source = editor.getSource(id);
+      DataVersion served = source.getServedVersion();
+      DataHistory history = editor.getDataHistory(source.definition().name());
+      int replacedNumber = history.getVersion(id, served.number()).replacedNumber();
+      DataHistory.Archive replaced = history.getVersion(id, replacedNumber).archive();
+      boolean mayHaveDeleted = replacedNumber != 0 || (replaced != null && replaced.rowCount() > 0);
+      if (served.number() != 0) {
+        recordDeletion(editor, source, served, mayHaveDeleted);
+      }
+    }
+  }
+
+  private static void recordDeletion(
+      CatalogEditor editor, SourceGeneration source, DataVersion version, boolean hasDeletedRows) {
+    if (hasDeletedRows
+        || listTargets(editor, source).stream()
+            .filter(target -> target.keyspaceId() == source.keyspaceId())
+            .map(target -> editor.getProgress(target.id()))
+            .anyMatch(
+                target ->
+                    target.streamMicros() == NONE
+                        && version.asOfMicros() >= target.replacedMicros())) {
+      edit(editor, source.id(), comparison -> comparison.recordDeletion(version.number()));
+    }
+  }
+
   /** A definition that is applied again may be the target of a rollback, or be left by a revert. */
   public static void recordApply(CatalogEditor editor, SourceGeneration source) {
     editor.getSuccessors(source).forEach(newer -> requireOlderRows(editor, newer.id()));
@@ -119,14 +171,11 @@ public final class ComparisonManager {
     }
     DataVersion staged = Objects.requireNonNull(source.findStagedVersion());
     long asOfMicros = staged.asOfMicros();
+    recordDeletion(editor, source, staged, deletedRowCount > 0);
     for (SourceGeneration target : listTargets(editor, source)) {
       SourceProgress progress = editor.getProgress(target.id());
-      if (target.keyspaceId() == source.keyspaceId()) {
-        if (deletedRowCount > 0
-            || (progress.streamMicros() == NONE && asOfMicros >= progress.replacedMicros())) {
-          edit(editor, source.id(), comparison -> comparison.recordDeletion(staged.number()));
-        }
-      } else if (deletedRowCount > 0
+      if (target.keyspaceId() != source.keyspaceId()
+          && deletedRowCount > 0
           && isAhead(asOfMicros, progress.replacedMicros())
           && asOfMicros > getFloorMicros(editor, target, source)) {
         edit(editor, target.id(), c -> c.recordMissedRows(source.number(), asOfMicros, asOfMicros));
@@ -175,9 +224,14 @@ public final class ComparisonManager {
         editor,
         source.id(),
         comparison -> {
-          comparison.endReplacedRecords(source.number());
+          comparison.updateReplacedRecords();
           for (SourceGeneration other : others.values()) {
             long eventMicros = editor.getProgress(other.id()).newestEventMicros();
+            Difference difference = differences.get(other.number());
+            if (difference != null && difference.complete()) {
+              // The newest row may have been erased or corrected since.
+              eventMicros = Math.min(eventMicros, difference.lackedMicros());
+            }
             if (isAhead(eventMicros, newestMicros)
                 && eventMicros > Math.max(decidedMicros, getFloorMicros(editor, source, other))) {
               comparison.recordMissedRows(other.number(), eventMicros, eventMicros);
