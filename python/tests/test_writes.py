@@ -71,6 +71,32 @@ def test_repeated_split_write_keeps_later_writes(client, read_values, monkeypatc
     assert read_values(*keys) == [2, 2]
 
 
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_part_that_only_the_repeat_sends_keeps_later_writes(
+    client, read_values, monkeypatch, overwrite
+):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
+    keys = [30 + overwrite, 40 + overwrite]
+    options = {"overwrite": overwrite, "idempotency_key": f"unsent {overwrite}"}
+    connection = client._client._connection
+    call = connection.call
+
+    def fail_write(method, request, *arguments, **call_options):
+        if not request.dry_run:
+            raise genlock.GenlockError("OUTCOME_UNKNOWN", "the connection was lost")
+        return call(method, request, *arguments, **call_options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(connection, "call", fail_write)
+        with pytest.raises(genlock.GenlockError, match="unsent"):
+            client.write_rows("parcels@1", create_rows(keys, [1, 1]), **options)
+    client.write_rows("parcels@1", create_rows(keys, [2, 2], TIME + timedelta(days=overwrite)))
+
+    client.write_rows("parcels@1", create_rows(keys, [1, 1]), **options)
+
+    assert read_values(*keys) == [2, 2]
+
+
 def test_split_write_counts_tied_rows_as_superseded(client, read_values, monkeypatch):
     monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
 

@@ -82,6 +82,11 @@ async def write_rows(
             part.filter(is_last[first_index : first_index + part.num_rows])
             for part, first_index in zip(parts, first_indexes, strict=True)
         ]
+        if key:
+            template.record_key = True
+            for part, first_index in zip(parts, first_indexes, strict=True):
+                await send_part(part, first_index, dry_run=True)
+            template.record_key = False
     result = WriteResult(table.num_rows)
     result.superseded_row_count = table.num_rows - sum(part.num_rows for part in parts)
     template.correction_row_count = table.num_rows if overwrite else 0

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -87,20 +88,26 @@ class RepeatedWriteTest {
   void repeatOfACorrectionThatSavedNothingKeepsOnlyTheRowsWrittenSince() {
     gateway.applyDefinitions("failed");
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("repair");
-    List<Map<String, Object>> correction = List.of(createRow(7, 0, 1), createRow(8, 0, 1));
+    List<Map<String, Object>> correction =
+        List.of(createRow(7, 0, 1), createRow(8, 0, 1), createRow(9, 0, 1));
     try (GenlockClient client = gateway.connectClient()) {
       SourceWriter writer = client.openWriter("failed", 1, null);
-      writer.write(List.of(createRow(7, 5, -1), createRow(8, 5, -1)));
+      Map<String, Object> futureRow = new HashMap<>(createRow(8, 5, -1));
+      futureRow.put("_created_time", Instant.now().plusSeconds(200));
+      writer.write(List.of(createRow(7, 5, -1), futureRow, createRow(9, 5, -1)));
       // The store refuses the epoch, after the registry has recorded the key.
-      assertThatThrownBy(() -> writer.overwritePart(correction, options, 2, Long.MAX_VALUE))
+      assertThatThrownBy(() -> writer.overwritePart(correction, options, 3, Long.MAX_VALUE))
           .hasMessageContaining("correctionEpoch");
       writer.write(List.of(createRow(7, 10, 2)));
 
       assertThat(writer.overwrite(correction, options).supersededRowCount()).isOne();
 
       assertThat(readValue("failed")).isEqualTo(2);
-      assertThat(client.openViewReader("failed", 1).getVector(Map.of("shop_id", 8)).getDouble(0))
-          .isEqualTo(1);
+      for (int key : List.of(8, 9)) {
+        assertThat(
+                client.openViewReader("failed", 1).getVector(Map.of("shop_id", key)).getDouble(0))
+            .isEqualTo(1);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.genlock.client.connection;
 
+import dev.genlock.core.image.TimeLimits;
 import dev.genlock.protocol.transport.EventLoop;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Estimates cluster time from the replies to pings, and assigns created times. Thread-safe. */
 public final class ClientClock {
   /** A wall clock that is within this of cluster time counts as correct. */
-  public static final long MAX_CLOCK_SKEW_MICROS = 250_000;
+  public static final long MAX_CLOCK_SKEW_MICROS = TimeLimits.MAX_CLOCK_SKEW_MICROS;
 
   /** Monotonic clocks run within 1% of real time. */
   private static final long DRIFT_DIVISOR = 100;

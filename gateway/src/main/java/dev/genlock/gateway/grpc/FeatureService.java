@@ -269,13 +269,16 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
     List<Map<String, @Nullable Object>> rows = convertRows(request);
     WriteRowsResponse.Builder response =
         WriteRowsResponse.newBuilder().setRowCount(request.getRowCount());
+    AdminOptions options =
+        call.createAdminOptions().withIdempotencyKey(ApiRequest.findIdempotencyKey(headers));
     if (request.getDryRun()) {
       writer.validate(rows);
+      if (request.getRecordKey()) {
+        writer.recordKey(rows, request.getOverwrite(), options);
+      }
       return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
     }
 
-    AdminOptions options =
-        call.createAdminOptions().withIdempotencyKey(ApiRequest.findIdempotencyKey(headers));
     WriteResult result;
     if (request.getOverwrite()) {
       SourceWriter.CorrectionPart part =

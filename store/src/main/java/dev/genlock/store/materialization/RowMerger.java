@@ -5,6 +5,7 @@ import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.image.SourceGeneration;
+import dev.genlock.core.image.TimeLimits;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
 import dev.genlock.core.row.RowHeader;
@@ -473,10 +474,12 @@ final class RowMerger {
    * and the current row, which was created since then, would have replaced that attempt's row.
    */
   private boolean isCurrentRowLaterWrite(Write correction) {
+    long createdMicros = RowHeader.getCreatedTimeMicros(entry.currentRow, entry.currentOffset);
     return correction.firstAttemptMicros != 0
         && getCurrentEpoch() < correction.argument
-        && RowHeader.getCreatedTimeMicros(entry.currentRow, entry.currentOffset)
-            > correction.firstAttemptMicros
+        && createdMicros > correction.firstAttemptMicros
+        // A created time in the future does not tell when the row was written.
+        && createdMicros <= nowMicros + TimeLimits.MAX_CLOCK_SKEW_MICROS
         && getCurrentOrderMicros() > RowHeader.getEventTimeMicros(row, offset);
   }
 
