@@ -6,7 +6,7 @@
 
 **Cause.** Only regular files were compared with the mark.
 
-**Fix.** Directories are compared too.
+**Fix.** An empty directory that is newer than the mark counts too. Counting every directory refused the leftovers of a finished job, which `FileLoaderTest` showed.
 
 **Test.** `InputAccountingTest.successOfAnEarlierJobDoesNotCoverALaterOne`.
 

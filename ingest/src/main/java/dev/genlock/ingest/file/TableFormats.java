@@ -7,6 +7,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -76,13 +77,21 @@ final class TableFormats {
     }
   }
 
-  /** A job that has only just begun has created directories, but no file yet. */
+  /**
+   * A job that has only just begun has an empty directory and no file yet. So may a finished one,
+   * whose last move can have the time of its mark.
+   */
   private static boolean hasPathSince(Path directory, FileTime time) throws IOException {
     try (Stream<Path> newerPaths =
         Files.find(
             directory,
             Integer.MAX_VALUE,
-            (_, attributes) -> attributes.lastModifiedTime().compareTo(time) >= 0)) {
+            (path, attributes) -> {
+              int order = attributes.lastModifiedTime().compareTo(time);
+              return attributes.isDirectory()
+                  ? order > 0 && Arrays.equals(path.toFile().list(), new String[0])
+                  : order >= 0;
+            })) {
       return newerPaths.findAny().isPresent();
     }
   }

@@ -107,11 +107,11 @@ class InputAccountingTest extends LoadFixture {
     assertRefused(target, directory + "/out", "has not finished");
 
     Files.setLastModifiedTime(success, FileTime.fromMillis(3000));
-    Files.setLastModifiedTime(staged.getParent().getParent(), FileTime.fromMillis(2000));
-    Files.setLastModifiedTime(staged.getParent(), FileTime.fromMillis(4000));
+    Path emptyDirectory = Files.createDirectory(staged.resolveSibling("task"));
+    Files.setLastModifiedTime(emptyDirectory, FileTime.fromMillis(4000));
     assertRefused(target, directory + "/out", "has not finished");
 
-    Files.setLastModifiedTime(staged.getParent(), FileTime.fromMillis(2000));
+    Files.setLastModifiedTime(emptyDirectory, FileTime.fromMillis(3000));
     assertThat(loadFiles(target, directory + "/out").rowCount()).isEqualTo(1);
   }
 
