@@ -10,6 +10,8 @@
 
 A report from before the recovery can end the switch after it, so a version that is `SERVED` counts as missed whatever its epoch. That was found by reading, and has no test.
 
+A second tester then rolled back to a version that the replica had missed, and read `NOT_FOUND`. A source now loses its archived versions unless the replica serves the last one that was replaced.
+
 **Test.** `MissedSwitchRecoveryTest`, for one missed load, and for two of which the first was half loaded.
 
 **Cost.** The shard holds the rows twice until the switch, without a check of table memory.

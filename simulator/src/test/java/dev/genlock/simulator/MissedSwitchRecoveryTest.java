@@ -16,6 +16,8 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     runForMillis(5000);
     replaceRows();
     assertRecoveryKeepsWrittenRows();
+    assertThat(cluster.getImage().sources().values())
+        .allMatch(source -> source.dataVersions().size() == 3);
     FeatureReader reader = awaitResult(client.openViewReaderAsync("orders_view", 1));
     assertThat(awaitResult(reader.getVectorAsync(Map.of("id", -1))).isPresent(0))
         .as("a key of both snapshots")
@@ -29,6 +31,9 @@ class MissedSwitchRecoveryTest extends SourceClusterFixture {
     replaceRows();
     replaceRows();
     assertRecoveryKeepsWrittenRows();
+    assertThat(cluster.getImage().sources().values())
+        .as("no rollback to the version that the replica lacks")
+        .allMatch(source -> source.dataVersions().size() == 1);
   }
 
   private void assertRecoveryKeepsWrittenRows() {

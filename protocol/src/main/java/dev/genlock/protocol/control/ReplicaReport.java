@@ -1,14 +1,14 @@
 package dev.genlock.protocol.control;
 
-import java.util.List;
+import java.util.SortedMap;
 
 /**
  * What one replica holds, for the choice of the survivor of a forced recovery.
  *
  * @param hasDisk false for a cache, which holds no archives
  * @param timeMicros the cluster time of its newest entry that has one, or 0
- * @param outdatedSourceIds the source generations whose newest sealed data version it has not
- *     switched to
+ * @param outdatedVersionIds the table id of the data version that it serves, by the id of each
+ *     source generation whose newest sealed version is another
  */
 public record ReplicaReport(
     boolean hasDisk,
@@ -16,4 +16,4 @@ public record ReplicaReport(
     long lastIndex,
     long commitIndex,
     long timeMicros,
-    List<Integer> outdatedSourceIds) {}
+    SortedMap<Integer, Integer> outdatedVersionIds) {}

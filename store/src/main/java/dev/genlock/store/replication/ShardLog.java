@@ -4,8 +4,10 @@ import dev.genlock.store.state.CheckpointHeader;
 import dev.genlock.store.state.LogEntry;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
+import dev.genlock.store.state.TableCommand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The log of one replica. Uncommitted entries are kept in memory; committing one applies it to the
@@ -73,6 +75,16 @@ final class ShardLog {
 
   long getLastTerm() {
     return getTerm(getLastIndex());
+  }
+
+  /** After a restart, the last entry counts as uncommitted although it may have been applied. */
+  boolean hasUncommittedSwitch(int sourceId) {
+    return uncommitted.stream()
+        .flatMap(entry -> IntStream.range(0, entry.getCommandCount()).mapToObj(entry::getCommand))
+        .anyMatch(
+            command ->
+                command.kind() == TableCommand.Kind.SWITCH_VERSION
+                    && command.tableId() == sourceId);
   }
 
   /** Returns the newest cluster time of any entry, committed or not. */

@@ -19,10 +19,10 @@ import dev.genlock.store.replication.PeerMessage.WitnessReply;
 import dev.genlock.store.state.PendingKeys;
 import dev.genlock.store.state.ShardState;
 import dev.genlock.store.state.ShardTable;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -112,14 +112,19 @@ public final class ShardReplica {
   }
 
   public ReplicaReport createReport(ClusterImage image) {
-    List<Integer> outdatedSourceIds = new ArrayList<>();
+    SortedMap<Integer, Integer> outdatedVersionIds = new TreeMap<>();
     for (SourceGeneration source : image.sources().values()) {
       ShardTable table = state.findTable(source.id());
-      int versionId = table == null ? source.id() : table.getVersionId();
+      int versionId =
+          table == null
+              ? source.id()
+              : log.hasUncommittedSwitch(source.id())
+                  ? table.getStagedVersionId()
+                  : table.getVersionId();
       if (roster != null
           && source.keyspaceId() == roster.keyspaceId()
           && versionId != source.getSealedVersion().tableId()) {
-        outdatedSourceIds.add(source.id());
+        outdatedVersionIds.put(source.id(), versionId);
       }
     }
     return new ReplicaReport(
@@ -128,7 +133,7 @@ public final class ShardReplica {
         log.getLastIndex(),
         log.getCommitIndex(),
         log.getTimeMicros(),
-        outdatedSourceIds);
+        outdatedVersionIds);
   }
 
   ShardLog getLog() {

@@ -143,11 +143,11 @@ public final class LogEntry {
     return LittleEndian.getLong(bytes, TIME_OFFSET);
   }
 
-  int getCommandCount() {
+  public int getCommandCount() {
     return getInt(COMMAND_COUNT_OFFSET);
   }
 
-  TableCommand getCommand(int commandIndex) {
+  public TableCommand getCommand(int commandIndex) {
     int offset = HEADER_BYTES + commandIndex * COMMAND_BYTES;
     return new TableCommand(
         TableCommand.Kind.fromNumber(bytes[offset]),

@@ -44,6 +44,7 @@ class MemoryGuardTest {
 
   @Test
   void fullNodeAcceptsOverwritesAndDeletes() {
+    sourcePercent = 50;
     assertThat(isAccepted(200, WriteKind.SESSION, STORED_KEY, false)).isTrue();
     assertThat(isAccepted(200, WriteKind.PUSH, STORED_KEY, true)).isTrue();
     assertThat(isAccepted(104, WriteKind.PUSH, NEW_KEY, true)).isTrue();

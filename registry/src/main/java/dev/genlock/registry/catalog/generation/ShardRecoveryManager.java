@@ -44,14 +44,19 @@ public final class ShardRecoveryManager {
                   Timestamps.format(survivor.report().timeMicros())));
       for (SourceGeneration source : sources) {
         String name = editor.getSourceName(source.id());
-        if (survivor.report().outdatedSourceIds().contains(source.id())) {
+        Integer outdatedId = survivor.report().outdatedVersionIds().get(source.id());
+        if (outdatedId != null) {
           losses.add(
               "the replica missed a replace load or rollback of %s, so the shard lacks that data version's rows, and may serve older ones"
                   .formatted(name));
         }
-        if (!survivor.report().hasDisk() && removeArchivedVersions(editor, source)) {
+        boolean hasArchives =
+            survivor.report().hasDisk()
+                && (outdatedId == null || outdatedId == getLastReplacedId(source));
+        if (!hasArchives && removeArchivedVersions(editor, source)) {
           losses.add(
-              "the replica is a cache, so %s loses its archived data versions".formatted(name));
+              "the replica lacks archives of %s, which therefore loses its archived data versions"
+                  .formatted(name));
         }
       }
     }
@@ -63,6 +68,15 @@ public final class ShardRecoveryManager {
                   .collect(Collectors.joining(", ")));
     }
     return losses;
+  }
+
+  /** Returns the table id of the version that the newest sealed one replaces, or 0. */
+  private static int getLastReplacedId(SourceGeneration source) {
+    if (!source.getSealedVersion().equals(source.getServedVersion())) {
+      return source.getServedVersion().tableId();
+    }
+    List<DataVersion> archived = DataVersionManager.listArchivedVersions(source);
+    return archived.isEmpty() ? 0 : archived.getLast().tableId();
   }
 
   /** A rollback to one would omit the shard's rows. Returns whether the source had any. */
