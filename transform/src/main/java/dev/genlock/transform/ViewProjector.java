@@ -6,6 +6,7 @@ import dev.genlock.core.row.FeatureStatus;
 import dev.genlock.core.row.LittleEndian;
 import dev.genlock.core.row.RowHeader;
 import dev.genlock.core.row.RowLayout;
+import dev.genlock.core.row.RowTrailer;
 
 /**
  * Builds a row of some features of a view generation from a source row and its {@link
@@ -102,7 +103,8 @@ public final class ViewProjector {
   }
 
   /**
-   * Writes the result for a valid source row to {@code output}. A tombstone gives a tombstone.
+   * Writes the result for a valid source row to {@code output}. A tombstone gives a tombstone, and
+   * a {@linkplain RowTrailer#createPlaceholder placeholder} the length 0 of an absent row.
    *
    * @return the result's length, {@link #OUTPUT_FULL} or {@link #UNREADABLE_ROW}
    */
@@ -122,7 +124,7 @@ public final class ViewProjector {
         RowHeader.getEventTimeMicros(row, offset));
     output[outputOffset + RowHeader.FLAGS_OFFSET] = (byte) tombstoneFlag;
     if (tombstoneFlag != 0) {
-      return RowHeader.GENERATION_HEADER_SIZE;
+      return RowTrailer.isPlaceholder(row, offset) ? 0 : RowHeader.GENERATION_HEADER_SIZE;
     }
     copyColumns(row, offset, output, outputOffset);
     computeLinearForms(row, offset, output, outputOffset);

@@ -227,6 +227,7 @@ class CorrectionTest {
     shard.replace(1013);
     assertThat(shard.push(new Row(1, 1240, -1.0)).cardinality()).isOne();
     assertThat(shard.read(1)).isNull();
+    assertThat(shard.projectRecord(1)).isZero();
 
     shard.addSurveyedErasure(1);
     shard.runUntilIdle();

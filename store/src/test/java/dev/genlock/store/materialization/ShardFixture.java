@@ -457,6 +457,21 @@ final class ShardFixture implements AutoCloseable {
     return DerivedColumns.getStatus(row.getBuffer(), position) == FeatureStatus.TRANSFORM_ERROR;
   }
 
+  /** Returns the length that a read's reply gives the key's stored record. */
+  int projectRecord(long key) {
+    byte[] record = new byte[1024];
+    int length =
+        state
+            .findRows(SOURCE_ID)
+            .copyRow(
+                KeyHash.computeInt64(key), KeyCodec.encodeInt64(key), 0, Long.BYTES, record, 0);
+    return node.generations
+        .findView(VIEW_ID)
+        .transform
+        .createProjector(new BitSet())
+        .project(record, 0, length, new byte[1024], 0, ViewProjector.createScratch());
+  }
+
   /** Adds a view of twice {@code x} whose feature is stored, and which {@link #read} checks too. */
   void addStoredView() {
     addView(STORED_VIEW_ID, SOURCE_ID, createStoredFeatures(2));
