@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** The test passes, but on real processes the promotion still succeeds. The remaining cause is not known, and has no test.
+On real processes the promotion still succeeded at first. It is refused now that a rollout surveys every generation of its source; which change ended it was not bisected.

@@ -10,6 +10,7 @@ import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.Erasure;
 import dev.genlock.core.row.Timestamps;
+import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CatalogReply;
 import dev.genlock.protocol.admin.ErasureReply;
@@ -95,11 +96,8 @@ public final class RestoreCommand implements Callable<Integer> {
     RestoreRetentions retentions =
         new RestoreRetentions(index, decoded.image().sources(), statedRetentions);
     Map<String, AdminRequest.RetentionChange> retentionChanges = retentions.listChanges();
-    List<Erasure> erasures =
-        ErasureManager.extendToBackupRows(
-            readErasures(directory, decoded.state().purgedErasureEpoch()),
-            directory.readErasures(),
-            Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time())));
+    List<List<Erasure>> exports = readExports();
+    List<Erasure> backupErasures = directory.readErasures();
     try (RowProgressBar bar = new RowProgressBar(output.isInteractive())) {
       bar.startPhase("Verifying", index.countRows());
       for (BackupIndex.Source source : index.sources()) {
@@ -109,6 +107,15 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       try (GenlockClient client = gatewayOptions.connectToStores()) {
         retentions.checkExpiry(client.getClusterTimeMicros());
+        List<Erasure> erasures =
+            ErasureManager.extendToBackupRows(
+                ErasureManager.selectRestoredErasures(
+                    backupErasures,
+                    exports,
+                    decoded.state().purgedErasureEpoch(),
+                    records -> canImportErasures(client, records)),
+                backupErasures,
+                Timestamps.toMicros(Objects.requireNonNullElse(index.endTime(), index.time())));
         int uploadedCount = catalogParts.size() - 1;
         for (int partIndex = 0; partIndex < uploadedCount; partIndex++) {
           client.callAdmin(
@@ -138,8 +145,22 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private List<Erasure> readErasures(BackupDirectory directory, long purgedEpoch)
-      throws IOException {
+  private static boolean canImportErasures(GenlockClient client, List<Erasure> records) {
+    try {
+      if (!records.isEmpty()) {
+        client.callAdmin(
+            new AdminRequest.ImportErasures(records), AdminOptions.DEFAULT.withDryRun(true));
+      }
+      return true;
+    } catch (GenlockException e) {
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private List<List<Erasure>> readExports() throws IOException {
     if (erasurePaths.isEmpty()) {
       throw GenlockException.invalidArgument(
           "--erasures is required, because the backup holds the rows of keys that were erased after it."
@@ -153,7 +174,7 @@ public final class RestoreCommand implements Callable<Integer> {
               ? BackupDirectory.open(path).readErasures()
               : ErasureFile.read(path));
     }
-    return ErasureManager.selectRestoredErasures(directory.readErasures(), exports, purgedEpoch);
+    return exports;
   }
 
   private void writeBlock(GenlockClient client, int keyspaceId, byte[] block, RowProgressBar bar) {

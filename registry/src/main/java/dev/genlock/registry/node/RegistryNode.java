@@ -306,6 +306,8 @@ public final class RegistryNode implements LogListener {
           !clock.isKnown()
               && request.capabilities() != null
               && request.capabilities().clusterVersions().contains(getImage().clusterVersion());
+      // A store node without a timeline reads the history before it registers.
+      case NodeMessage.AdminCall _ -> !clock.isKnown();
       default -> false;
     };
   }

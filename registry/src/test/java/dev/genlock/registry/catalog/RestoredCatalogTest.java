@@ -188,15 +188,31 @@ class RestoredCatalogTest extends RestoreFixture {
     Erasure small = createErasure(4, 16);
     List<Erasure> saved = List.of(dropped, unpurged);
 
-    assertThat(ErasureManager.selectRestoredErasures(saved, List.of(List.of(later)), 1))
+    assertThat(selectErasures(saved, List.of(List.of(later)), 1))
         .extracting(Erasure::epoch)
         .containsExactly(2L, 3L);
-    assertThat(ErasureManager.selectRestoredErasures(saved, List.of(List.of(small), saved), 1))
+    assertThat(selectErasures(saved, List.of(List.of(small), saved), 1))
         .extracting(Erasure::epoch)
         .containsExactly(1L, 2L, 4L);
-    assertThatThrownBy(
-            () -> ErasureManager.selectRestoredErasures(saved, List.of(List.of(later)), 0))
-        .hasMessageContaining("the limit is");
+    assertThatThrownBy(() -> selectErasures(saved, List.of(List.of(later)), 0))
+        .hasMessageContaining("exceeds the limit");
+  }
+
+  @Test
+  void exportThatPrecedesTheBackupLosesItsDroppedErasuresAndNoOthers() {
+    Erasure kept = createErasure(2, 16);
+    List<Erasure> saved = List.of(kept, createErasure(3, 16));
+    List<List<Erasure>> exports = List.of(List.of(createErasure(1, 16), kept));
+
+    assertThat(
+            ErasureManager.selectRestoredErasures(saved, exports, 3, records -> records.size() < 3))
+        .extracting(Erasure::epoch)
+        .containsExactly(2L, 3L);
+  }
+
+  private static List<Erasure> selectErasures(
+      List<Erasure> saved, List<List<Erasure>> exports, long purgedEpoch) {
+    return ErasureManager.selectRestoredErasures(saved, exports, purgedEpoch, _ -> true);
   }
 
   @Test

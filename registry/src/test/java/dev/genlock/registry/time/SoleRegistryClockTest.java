@@ -2,7 +2,14 @@ package dev.genlock.registry.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.genlock.protocol.admin.AdminCodec;
+import dev.genlock.protocol.admin.AdminOptions;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.codec.MessageCodec;
+import dev.genlock.protocol.control.NodeMessage;
+import dev.genlock.protocol.control.RegistryMessage;
 import dev.genlock.registry.node.RegistryNode;
+import dev.genlock.registry.testing.FakeStoreNode;
 import dev.genlock.registry.testing.TestRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +59,28 @@ class SoleRegistryClockTest {
 
     assertThat(appendedEntries).isEmpty();
     assertThat(restarted.isReady()).isTrue();
+  }
+
+  @Test
+  void restartedNodeReadsTheClockOfAStoreNodeThatAsksForTheHistory() {
+    TestRegistry registry = new TestRegistry(3);
+    RegistryNode restarted = registry.createNode(_ -> {});
+    restarted.start();
+    registry.loop.runForMillis(1000);
+    registry.committedEntries.forEach(restarted::apply);
+    restarted.onLeaderChanged(TestRegistry.ADDRESS);
+    FakeStoreNode store = registry.stores.get("n0");
+    byte[] request =
+        AdminCodec.encodeRequest(new AdminRequest.GetHistory(null, 1), AdminOptions.DEFAULT);
+    byte[] frame = MessageCodec.encodeFrame(new NodeMessage.AdminCall(1, request));
+    store.silent = true;
+    registry.loop.runForMillis(1000);
+    store.received.clear();
+
+    restarted.accept(store).onFrame(frame, 0, frame.length);
+    registry.loop.runForMillis(100);
+
+    assertThat(store.getReceived(RegistryMessage.WallTimeQuery.class)).hasSize(1);
   }
 
   private static long getErrorMicros(TestRegistry registry) {

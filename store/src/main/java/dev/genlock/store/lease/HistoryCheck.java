@@ -1,5 +1,6 @@
 package dev.genlock.store.lease;
 
+import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.protocol.admin.AdminCodec;
 import dev.genlock.protocol.admin.AdminOptions;
@@ -13,7 +14,8 @@ import dev.genlock.protocol.control.RegistryPosition;
  * timeline. Registries of release 0.2.0 answer this query too.
  */
 final class HistoryCheck {
-  private static final AdminRequest.GetHistory REQUEST = new AdminRequest.GetHistory(null, 1000);
+  /** The evidence is among the newest entries, because a refused node adds none. */
+  private static final int MAX_ENTRY_COUNT = 256;
 
   enum Result {
     PENDING,
@@ -22,7 +24,8 @@ final class HistoryCheck {
   }
 
   private final RegistryPosition position;
-  private final long firstRequestId;
+  private AdminRequest.GetHistory request = new AdminRequest.GetHistory(null, MAX_ENTRY_COUNT);
+  private long firstRequestId;
   private long lastRequestId;
 
   /** Only the answers to requests from {@code firstRequestId} on count. */
@@ -38,7 +41,7 @@ final class HistoryCheck {
   NodeMessage.AdminCall createRequest(long requestId) {
     lastRequestId = requestId;
     return new NodeMessage.AdminCall(
-        requestId, AdminCodec.encodeRequest(REQUEST, AdminOptions.DEFAULT));
+        requestId, AdminCodec.encodeRequest(request, AdminOptions.DEFAULT));
   }
 
   Result evaluateReply(RegistryMessage.AdminResult result) {
@@ -46,11 +49,15 @@ final class HistoryCheck {
       return Result.PENDING;
     }
     try {
-      return AdminCodec.decodeReply(REQUEST, result.reply()).hasReissuedEpoch(position)
+      return AdminCodec.decodeReply(request, result.reply()).hasReissuedEpoch(position)
           ? Result.FAILED
           : Result.PASSED;
     } catch (GenlockException e) {
       if (e.getCode().isRetryable()) {
+        return Result.PENDING;
+      } else if (e.getCode() == ErrorCode.LIMIT_EXCEEDED && request.limit() > 1) {
+        request = new AdminRequest.GetHistory(null, request.limit() / 2);
+        firstRequestId = lastRequestId + 1;
         return Result.PENDING;
       }
       throw e;

@@ -25,7 +25,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,33 +114,45 @@ public final class ErasureManager {
   }
 
   /**
-   * Returns the erasures that a restore imports. If all together exceed the limit, the old cluster
-   * has dropped those that a newer export lacks. They are left out if they were purged before the
-   * backup, which then has none of their rows.
+   * Returns the erasures that a restore imports. If all together do not fit, it leaves out those
+   * that the old cluster has dropped, and of which the backup has no rows. Erasures are dropped by
+   * time, so these are the ones that precede every record of the backup or of an export.
    *
    * @param purgedEpoch the newest erasure that was purged when the backup began
+   * @param fitsCluster whether the cluster has the memory for the records
    */
   public static List<Erasure> selectRestoredErasures(
-      List<Erasure> backupRecords, List<List<Erasure>> exports, long purgedEpoch) {
-    List<List<Erasure>> lists = new ArrayList<>(exports);
-    lists.addFirst(backupRecords);
-    Map<Content, Erasure> records = new LinkedHashMap<>();
-    lists.forEach(list -> list.forEach(record -> records.putIfAbsent(Content.of(record), record)));
-    if (countEncodedBytes(records.values()) > MAX_ENCODED_BYTES) {
-      Set<Content> kept =
-          exports.stream().flatMap(List::stream).map(Content::of).collect(Collectors.toSet());
-      records
-          .values()
-          .removeIf(record -> record.epoch() <= purgedEpoch && !kept.contains(Content.of(record)));
+      List<Erasure> backupRecords,
+      List<List<Erasure>> exports,
+      long purgedEpoch,
+      Predicate<List<Erasure>> fitsCluster) {
+    Map<Content, Erasure> recordsByContent = new LinkedHashMap<>();
+    backupRecords.forEach(record -> recordsByContent.put(Content.of(record), record));
+    exports.forEach(
+        export ->
+            export.forEach(record -> recordsByContent.putIfAbsent(Content.of(record), record)));
+    long droppedBeforeMicros =
+        Stream.concat(Stream.of(backupRecords), exports.stream())
+            .mapToLong(
+                list -> list.stream().mapToLong(Erasure::timeMicros).min().orElse(Long.MIN_VALUE))
+            .max()
+            .orElseThrow();
+    List<Erasure> all = List.copyOf(recordsByContent.values());
+    List<Erasure> undropped =
+        all.stream()
+            .filter(
+                record ->
+                    record.epoch() > purgedEpoch || record.timeMicros() >= droppedBeforeMicros)
+            .toList();
+    for (List<Erasure> records : List.of(all, undropped)) {
+      if (countEncodedBytes(records) <= MAX_ENCODED_BYTES && fitsCluster.test(records)) {
+        return records;
+      }
     }
-    long byteCount = countEncodedBytes(records.values());
-    if (byteCount > MAX_ENCODED_BYTES) {
-      throw GenlockException.limitExceeded(
-          ("the erasures of the backup and of --erasures take %d bytes; the limit is %d."
-                  + " Name only the newest export, or restore a newer backup")
-              .formatted(byteCount, MAX_ENCODED_BYTES));
-    }
-    return List.copyOf(records.values());
+    throw GenlockException.limitExceeded(
+        ("the erasures of the backup and of --erasures take %d bytes, which exceeds the limit of %d or"
+                + " the share of this cluster's heaps; name only the newest export or backup, or give the nodes more memory")
+            .formatted(countEncodedBytes(undropped), MAX_ENCODED_BYTES));
   }
 
   /**
