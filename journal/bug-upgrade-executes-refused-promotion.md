@@ -8,6 +8,8 @@
 
 **Fix.** The rules for redundant writers, inherited proofs and ended gaps each have a branch for 0.1.0.
 
-**Test.** `LogReplayTest`, which also compares each source's progress with the snapshot that 0.1.0 took.
+**Test.** `LogReplayTest`, which also compares each source's progress with the snapshot that 0.1.0 took. `LateWritersTest`.
+
+**Lost once.** The move of the old rules to `LateWriters` dropped the branch for redundant writers. No recorded log has such a refusal, so `LogReplayTest` passed, and only a rerun of the case showed it.
 
 **Cost.** As in [the lost changes](bug-upgrade-replays-log-under-new-gate.md).

@@ -8,13 +8,11 @@ import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateWritersTest extends CatalogFixture {
   private static final long NOW_MICROS = 100_000_000;
 
   @Test
-  @ExpectedToFail("upgrade-executes-refused-promotion")
   void stalledFeederBesideACurrentWriterLagsOnlyUnderTheRulesOfRelease1() {
     call(createApply(formatSource("initial_load: none, max_lag: 4s")));
 

@@ -33,11 +33,13 @@ public final class LateWriters {
   private static boolean isRedundant(
       Continuity continuity, WriterState feeder, List<SourceProgress> olderGenerations) {
     long fullLoadMicros = continuity.progress().fullLoadMicros();
-    return olderGenerations.stream()
-        .anyMatch(
-            older ->
-                new Handover(older.writers().values(), feeder)
-                    .isFeederRedundant(
-                        writer -> !continuity.isLate(writer.getLagStartMicros(fullLoadMicros))));
+    return !continuity.hasRelease1Rules()
+        && olderGenerations.stream()
+            .anyMatch(
+                older ->
+                    new Handover(older.writers().values(), feeder)
+                        .isFeederRedundant(
+                            writer ->
+                                !continuity.isLate(writer.getLagStartMicros(fullLoadMicros))));
   }
 }
