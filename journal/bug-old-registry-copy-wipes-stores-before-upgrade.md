@@ -10,4 +10,4 @@
 
 **Test.** `RegistrySessionTest.registryThatHasIssuedTheSavedEpochAgainIsRefused`.
 
-**Cost.** Two queries at each start below cluster version 3. A directory on which only 0.2.0 has run has no time, and a running node does not repeat the query when it reconnects; for those only epochs are compared.
+**Cost.** Two queries at each start below cluster version 3. A directory on which only 0.2.0 has run has no time, so for it only epochs are compared.

@@ -49,6 +49,7 @@ public final class RegistrySession {
   private volatile RegistryPosition position = RegistryPosition.NONE;
   private final SavedLayout savedLayout = new SavedLayout(() -> image.epoch());
   private @Nullable HistoryCheck historyCheck;
+  private boolean hasGrantSinceHistoryCheck;
   private Lease lease;
   private Roster.Reader self;
   private String clusterId = "";
@@ -128,9 +129,11 @@ public final class RegistrySession {
 
   /**
    * Runs before the registration, so that a refused node adds no entries that evict the evidence,
-   * and after it, because the registration may create the evidence.
+   * and after it, because the registration may create the evidence. It runs again when a lease
+   * expires, as the registry may have been replaced.
    */
   private void beginHistoryCheck() {
+    hasGrantSinceHistoryCheck = false;
     if (HistoryCheck.isNeeded(position)) {
       historyCheck = new HistoryCheck(position, nextRequestId);
     }
@@ -245,6 +248,9 @@ public final class RegistrySession {
     timer = null;
     lastRequestNanos = now;
     scheduleRequest(LeaseTimes.RENEWAL_INTERVAL_NANOS);
+    if (hasGrantSinceHistoryCheck && !lease.isValid(now)) {
+      beginHistoryCheck();
+    }
     if (historyCheck != null) {
       connections.sendHeartbeat(historyCheck.createRequest(nextRequestId++));
     } else if (self.incarnation() == 0) {
@@ -356,6 +362,7 @@ public final class RegistrySession {
             && (grant.timelineId() != null || position.timeMicros() == 0))) {
       position = new RegistryPosition(grant.timelineId(), grant.epoch(), grant.clusterTimeMicros());
     }
+    hasGrantSinceHistoryCheck = true;
     ClusterImage previous = image;
     image = granted.image();
     lease = lease.renew(image.epoch(), sentNanos, loop.getNanoTime(), grant.clusterTimeMicros());

@@ -18,6 +18,7 @@ import dev.genlock.protocol.transport.FrameHandler;
 import dev.genlock.protocol.transport.Network;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +111,45 @@ class RegistrySessionTest {
     }
   }
 
+  @Test
+  void registryThatIsReplacedWhileTheLeaseExpiresIsRefused() {
+    HistoryReply.Entry failure =
+        new HistoryReply.Entry(
+            10,
+            Instant.ofEpochSecond(200),
+            "registry",
+            HistoryReply.NODE_FAILED,
+            "node",
+            List.of("node"),
+            null);
+    AtomicInteger leaseRequestCount = new AtomicInteger();
+    Function<NodeMessage, RegistryMessage> registry =
+        message ->
+            switch (message) {
+              case NodeMessage.AdminCall call ->
+                  new RegistryMessage.AdminResult(
+                      call.requestId(),
+                      AdminCodec.encodeReply(
+                          new HistoryReply(
+                              leaseRequestCount.get() > 0 ? List.of(failure) : List.of())));
+              case NodeMessage.Register _ -> new RegistryMessage.Registered("cluster", 20);
+              case NodeMessage.LeaseRequest request when leaseRequestCount.getAndIncrement() == 0 ->
+                  new RegistryMessage.LeaseGrant(request.requestId(), 0, 0, List.of(), null);
+              default -> null;
+            };
+    CompletableFuture<Object> refusal = new CompletableFuture<>();
+    try (NettyNetwork network = new NettyNetwork()) {
+      EventLoop loop = network.createLoop("test");
+      network.setUncaughtExceptionHandler((_, error) -> refusal.completeExceptionally(error));
+      loop.execute(
+          () ->
+              createSession(loop, registry, refusal::complete)
+                  .start(new RegistryPosition(null, 10, 100_000_000)));
+
+      assertThat(refusal).succeedsWithin(Duration.ofMinutes(1)).asString().contains("older copy");
+    }
+  }
+
   private RegistrySession createSession(
       EventLoop loop,
       Function<NodeMessage, RegistryMessage> registry,
@@ -152,7 +192,7 @@ class RegistrySessionTest {
               }
               return method.getName().equals("createLeaseRequest")
                   ? new NodeMessage.LeaseRequest(
-                      1, "node", 20, 0, 0, List.of(), List.of(), false, null)
+                      (long) arguments[0], "node", 20, 0, 0, List.of(), List.of(), false, null)
                   : null;
             }));
   }
