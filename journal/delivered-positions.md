@@ -26,6 +26,12 @@ Its oracle holds each record and the generations that received it. The test also
 It found one mistake in the new code: a closed writer was dropped from its input, so opening it again did not bring back the lag.
 For a source without sessions it measures an outage from a load's seal, as the gate does between loads.
 
+Later histories added retracted rejections and compacted records, and a third kind in which only the nodes of added columns fail and the first generation's gate must stay open.
+Without either fix of `second-node-*`, that kind fails within the first four seeds.
+
+With `-Dgenlock.continuity.seeds=100000`, each of the three kinds passed on 100,000 seeds: no gate was wrongly open, and none wrongly closed. The run took 61 minutes on shared processors.
+It preceded the later fixes of the [comparison of generations](complete-comparison.md), which these histories do not exercise, because all their generations feed the older ones.
+
 ## Cost
 
 - The fixes act only after `cluster upgrade`. The old rules stay in `CheckpointProof`, `Handover` and `LateWriters`, for stored logs.
