@@ -2,8 +2,6 @@
 
 **`staggered-power-loss`.** After the first node has left `durable`, the restarted majority is that node and one durable member. If that member's disk is an old copy, which the promise allows for one disk per shard, both lack acknowledged writes and neither can tell. Serving would trade a refusal for a wrong answer, so the shard still waits for the third node, with any disk. No fix was tried.
 
-**`no-election-after-healed-cut`.** The case did not show it in 9 cuts, after `bug-leader-cut-from-stores.md` was fixed. That is too few to call it fixed. Replacing a gRPC channel on which vote requests go unanswered for 2 s was written and not merged, because nothing showed that it helps.
-
 **Loosened bounds.** Each was run with its old value.
 
 | Test | Result |

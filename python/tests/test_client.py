@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import pickle
 from datetime import UTC, datetime, timedelta
 
@@ -53,6 +54,15 @@ def reader(client, manifest):
 def create_rows(keys, **overrides):
     rows = {"shop_id": keys, "event_time": NOW, "seconds": 1.0, "count": 1, "open": True}
     return pd.DataFrame(rows | overrides)
+
+
+@pytest.mark.xfail(strict=True, reason="python-to-numpy-rounds-integers")
+def test_default_matrix_holds_a_large_integer_exactly_or_is_refused(client, reader):
+    client.write_rows("shop_rows@1", create_rows([2**53], count=2**53 + 1))
+    batch = reader.get_vectors({"shop_id": [2**53]})
+
+    with contextlib.suppress(genlock.GenlockError):
+        assert int(batch.to_numpy()[0, 1]) == 2**53 + 1
 
 
 def test_missing_values_are_nan_with_a_status_and_zero_stays_zero(reader):

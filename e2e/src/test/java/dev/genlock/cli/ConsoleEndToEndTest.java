@@ -25,6 +25,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -392,6 +393,18 @@ class ConsoleEndToEndTest {
                 .singleElement()
                 .asString()
                 .startsWith("model_0010 matches demand@1 ready"));
+  }
+
+  @Test
+  @ExpectedToFail("console-timeline-mixes-names")
+  void timelineOfASourceOmitsTheChangesOfAViewWithItsName() {
+    gateway.apply(SOURCES + formatView("stats", "stats", "expression: seconds"));
+    gateway.callAsAdmin("/v1/views/stats/generations/1/stop", "{}");
+
+    openPath("sources/stats");
+    waitUntilAsserted(() -> assertThat(getRows("Timeline")).isNotEmpty());
+
+    assertThat(getRows("Timeline")).noneMatch(row -> row.contains("stop"));
   }
 
   @Test
