@@ -3,7 +3,6 @@ package dev.genlock.simulator;
 import dev.genlock.core.definition.ViewDefinition;
 import dev.genlock.core.image.Address;
 import dev.genlock.core.image.ClusterImage;
-import dev.genlock.core.image.LeaseTimes;
 import dev.genlock.core.row.KeyCodec;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.protocol.control.NodeCapabilities;
@@ -44,8 +43,8 @@ final class SimulatedStoreServer implements Server {
   private static final int PEER_PORT = 2;
   private static final int ZONE_COUNT = 3;
 
-  /** The registry goes by a live node's last report, which a fault can delay for a lease. */
-  private static final long MEMORY_RELEASE_NANOS = LeaseTimes.FENCE_NANOS;
+  /** The time in which a node frees a dropped table and reports that to the registry. */
+  private static final long MEMORY_RELEASE_NANOS = 1_000_000_000;
 
   private static final int BALLAST_ROW_BYTES = 32 << 10;
   private static final long MAX_COMPILE_NANOS = 100_000_000;

@@ -5,25 +5,22 @@ import dev.genlock.harness.history.Operation.RowWrite;
 import dev.genlock.harness.history.Operation.Write;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Measures how far a source generation certainly was behind the newer generations of its source,
- * key by key. A key with a tombstone in either generation is left out.
+ * key by key. A tombstone counts as a row, unless both generations may lack the key.
  */
 final class SourceLag {
   private final History history;
   private final SortedMap<GenerationName, Map<Long, RunningMaximum>> savedEventTimes =
       new TreeMap<>();
   private final Map<GenerationName, Map<Long, RunningMaximum>> sentEventTimes = new HashMap<>();
-  private final Set<RowId> deletedRows = new HashSet<>();
-
-  private record RowId(GenerationName source, long key) {}
+  private final Map<GenerationName, Map<Long, RunningMaximum>> sentDeleteTimes = new HashMap<>();
 
   SourceLag(History history) {
     this.history = history;
@@ -34,10 +31,14 @@ final class SourceLag {
             .toList();
     writes.stream()
         .filter(Operation::succeeded)
-        .forEach(write -> addRows(savedEventTimes, write, write.completeNanos()));
+        .forEach(write -> addRows(savedEventTimes, write, write.completeNanos(), _ -> true));
     writes.stream()
         .sorted(Comparator.comparingLong(Operation::invokeNanos))
-        .forEach(write -> addRows(sentEventTimes, write, write.invokeNanos()));
+        .forEach(
+            write -> {
+              addRows(sentEventTimes, write, write.invokeNanos(), _ -> true);
+              addRows(sentDeleteTimes, write, write.invokeNanos(), RowWrite::deleted);
+            });
   }
 
   /**
@@ -46,7 +47,6 @@ final class SourceLag {
    */
   long computeLagMicros(GenerationName source, Operation command) {
     long latestNanos = command.completeNanos() + 4 * history.clockUncertaintyNanos() + 1;
-    Map<Long, RunningMaximum> sentByKey = sentEventTimes.getOrDefault(source, Map.of());
     long lagMicros = 0;
     for (var newer : savedEventTimes.tailMap(source).entrySet()) {
       if (!newer.getKey().name().equals(source.name()) || newer.getKey().equals(source)) {
@@ -54,10 +54,9 @@ final class SourceLag {
       }
       for (var saved : newer.getValue().entrySet()) {
         long key = saved.getKey();
-        RunningMaximum sent = sentByKey.get(key);
-        long sentMicros = sent == null ? RunningMaximum.NONE : sent.getMaximumBefore(latestNanos);
-        if (!deletedRows.contains(new RowId(source, key))
-            && !deletedRows.contains(new RowId(newer.getKey(), key))) {
+        long sentMicros = getMaximum(sentEventTimes, source, key, latestNanos);
+        if (hasLiveRow(source, key, command, latestNanos)
+            || hasLiveRow(newer.getKey(), key, command, latestNanos)) {
           long savedMicros = saved.getValue().getMaximumBefore(command.invokeNanos());
           lagMicros = Math.max(lagMicros, savedMicros - sentMicros);
         }
@@ -66,15 +65,31 @@ final class SourceLag {
     return lagMicros;
   }
 
+  /**
+   * Returns whether a row that was saved before {@code command} is newer than every sent delete.
+   */
+  private boolean hasLiveRow(GenerationName source, long key, Operation command, long latestNanos) {
+    return getMaximum(savedEventTimes, source, key, command.invokeNanos())
+        > getMaximum(sentDeleteTimes, source, key, latestNanos);
+  }
+
+  private static long getMaximum(
+      Map<GenerationName, Map<Long, RunningMaximum>> eventTimes,
+      GenerationName source,
+      long key,
+      long beforeNanos) {
+    RunningMaximum maximum = eventTimes.getOrDefault(source, Map.of()).get(key);
+    return maximum == null ? RunningMaximum.NONE : maximum.getMaximumBefore(beforeNanos);
+  }
+
   private void addRows(
       Map<GenerationName, Map<Long, RunningMaximum>> eventTimes,
       Operation operation,
-      long timeNanos) {
+      long timeNanos,
+      Predicate<RowWrite> isIncluded) {
     Write write = (Write) operation.call();
     for (RowWrite row : write.rows()) {
-      if (row.deleted()) {
-        deletedRows.add(new RowId(write.source(), row.key()));
-      } else {
+      if (isIncluded.test(row)) {
         eventTimes
             .computeIfAbsent(write.source(), _ -> new HashMap<>())
             .computeIfAbsent(row.key(), _ -> new RunningMaximum(history))

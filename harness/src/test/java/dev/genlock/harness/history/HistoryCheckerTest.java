@@ -309,6 +309,23 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsRollbackToGenerationThatMissedADelete() {
+    promote(4, 20, "revised");
+    write(4, 5, row(4));
+    add(
+        20,
+        21,
+        new Write(
+            ORACLE.getSource(VIEW, 3),
+            List.of(new RowWrite(1, row(20).eventTimeMicros(), 0, true))),
+        null);
+    change(22, 30, new AdminRequest.Rollback(DEPLOYMENTS, null, null, false));
+    assertThat(check()).containsExactly(Promise.P6);
+    write(20, 21, new RowWrite(1, row(5).eventTimeMicros(), 0, true));
+    assertThat(check()).isEmpty();
+  }
+
+  @Test
   void reportsOldModelThatIsRefused() {
     promote(4, 20, "new");
     add(50, 51, new Read("eta", "old", 0, List.of()), ErrorCode.UNAVAILABLE);
