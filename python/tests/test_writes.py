@@ -71,6 +71,29 @@ def test_repeated_split_write_keeps_later_writes(client, read_values, monkeypatc
     assert read_values(*keys) == [2, 2]
 
 
+@pytest.mark.xfail(strict=True, reason="split-correction-loses-to-replay")
+def test_first_attempt_of_a_split_correction_beats_a_concurrent_replay(
+    client, read_values, monkeypatch
+):
+    monkeypatch.setattr("genlock._writes._WRITE_VALUE_COUNT", 4)
+    keys = [70, 80]
+    connection = client._client._connection
+    call = connection.call
+
+    async def replay_before_write(method, request, *arguments, **call_options):
+        if method == "WriteRows" and request.overwrite and not request.dry_run:
+            await client._client.write_rows(
+                "parcels@1", create_rows(keys[1:], [-1], TIME + timedelta(days=1))
+            )
+        return await call(method, request, *arguments, **call_options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(connection, "call", replay_before_write)
+        client.write_rows("parcels@1", create_rows(keys, [1, 1]), overwrite=True)
+
+    assert read_values(*keys) == [1, 1]
+
+
 @pytest.mark.parametrize("overwrite", [False, True])
 def test_part_that_only_the_repeat_sends_keeps_later_writes(
     client, read_values, monkeypatch, overwrite

@@ -3,9 +3,11 @@ package dev.genlock.store.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.KeyHash;
 import dev.genlock.core.row.RowBlockReader;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTrailer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowTableTest {
   private final TableMemory memory = new TableMemory();
@@ -453,5 +456,13 @@ class RowTableTest {
       row.putLong(version);
     }
     return row.array();
+  }
+
+  @Test
+  @ExpectedToFail("correction-near-row-limit-stops-stores")
+  void holdsTheLargestRecordAfterItHasGainedATrailer() {
+    putRow(new byte[1], new byte[DerivedColumns.MAX_RECORD_SIZE + RowTrailer.SIZE]);
+
+    assertThat(table.getRowCount()).isEqualTo(1);
   }
 }
