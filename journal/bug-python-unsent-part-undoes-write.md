@@ -6,7 +6,7 @@
 
 **Cause.** Each part has its own key, which was recorded only when the part was sent.
 
-**Fix.** Python records the keys of all parts before it writes any, with dry runs that set `record_key`.
+**Fix.** Python records the keys of all parts before it writes any, with dry runs that set `record_key`. For corrections that [was undone](bug-split-correction-loses-to-replay.md).
 
 **Test.** `test_writes.py`. It was not run before the fix.
 

@@ -71,7 +71,6 @@ def test_repeated_split_write_keeps_later_writes(client, read_values, monkeypatc
     assert read_values(*keys) == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="split-correction-loses-to-replay")
 def test_first_attempt_of_a_split_correction_beats_a_concurrent_replay(
     client, read_values, monkeypatch
 ):
@@ -94,7 +93,16 @@ def test_first_attempt_of_a_split_correction_beats_a_concurrent_replay(
     assert read_values(*keys) == [1, 1]
 
 
-@pytest.mark.parametrize("overwrite", [False, True])
+@pytest.mark.parametrize(
+    "overwrite",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="unsent-correction-part-undoes-write"),
+        ),
+    ],
+)
 def test_part_that_only_the_repeat_sends_keeps_later_writes(
     client, read_values, monkeypatch, overwrite
 ):

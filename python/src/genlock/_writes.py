@@ -82,7 +82,7 @@ async def write_rows(
             part.filter(is_last[first_index : first_index + part.num_rows])
             for part, first_index in zip(parts, first_indexes, strict=True)
         ]
-        if key:
+        if key and not overwrite:
             template.record_key = True
             for part, first_index in zip(parts, first_indexes, strict=True):
                 await send_part(part, first_index, dry_run=True)

@@ -244,14 +244,9 @@ public final class SourceWriter {
    * Records the idempotency key of {@code options} as a first attempt with {@code rows} would, and
    * writes nothing. A caller that splits a write does so for all its parts first.
    */
-  public void recordKey(
-      List<? extends Map<String, ?>> rows, boolean isCorrection, AdminOptions options) {
-    if (isCorrection || !rows.stream().allMatch(SourceWriter::hasCreatedTime)) {
-      recordAttempt(
-          rows,
-          isCorrection ? ClientRequest.WriteKind.OVERWRITE : ClientRequest.WriteKind.PUSH,
-          options.idempotencyKey(),
-          options.caller());
+  public void recordKey(List<? extends Map<String, ?>> rows, AdminOptions options) {
+    if (!rows.stream().allMatch(SourceWriter::hasCreatedTime)) {
+      recordAttempt(rows, ClientRequest.WriteKind.PUSH, options.idempotencyKey(), options.caller());
     }
   }
 

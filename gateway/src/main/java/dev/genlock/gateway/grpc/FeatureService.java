@@ -273,8 +273,9 @@ public final class FeatureService extends FeatureServiceGrpc.FeatureServiceImplB
         call.createAdminOptions().withIdempotencyKey(ApiRequest.findIdempotencyKey(headers));
     if (request.getDryRun()) {
       writer.validate(rows);
-      if (request.getRecordKey()) {
-        writer.recordKey(rows, request.getOverwrite(), options);
+      // A recorded correction would count as a repeat, which yields to a replay of the bad row.
+      if (request.getRecordKey() && !request.getOverwrite()) {
+        writer.recordKey(rows, options);
       }
       return response.addAllRowIdentities(encodeIdentities(writer, rows)).build();
     }

@@ -4,6 +4,7 @@ import static dev.genlock.store.table.AddressSpace.MEMORY;
 
 import dev.genlock.core.row.DerivedColumns;
 import dev.genlock.core.row.RowBlockWriter;
+import dev.genlock.core.row.RowTrailer;
 import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.Objects;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * the owner thread.
  */
 public final class RowTable implements SourceTable {
-  public static final int MAX_ROW_LENGTH = DerivedColumns.MAX_RECORD_SIZE;
+  public static final int MAX_ROW_LENGTH = DerivedColumns.MAX_RECORD_SIZE + RowTrailer.SIZE;
 
   private static final int VISIT_BYTES_PER_ROW = 4;
   private static final long MIN_FREE_BYTES_TO_COMPACT = 64 << 10;

@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowTableTest {
   private final TableMemory memory = new TableMemory();
@@ -459,7 +458,6 @@ class RowTableTest {
   }
 
   @Test
-  @ExpectedToFail("correction-near-row-limit-stops-stores")
   void holdsTheLargestRecordAfterItHasGainedATrailer() {
     putRow(new byte[1], new byte[DerivedColumns.MAX_RECORD_SIZE + RowTrailer.SIZE]);
 
