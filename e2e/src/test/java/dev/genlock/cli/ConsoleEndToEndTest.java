@@ -190,6 +190,51 @@ class ConsoleEndToEndTest {
     waitUntilShown("key item_id is given twice");
   }
 
+  /** Its open readers change the order of the deployments that other tests list. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @ExpectedToFail("console-readers-link-unfiltered")
+  void readersLinkListsOnlyTheReadersOfItsGeneration() {
+    gateway.apply(SOURCES + formatView("traffic", "stats", "expression: seconds"));
+    gateway.apply(SOURCES + formatView("traffic", "stats", "expression: seconds * 2.0"));
+    readVector("model_1190", gateway.promote("model_1190", "traffic@1:time"));
+    gateway.promote("model_1191", "traffic@1:time");
+    readVector("model_1192", gateway.promote("model_1192", "traffic@2:time"));
+
+    openPath("views?traffic@1");
+    openLink("1");
+
+    waitUntilAsserted(() -> assertThat(getRows("Deployments that read it")).isNotEmpty());
+    assertThat(getRows("Deployments that read it"))
+        .singleElement()
+        .asString()
+        .contains("model_1190");
+  }
+
+  private static void readVector(String deployment, String manifestId) {
+    gateway.callAsAdmin(
+        "/v1/vectors",
+        "{'deployment':'%s','manifest':'%s','entities':[{'shop_id':1}]}"
+            .formatted(deployment, manifestId));
+  }
+
+  /** Its deployment changes the counts that other tests expect. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @ExpectedToFail("console-lookup-counts-as-read")
+  void lookupDoesNotBlockTheDeletionOfItsDeployment() throws IOException {
+    gateway.promote("unused", "view_001@1:time");
+    browser.findElement(By.id("sign-out")).click();
+    openLink("Lookup");
+    signIn("admin");
+    waitUntilShown("Look up an entity");
+    browser.findElement(By.tagName("textarea")).sendKeys("shop_id=404");
+    browser.findElement(By.cssSelector(".lookup input")).sendKeys("unused", Keys.ENTER);
+    waitUntilShown("view_001@1:time");
+
+    gateway.callAsAdmin("/v1/deployments/unused/delete", "{}");
+  }
+
   @Test
   void exactFilterKeepsItsCase() {
     assertThat(
