@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import pickle
 from datetime import UTC, datetime, timedelta
 
@@ -56,13 +55,15 @@ def create_rows(keys, **overrides):
     return pd.DataFrame(rows | overrides)
 
 
-@pytest.mark.xfail(strict=True, reason="python-to-numpy-rounds-integers")
 def test_default_matrix_holds_a_large_integer_exactly_or_is_refused(client, reader):
-    client.write_rows("shop_rows@1", create_rows([2**53], count=2**53 + 1))
-    batch = reader.get_vectors({"shop_id": [2**53]})
+    keys = [2**53, 2**54]
+    client.write_rows("shop_rows@1", create_rows(keys, count=[2**53 + 1, 2**60]))
+    rounded, exact = (reader.get_vectors({"shop_id": [key]}) for key in keys)
 
-    with contextlib.suppress(genlock.GenlockError):
-        assert int(batch.to_numpy()[0, 1]) == 2**53 + 1
+    with pytest.raises(genlock.GenlockError, match="would round the int64 value 9007199254740993"):
+        rounded.to_numpy()
+    assert int(rounded.to_numpy(np.float64)[0, 1]) == 2**53
+    assert int(exact.to_numpy()[0, 1]) == 2**60
 
 
 def test_missing_values_are_nan_with_a_status_and_zero_stays_zero(reader):

@@ -31,6 +31,16 @@ for _status in FeatureStatus:
     _STATUSES_BY_WIRE_NUMBER[messages.FeatureStatus.Value(f"FEATURE_STATUS_{_status}")] = _status
 
 
+def _check_exact_floats(integers: npt.NDArray[np.int64]) -> None:
+    """Raises an error if float64 cannot hold one of ``integers``."""
+    for value in integers[np.abs(integers) > 2**53].tolist():
+        if float(value) != value:
+            raise create_argument_error(
+                f"float64 would round the int64 value {value}; "
+                "use to_pandas or to_arrow, or pass dtype to accept the rounding"
+            )
+
+
 @dataclass(frozen=True)
 class Explanation:
     """Why a value is missing.
@@ -134,6 +144,9 @@ class FeatureBatch:
         Args:
             dtype: A floating-point type. The default is float64; or, if some feature is not a
                 number or a bool, object, with None for each missing value.
+
+        Raises:
+            GenlockError: ``dtype`` is not given, and float64 would round an integer.
         """
         if self._layout.non_numeric_names:
             if dtype is None:
@@ -148,7 +161,10 @@ class FeatureBatch:
             type_name = values.type
             indexes = self._layout.indexes_by_type[type_name]
             shape = (len(indexes), self._shape[1])
-            matrix[indexes] = np.ndarray(shape, NUMERIC_DTYPES[type_name], values.data)
+            block: npt.NDArray[Any] = np.ndarray(shape, NUMERIC_DTYPES[type_name], values.data)
+            if dtype is None and block.dtype == np.int64:
+                _check_exact_floats(block)
+            matrix[indexes] = block
         np.putmask(matrix, self._wire_statuses != _PRESENT, np.nan)
         return matrix.T
 

@@ -193,7 +193,6 @@ class ConsoleEndToEndTest {
   /** Its open readers change the order of the deployments that other tests list. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @ExpectedToFail("console-readers-link-unfiltered")
   void readersLinkListsOnlyTheReadersOfItsGeneration() {
     gateway.apply(SOURCES + formatView("traffic", "stats", "expression: seconds"));
     gateway.apply(SOURCES + formatView("traffic", "stats", "expression: seconds * 2.0"));
@@ -204,7 +203,7 @@ class ConsoleEndToEndTest {
     openPath("views?traffic@1");
     openLink("1");
 
-    waitUntilAsserted(() -> assertThat(getRows("Deployments that read it")).isNotEmpty());
+    waitUntilShown("Definition of traffic@1");
     assertThat(getRows("Deployments that read it"))
         .singleElement()
         .asString()
@@ -441,15 +440,18 @@ class ConsoleEndToEndTest {
   }
 
   @Test
-  @ExpectedToFail("console-timeline-mixes-names")
   void timelineOfASourceOmitsTheChangesOfAViewWithItsName() {
     gateway.apply(SOURCES + formatView("stats", "stats", "expression: seconds"));
     gateway.callAsAdmin("/v1/views/stats/generations/1/stop", "{}");
 
     openPath("sources/stats");
-    waitUntilAsserted(() -> assertThat(getRows("Timeline")).isNotEmpty());
+    waitUntilShown("Definition of stats@1");
 
-    assertThat(getRows("Timeline")).noneMatch(row -> row.contains("stop"));
+    assertThat(getRows("Timeline"))
+        .anyMatch(row -> row.contains("apply"))
+        .noneMatch(row -> row.contains("stop"));
+    openPath("views/stats");
+    waitUntilAsserted(() -> assertThat(getRows("Timeline")).anyMatch(row -> row.contains("stop")));
   }
 
   @Test

@@ -138,7 +138,7 @@ function createDetailPage(name) {
   return {
     elements: [createElement("h1", {}, name), createElement("p", {}, lookupLink), ...tables.map((table) => table.element)],
     async load() {
-      const [status] = await Promise.all([fetchJson("status"), history.load(name)]);
+      const [status] = await Promise.all([fetchJson("status"), history.load("deployments", name)]);
       const deployments = listDeployments(status).filter((d) => d.name === name);
       getView = indexViews(status);
       health.setRows(deployments);

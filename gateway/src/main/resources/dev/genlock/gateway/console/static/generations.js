@@ -26,6 +26,7 @@ import { createHistoryTable } from "./timeline.js";
 import { countProcesses, createUsageColumns } from "./deployments.js";
 
 const STATE_STYLES = { READY: "success", BACKFILLING: "accent", LAPSED: "muted" };
+const OPEN_TERM = formatStateTerm("open");
 const SIZE_COLUMNS = [
   ["Rows", (item) => formatCount(item.row_count), "number"],
   ["Size", (item) => formatBytes(item.byte_count), "number"],
@@ -63,6 +64,11 @@ function createDeploymentCount(view) {
   return createCountLink(count, `deployments?${formatGeneration(view)}`);
 }
 
+function createReaderCount(view) {
+  const name = formatGeneration(view);
+  return createCountLink(countProcesses(view.routes), `views/${name}?${name}+${OPEN_TERM}`);
+}
+
 const VIEW_COLUMNS = [
   ["Generation", (view) => createLink("views", formatGeneration(view)), "wrap"],
   ["State", createViewBadge],
@@ -70,11 +76,7 @@ const VIEW_COLUMNS = [
   ["Source", (view) => createLink("sources", view.source), "wrap"],
   ...SIZE_COLUMNS,
   ["Deployments", createDeploymentCount, "number"],
-  [
-    "Readers",
-    (view) => createCountLink(countProcesses(view.routes), `views/${formatGeneration(view)}`),
-    "number",
-  ],
+  ["Readers", createReaderCount, "number"],
   ["Pinned", (view) => (view.pinned_by.length > 0 ? "yes" : createText("muted", "no"))],
   ["Promotable", (view) => (view.refusals.length > 0 ? createText("warning", "no") : "yes")],
 ];
@@ -189,7 +191,7 @@ function createDetailPage(
   return {
     elements: [createElement("h1", {}, name), ...tables.map((table) => table.element)],
     async load() {
-      const [status] = await Promise.all([fetchJson("status"), history.load(name)]);
+      const [status] = await Promise.all([fetchJson("status"), history.load(kind, name)]);
       const items = listGenerations(status)
         .filter((item) => item.name === name)
         .reverse();
@@ -259,7 +261,13 @@ export function createViewsPage(target, filter) {
         ...createUsageColumns(),
       ],
       {
-        getTerms: (route) => [route.generation, route.deployment, route.id],
+        getTerms: (route) => [
+          route.generation,
+          route.deployment,
+          route.id,
+          ...(route.process_count > 0 ? [OPEN_TERM] : []),
+        ],
+        filter,
         pageSize: 10,
       },
     ),

@@ -23,6 +23,25 @@ const ACTION_STYLES = {
   "node returned": "success",
 };
 
+// Sources, views and deployments have separate names, and only its action tells an entry's kind.
+const ROLLOUT_ACTIONS = ["admit", "promote", "rollback", "rollback, revoke", "revoke"];
+const KINDS_BY_ACTION = new Map(
+  [
+    [["sources"], ["load", "overwrite", "gap", "rollback source", "retire source"]],
+    [["sources"], ["open writer", "close writer"]],
+    [["views"], ["ready", "stop", "backfill", "backfill failed", "retire"]],
+    [["views", "deployments"], ROLLOUT_ACTIONS],
+  ].flatMap(([kinds, actions]) => actions.map((action) => [action, kinds])),
+);
+
+/** Returns whether `entry` changed the source, view or deployment `name`. */
+function hasSubject(entry, kind, name) {
+  const isSubject = (subject) =>
+    kind === "deployments" ? subject === name : subject.startsWith(`${name}@`);
+  const hasKind = KINDS_BY_ACTION.get(entry.action)?.includes(kind) ?? true;
+  return hasKind && entry.subjects.some(isSubject);
+}
+
 /** Creates a table whose `load` fetches the newest changes of `subject`, or of everything. */
 export function createHistoryTable(options) {
   const table = createTable(
@@ -53,13 +72,13 @@ export function createHistoryTable(options) {
   table.element.append(note);
   return {
     element: table.element,
-    async load(subject) {
+    async load(kind, subject) {
       const { entries } = await fetchJson("history", {
         limit: ENTRY_LIMIT,
         ...(subject && { subject }),
       });
       note.hidden = entries.length < ENTRY_LIMIT;
-      table.setRows(entries);
+      table.setRows(entries.filter((entry) => !subject || hasSubject(entry, kind, subject)));
     },
   };
 }
