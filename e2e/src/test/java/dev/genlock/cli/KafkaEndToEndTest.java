@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the rows, positions and gaps that ingestion from a real broker produces. */
 class KafkaEndToEndTest extends KafkaFixture {
@@ -67,6 +68,42 @@ class KafkaEndToEndTest extends KafkaFixture {
     waitUntilCaughtUp(1);
     assertThat(readValue(1)).isEqualTo(10.0);
     assertPromotable();
+  }
+
+  @Test
+  @ExpectedToFail("old-record-hides-expired-partition")
+  void recordsThatExpiredSinceALoadAreAGapDespiteAnOlderPartition() throws Exception {
+    createTopic(2, Map.of());
+    Instant loadTime = now.minusSeconds(600);
+    String row = formatRow(1, loadTime, 10);
+    producer.send(new ProducerRecord<>(topic, 1, loadTime.toEpochMilli(), null, row)).get();
+    Path snapshot = Files.writeString(directory.resolve(topic + ".jsonl"), row);
+    cluster.runForJson("load", topic + "_stats@1", snapshot, "--mode=replace", "--as-of", loadTime);
+    sendRow(0, 1, 20);
+    sendRow(0, 2, 30);
+    deleteRecordsBefore(1);
+
+    startIngester(null);
+
+    waitUntilCaughtUp(3);
+    cluster.runCommand("promote", topic, manifest).assertFailure(1, "gap");
+  }
+
+  @Test
+  @ExpectedToFail("failed-first-start-disables-start-from")
+  void startTimeAppliesAfterAFirstStartThatSavedNothing() throws Exception {
+    createTopic(1, Map.of());
+    for (int index = 0; index <= IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS; index++) {
+      producer.send(new ProducerRecord<>(topic, 0, now.toEpochMilli() - 1000, null, "not json"));
+    }
+    sendRowAt(0, 1, 10);
+    KafkaIngester failed = startIngester(null);
+    waitUntil(() -> assertThat(failed.getTermination()).isCompletedExceptionally());
+
+    ingesters.add(KafkaIngester.start(client, createSettings(1, "kafka", null, now), meters));
+
+    waitUntilCaughtUp(IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS + 2);
+    assertThat(readValue(1)).isEqualTo(10.0);
   }
 
   @Test

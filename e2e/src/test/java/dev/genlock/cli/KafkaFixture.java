@@ -147,6 +147,14 @@ abstract class KafkaFixture {
   }
 
   IngestSettings createSettings(int generation, String writerName, @Nullable EpochUnit epochUnit) {
+    return createSettings(generation, writerName, epochUnit, null);
+  }
+
+  IngestSettings createSettings(
+      int generation,
+      String writerName,
+      @Nullable EpochUnit epochUnit,
+      @Nullable Instant startTime) {
     return new IngestSettings(
         new GenerationName(topic + "_stats", generation),
         null,
@@ -157,7 +165,7 @@ abstract class KafkaFixture {
         Map.of("bootstrap.servers", broker.getAddress()),
         RecordFormat.JSON,
         null,
-        null,
+        startTime,
         null,
         MissingRevisionPolicy.STOP);
   }

@@ -16,6 +16,7 @@ import dev.genlock.core.json.JsonCodec;
 import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
+import dev.genlock.ingest.kafka.DeleteOrderTracker.RowTimes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,8 +27,14 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
+  private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
+  private static final Map<String, Object> REINSERTED_ROW =
+      Map.of("id", "a", "time", REINSERTION_TIME, "_created_time", REINSERTION_TIME, "orders", 1);
+
+  private final DeleteOrderTracker deleteOrder = new DeleteOrderTracker();
   private @Nullable String revision;
   private @Nullable KeyFormat keyFormat;
   private MissingRevisionPolicy missingRevisionPolicy = MissingRevisionPolicy.STOP;
@@ -103,6 +110,31 @@ class RecordDecoderTest {
     createDecoder().requireRevision(record);
   }
 
+  @Test
+  @ExpectedToFail("restart-deletes-reinserted-row")
+  void deleteIsNotRepeatedAtTheTimeOfALaterRowOfItsBatch() {
+    RecordDecoder decoder = createDecoder();
+    RowBatch batch = new RowBatch(5);
+    deleteOrder.markEvicted(20_000_300);
+    appendRecord(decoder, batch, null);
+    appendRecord(decoder, batch, REINSERTED_ROW);
+    RowBatch.UnorderedDelete delete = batch.getUnorderedDeletes().getFirst();
+    batch.clear();
+
+    decoder.reorderDelete(batch, delete, new RowTimes(1_000_600, 1_000_600));
+    assertThat(batch.isEmpty()).isTrue();
+
+    decoder.reorderDelete(batch, delete, new RowTimes(1_000_700, 1_000_700));
+    assertThat(batch.isEmpty()).isFalse();
+  }
+
+  /** An earlier record of the partition has raised the created times to 20 s. */
+  private static void appendRecord(
+      RecordDecoder decoder, RowBatch batch, @Nullable Map<String, Object> row) {
+    ConsumerRecord<byte[], byte[]> record = createRecord("a", row);
+    decoder.appendRow(batch, record, decoder.parseRecord(record), 20_000_000, 20_000_000);
+  }
+
   private RecordDecoder createDecoder() {
     SourceDefinition definition =
         new SourceDefinition(
@@ -133,7 +165,7 @@ class RecordDecoderTest {
         new SourceGeneration(5, 1, "", definition, 1, List.of(), Map.of()),
         settings,
         null,
-        new DeleteOrderTracker());
+        deleteOrder);
   }
 
   private static ConsumerRecord<byte[], byte[]> createRecord(

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No writer proves the delivery of another input's records. */
 class InputContinuityTest extends ContinuityFixture {
@@ -53,6 +54,29 @@ class InputContinuityTest extends ContinuityFixture {
     assertNotMaintained("positions 15 to 20");
     checkpointRange(1, "stream", "0", 0, 20);
     assertCanRollBack();
+  }
+
+  @Test
+  @ExpectedToFail("feeder-topic-change-gaps-old-generation")
+  void feederThatLeavesAnEmptyTopicForThatOfTheOldWriterLeavesNoGap() {
+    checkpointRange(1, "kafka", PARTITION, 0, 10);
+    changeTopicOfFeeder(0);
+    assertCanRollBack();
+  }
+
+  @Test
+  void feederThatLeavesATopicWithDeliveredRecordsLeavesAGap() {
+    checkpointRange(1, "kafka", PARTITION, 0, 10);
+    changeTopicOfFeeder(5);
+    assertNotMaintained("gap");
+  }
+
+  private void changeTopicOfFeeder(long position) {
+    addColumns("added");
+    checkpointRange(2, "kafka", OTHER_PARTITION, 0, position);
+    repeatEveryMinute(11, () -> checkpointRange(1, "kafka", PARTITION, 0, 10));
+    checkpointRange(
+        2, "kafka", PARTITION, 0, 10, new SkippedPositions(OTHER_PARTITION, position, position));
   }
 
   @Test

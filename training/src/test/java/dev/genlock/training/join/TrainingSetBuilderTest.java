@@ -323,6 +323,35 @@ class TrainingSetBuilderTest {
   }
 
   @Test
+  @ExpectedToFail("repaired-snapshot-stays-in-training")
+  void laterSnapshotWithAnEarlierAsOfTimeReplacesTheOther() throws Exception {
+    String header = "id,event_time,seconds,_created_time\n";
+    history = header + "3,2020-01-01 10:03,10,2020-01-01 10:03";
+    for (String rows :
+        List.of(
+            "1,2020-01-01 10:05,60,2020-01-01 10:10\n2,2020-01-01 10:05,60,2020-01-01 10:10",
+            "1,2020-01-01 10:00,30,2020-01-01 10:20")) {
+      Path file = Files.writeString(directory.resolve(snapshots.size() + ".csv"), header + rows);
+      snapshots.add(new TrainingSetRequest.Snapshot(file.toString(), null));
+    }
+
+    build(
+        "entities.csv",
+        """
+        id,event_time
+        1,2020-01-01 10:19
+        2,2020-01-01 10:19
+        3,2020-01-01 10:19
+        1,2020-01-01 10:20
+        2,2020-01-01 10:20
+        3,2020-01-01 10:20
+        """);
+
+    assertThat(queryOutput("\"prep:rate\""))
+        .containsExactly("(60)", "(60)", "(NULL)", "(120)", "(NULL)", "(360)");
+  }
+
+  @Test
   @ExpectedToFail("edited-manifest-accepted")
   void manifestWithAnEditedRetentionIsRefused() throws Exception {
     definitions = DEFINITIONS.replace("max_lag: never,", "max_lag: never, retention: 30d,");
