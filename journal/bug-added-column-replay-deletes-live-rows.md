@@ -10,7 +10,7 @@ relied on the same node to raise the following row too. So a delete's time depen
 
 **Fix.** A delete never takes a time that no earlier row has. If the cache may have evicted that row, the node saves the delete, reads the stored
 row's times with the new request `ReadStoredTimes`, and saves the delete again at the row's event time if that lies in its millisecond and the row was
-created before it. No row's time is changed any more. Skipping the rounding only while records are passed over was rejected, as rejected records and
+created before it. Skipping the rounding only while records are passed over was rejected, as rejected records and
 corrections had the same fault.
 
 **Test.** `KafkaRecordLossEndToEndTest.deleteAfterARestartKeepsALaterRowOfItsMillisecond`.

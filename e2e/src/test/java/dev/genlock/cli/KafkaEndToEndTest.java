@@ -90,7 +90,6 @@ class KafkaEndToEndTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail("failed-first-start-disables-start-from")
   void startTimeAppliesAfterAFirstStartThatSavedNothing() throws Exception {
     createTopic(1, Map.of());
     for (int index = 0; index <= IngestSettings.DEFAULT_MAX_CONSECUTIVE_REJECTIONS; index++) {

@@ -1,9 +1,11 @@
 package dev.genlock.ingest.kafka;
 
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Orders a record without a value, whose timestamp has only milliseconds, by offset among the rows
@@ -23,6 +25,10 @@ final class DeleteOrderTracker {
   record RowTimes(long eventMicros, long createdMicros) {}
 
   private final SequencedMap<ByteBuffer, RowTimes> newestRows = new LinkedHashMap<>();
+
+  /** The keys whose entry in {@link #newestRows} is a delete that took a stored row's time. */
+  private final Set<ByteBuffer> reorderedKeys = new HashSet<>();
+
   private long byteCount;
   private long maxEventMicros;
   private long maxEvictedMicros = Long.MIN_VALUE;
@@ -51,6 +57,27 @@ final class DeleteOrderTracker {
         && stored.createdMicros() < delete.createdMicros();
   }
 
+  /** Notes a delete that was saved again, at the event time of a stored row. */
+  void observeReorderedDelete(byte[] key, RowTimes times) {
+    RowTimes newest = newestRows.get(ByteBuffer.wrap(key));
+    if (newest == null || times.eventMicros() >= newest.eventMicros()) {
+      putRow(key, times);
+      reorderedKeys.add(ByteBuffer.wrap(key));
+    }
+  }
+
+  /**
+   * Returns the created time with which a row is saved. In a replay, a delete may have taken the
+   * time of this very row, whose own created time does not show that it follows the delete.
+   */
+  long orderRow(byte[] key, RowTimes times) {
+    RowTimes delete =
+        reorderedKeys.contains(ByteBuffer.wrap(key)) ? newestRows.get(ByteBuffer.wrap(key)) : null;
+    return delete != null && delete.eventMicros() == times.eventMicros()
+        ? Math.max(times.createdMicros(), delete.createdMicros() + 1)
+        : times.createdMicros();
+  }
+
   /** {@code hasCreatedTime} means the row's own field. */
   void observeRow(byte[] key, RowTimes times, boolean hasCreatedTime) {
     RowTimes newest = newestRows.get(ByteBuffer.wrap(key));
@@ -76,12 +103,14 @@ final class DeleteOrderTracker {
     if (hasMicros(times.eventMicros())) {
       maxEventMicros = Math.max(maxEventMicros, times.eventMicros());
     }
+    reorderedKeys.remove(ByteBuffer.wrap(key));
     if (newestRows.putLast(ByteBuffer.wrap(key), times) == null) {
       byteCount += key.length + ENTRY_BYTES;
     }
     while (byteCount > MAX_BYTES) {
       Map.Entry<ByteBuffer, RowTimes> eldest = newestRows.pollFirstEntry();
       byteCount -= eldest.getKey().capacity() + ENTRY_BYTES;
+      reorderedKeys.remove(eldest.getKey());
       markEvicted(eldest.getValue().eventMicros());
     }
   }
@@ -95,7 +124,8 @@ final class DeleteOrderTracker {
     return timeMicros % MICROS_PER_MILLI != 0;
   }
 
-  private static long roundUp(long timeMicros) {
+  /** Returns the last microsecond of the millisecond of {@code timeMicros}. */
+  static long roundUp(long timeMicros) {
     return timeMicros - Math.floorMod(timeMicros, MICROS_PER_MILLI) + MICROS_PER_MILLI - 1;
   }
 }

@@ -208,10 +208,6 @@ public final class KafkaIngester implements AutoCloseable {
         boolean isSaved = false;
         while (!stopping) {
           sampleEndOffsets();
-          if (savedPositions.isEmpty()) {
-            // The marker of unsaved bases must precede the first rows.
-            saveProgress();
-          }
           isSaved = copyRecords();
           if (isSaved && !stopping) {
             saveProgress();
@@ -267,9 +263,15 @@ public final class KafkaIngester implements AutoCloseable {
 
   /** Fills a block with the records that the consumer has fetched, a few in each poll. */
   private void readAvailableRecords(long deadlineNanos) {
+    Checkpoint first = savedPositions.isEmpty() ? captureCheckpoint() : null;
     boolean hasRecords = reader.pollRecords(POLL_TIMEOUT, listener, client::getClusterTimeMicros);
     while (hasRecords && batch.getByteCount() < RowBatch.BLOCK_BYTES && canPoll(deadlineNanos)) {
       hasRecords = reader.pollRecords(Duration.ZERO, listener, client::getClusterTimeMicros);
+    }
+    if (first != null && !batch.isEmpty()) {
+      // The marker of unsaved bases must precede the first rows.
+      Instant watermark = watermarks.computeWatermark(first.positions());
+      tryCheckpoint(first, Objects.requireNonNullElse(watermark, Instant.EPOCH));
     }
   }
 

@@ -139,16 +139,18 @@ final class RecordDecoder {
     int length = encodeRow(key, record, fields, createdMicros, clusterMicros);
     batch.addRow(key, encoder.getOutput(), length);
     if (record.value() == null && deleteOrder.mayFollowEvictedRow(getEncodedTimes())) {
-      batch.addUnorderedDelete(new RowBatch.UnorderedDelete(key, fields, getEncodedTimes()));
+      batch.addUnorderedDelete(
+          new RowBatch.UnorderedDelete(key, fields, getEncodedTimes(), new HashSet<>()));
     }
   }
 
   /** Appends {@code delete} again, at the time of a stored row that it failed to supersede. */
   void reorderDelete(RowBatch batch, RowBatch.UnorderedDelete delete, RowTimes stored) {
-    if (DeleteOrderTracker.survivesLaterDelete(stored, delete.times())) {
-      int length =
-          encodeDelete(
-              delete.fields(), new RowTimes(stored.eventMicros(), delete.times().createdMicros()));
+    if (DeleteOrderTracker.survivesLaterDelete(stored, delete.times())
+        && !delete.laterEventMicros().contains(stored.eventMicros())) {
+      RowTimes times = new RowTimes(stored.eventMicros(), delete.times().createdMicros());
+      deleteOrder.observeReorderedDelete(delete.key(), times);
+      int length = encodeDelete(delete.fields(), times);
       batch.addRow(delete.key(), encoder.getOutput(), length);
     }
   }
@@ -186,7 +188,13 @@ final class RecordDecoder {
     if (record.value() == null) {
       return encodeDelete(fields, deleteOrder.orderDelete(key, stated));
     }
-    deleteOrder.observeRow(key, stated, fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
+    long orderedMicros = deleteOrder.orderRow(key, stated);
+    if (orderedMicros != stated.createdMicros()) {
+      fields.put(SourceRowEncoder.CREATED_TIME_FIELD, Timestamps.toInstant(orderedMicros));
+      length = encoder.encodeRow(fields, orderedMicros);
+    }
+    deleteOrder.observeRow(
+        key, getEncodedTimes(), fields.get(SourceRowEncoder.CREATED_TIME_FIELD) != null);
     return length;
   }
 

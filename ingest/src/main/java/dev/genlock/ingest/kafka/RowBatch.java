@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +23,20 @@ final class RowBatch {
 
   private record Identity(ByteBuffer key, long eventTimeMicros) {}
 
-  /** A delete of this batch whose order among the rows of its millisecond only the store knows. */
+  /**
+   * A delete of this batch whose order among the rows of its millisecond only the store knows.
+   *
+   * @param laterEventMicros the event times of that millisecond's rows that follow it in the batch
+   */
   @SuppressWarnings("ArrayRecordComponent")
   record UnorderedDelete(
-      byte[] key, Map<String, @Nullable Object> fields, DeleteOrderTracker.RowTimes times) {}
+      byte[] key,
+      Map<String, @Nullable Object> fields,
+      DeleteOrderTracker.RowTimes times,
+      Set<Long> laterEventMicros) {}
 
   private final int sourceId;
-  private final List<UnorderedDelete> unorderedDeletes = new ArrayList<>();
+  private final Map<Identity, UnorderedDelete> unorderedDeletes = new LinkedHashMap<>();
   private final Map<Identity, byte[]> rows = new LinkedHashMap<>();
   private int supersededRowCount;
   private long byteCount;
@@ -40,6 +48,13 @@ final class RowBatch {
   /** Takes ownership of {@code key}, and copies the first {@code length} bytes of {@code row}. */
   void addRow(byte[] key, byte[] row, int length) {
     Identity identity = new Identity(ByteBuffer.wrap(key), RowHeader.getEventTimeMicros(row, 0));
+    UnorderedDelete delete =
+        unorderedDeletes.isEmpty()
+            ? null
+            : unorderedDeletes.get(identifyMillisecond(key, identity.eventTimeMicros()));
+    if (delete != null) {
+      delete.laterEventMicros().add(identity.eventTimeMicros());
+    }
     byte[] earlier = rows.get(identity);
     if (earlier != null) {
       supersededRowCount++;
@@ -51,13 +66,18 @@ final class RowBatch {
     byteCount += key.length + length + ENTRY_BYTES;
   }
 
+  /** Replaces an earlier delete of the same key and millisecond, which {@code delete} includes. */
   void addUnorderedDelete(UnorderedDelete delete) {
-    unorderedDeletes.add(delete);
-    byteCount += 2 * ENTRY_BYTES;
+    unorderedDeletes.put(identifyMillisecond(delete.key(), delete.times().eventMicros()), delete);
+    byteCount += 3 * ENTRY_BYTES;
+  }
+
+  private static Identity identifyMillisecond(byte[] key, long eventMicros) {
+    return new Identity(ByteBuffer.wrap(key), DeleteOrderTracker.roundUp(eventMicros));
   }
 
   List<UnorderedDelete> getUnorderedDeletes() {
-    return List.copyOf(unorderedDeletes);
+    return List.copyOf(unorderedDeletes.values());
   }
 
   boolean isEmpty() {

@@ -17,6 +17,7 @@ import dev.genlock.ingest.format.AmbiguousRecordException;
 import dev.genlock.ingest.format.KeyFormat;
 import dev.genlock.ingest.format.RecordFormat;
 import dev.genlock.ingest.kafka.DeleteOrderTracker.RowTimes;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordDecoderTest {
   private static final String REINSERTION_TIME = "1970-01-01T00:00:01.000600Z";
@@ -111,7 +111,6 @@ class RecordDecoderTest {
   }
 
   @Test
-  @ExpectedToFail("restart-deletes-reinserted-row")
   void deleteIsNotRepeatedAtTheTimeOfALaterRowOfItsBatch() {
     RecordDecoder decoder = createDecoder();
     RowBatch batch = new RowBatch(5);
@@ -126,6 +125,24 @@ class RecordDecoderTest {
 
     decoder.reorderDelete(batch, delete, new RowTimes(1_000_700, 1_000_700));
     assertThat(batch.isEmpty()).isFalse();
+  }
+
+  @Test
+  void replayedRowOfALaterBatchSupersedesTheDeleteThatTookItsTime() {
+    RecordDecoder decoder = createDecoder();
+    RowBatch batch = new RowBatch(5);
+    deleteOrder.markEvicted(20_000_300);
+    appendRecord(decoder, batch, null);
+    RowBatch.UnorderedDelete delete = batch.getUnorderedDeletes().getFirst();
+    batch.clear();
+    decoder.reorderDelete(batch, delete, new RowTimes(1_000_600, 1_000_600));
+    appendRecord(decoder, batch, REINSERTED_ROW);
+
+    Map<String, Object> expectedRow = new HashMap<>(REINSERTED_ROW);
+    expectedRow.put("_created_time", "1970-01-01T00:00:20.000001Z");
+    RowBatch expected = new RowBatch(5);
+    appendRecord(decoder, expected, expectedRow);
+    assertThat(batch.encodeBlocks()).containsExactlyElementsOf(expected.encodeBlocks());
   }
 
   /** An earlier record of the partition has raised the created times to 20 s. */

@@ -34,21 +34,19 @@ final class AsOfIndex {
   }
 
   /**
-   * Gives a snapshot's rows the rank of its as-of time, above all other rows up to that time.
+   * Ranks the rows of snapshots, each of which replaces all that became visible before it.
    *
-   * @param precedence orders layers of equal time
+   * @param precedence orders layers of equal {@code visibleFromMicros}
    */
-  record Layer(long asOfMicros, int precedence) {
-    /** The rows that are in no snapshot. */
-    static final Layer NONE = new Layer(Long.MIN_VALUE, 0);
+  record Layer(long asOfMicros, long visibleFromMicros, int precedence) {
+    /** The rows that are in no snapshot. They count if they are dated after its as-of time. */
+    static final Layer NONE = new Layer(Long.MIN_VALUE, Long.MIN_VALUE, 0);
   }
 
   private record Row(byte[] bytes, Layer layer, long position) {}
 
   private static final Comparator<Row> ROW_ORDER =
-      Comparator.<Row>comparingLong(
-              row ->
-                  Math.max(row.layer().asOfMicros(), RowHeader.getEventTimeMicros(row.bytes(), 0)))
+      Comparator.<Row>comparingLong(row -> row.layer().visibleFromMicros())
           .thenComparingInt(row -> row.layer().precedence())
           .thenComparingLong(row -> RowHeader.getEventTimeMicros(row.bytes(), 0))
           .thenComparingLong(row -> RowHeader.getCreatedTimeMicros(row.bytes(), 0))
@@ -58,7 +56,8 @@ final class AsOfIndex {
   private final int[] firstSlotByKeyId;
   private final long[] slotTimes;
   private final int[] slotByLookup;
-  private final AtomicReferenceArray<@Nullable Row> rows;
+  private final AtomicReferenceArray<@Nullable Row> writtenRows;
+  private final AtomicReferenceArray<@Nullable Row> snapshotRows;
 
   AsOfIndex(int lookupCount, IntFunction<byte[]> getKey, IntToLongFunction getTimeMicros) {
     int[] keyIdByLookup = new int[lookupCount];
@@ -81,7 +80,8 @@ final class AsOfIndex {
     slotByLookup = new int[lookupCount];
     Arrays.setAll(
         slotByLookup, lookup -> findSlot(keyIdByLookup[lookup], getTimeMicros.applyAsLong(lookup)));
-    rows = new AtomicReferenceArray<>(lookupCount);
+    writtenRows = new AtomicReferenceArray<>(lookupCount);
+    snapshotRows = new AtomicReferenceArray<>(lookupCount);
   }
 
   /** Returns the key's first slot whose time is at least {@code micros}, or -1. */
@@ -102,6 +102,8 @@ final class AsOfIndex {
   /** Offers the first {@code length} bytes of {@code row}, and copies them if kept. Thread-safe. */
   void offerRow(
       byte[] key, long visibleFromMicros, Layer layer, long position, byte[] row, int length) {
+    AtomicReferenceArray<@Nullable Row> rows =
+        layer.equals(Layer.NONE) ? writtenRows : snapshotRows;
     Integer keyId = keyIds.get(new Key(key));
     int slot = keyId == null ? -1 : findSlot(keyId, visibleFromMicros);
     while (slot >= 0) {
@@ -121,6 +123,11 @@ final class AsOfIndex {
 
   /** Must be called once, after the last {@link #offerRow}. */
   void finish() {
+    computeRunningMaxima(writtenRows);
+    computeRunningMaxima(snapshotRows);
+  }
+
+  private void computeRunningMaxima(AtomicReferenceArray<@Nullable Row> rows) {
     for (int keyId = 0; keyId < keyIds.size(); keyId++) {
       for (int slot = firstSlotByKeyId[keyId] + 1; slot < firstSlotByKeyId[keyId + 1]; slot++) {
         Row previous = rows.get(slot - 1);
@@ -136,7 +143,13 @@ final class AsOfIndex {
   }
 
   byte @Nullable [] findRow(int lookup) {
-    Row row = rows.get(slotByLookup[lookup]);
-    return row == null ? null : row.bytes();
+    Row written = writtenRows.get(slotByLookup[lookup]);
+    Row loaded = snapshotRows.get(slotByLookup[lookup]);
+    if (written != null
+        && (loaded == null
+            || RowHeader.getEventTimeMicros(written.bytes(), 0) > loaded.layer().asOfMicros())) {
+      return written.bytes();
+    }
+    return loaded == null ? null : loaded.bytes();
   }
 }

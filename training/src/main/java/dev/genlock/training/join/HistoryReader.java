@@ -90,8 +90,14 @@ final class HistoryReader {
     RowWriter writer = new RowWriter(layout);
     int length = writer.writeTombstone(asOfMicros, asOfMicros);
     index.offerRowToAllKeys(
-        visibleFromMicros, new AsOfIndex.Layer(asOfMicros, precedence), writer.getBuffer(), length);
-    offerRows(rows, visibleFromMicros, new AsOfIndex.Layer(asOfMicros, precedence + 1));
+        visibleFromMicros,
+        new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence),
+        writer.getBuffer(),
+        length);
+    offerRows(
+        rows,
+        visibleFromMicros,
+        new AsOfIndex.Layer(asOfMicros, visibleFromMicros, precedence + 1));
   }
 
   private FileRows openRows(List<String> patterns) {

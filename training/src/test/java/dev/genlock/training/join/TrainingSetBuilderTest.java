@@ -323,7 +323,6 @@ class TrainingSetBuilderTest {
   }
 
   @Test
-  @ExpectedToFail("repaired-snapshot-stays-in-training")
   void laterSnapshotWithAnEarlierAsOfTimeReplacesTheOther() throws Exception {
     String header = "id,event_time,seconds,_created_time\n";
     history = header + "3,2020-01-01 10:03,10,2020-01-01 10:03";
