@@ -22,6 +22,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that each record of a real broker is served, or that its loss is a gap. */
 class KafkaRecordLossEndToEndTest extends KafkaFixture {
@@ -301,5 +304,56 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
         .send(
             new ProducerRecord<>(topic, 0, timestamp.toEpochMilli(), Integer.toString(key), value))
         .get();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"merge, 3600", "replace, 0"})
+  @ExpectedToFail("compacted-delete-after-merge-is-no-gap")
+  void compactedDeleteAfterAnOldLoadIsAGap(String mode, int survivorAgeSeconds) throws Exception {
+    readCompactedTopicAfterLoad(mode, now.minusSeconds(3600), survivorAgeSeconds);
+
+    assertThat(meters.get("genlock.ingest.gaps").counter().count()).isPositive();
+    assertGap();
+  }
+
+  @Test
+  void compactedBacklogAfterARecentMergeLoadIsNoGap() throws Exception {
+    readCompactedTopicAfterLoad("merge", now, 3600);
+
+    assertPromotable();
+  }
+
+  private void readCompactedTopicAfterLoad(String mode, Instant loadTime, int survivorAgeSeconds)
+      throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    sendRecord(now.minusSeconds(3600), 1, formatRow(1, now.minusSeconds(3600), 10));
+    Path file = Files.writeString(directory.resolve(topic + ".jsonl"), formatRow(1, loadTime, 10));
+    cluster.runForJson("load", topic + "_stats@1", file, "--mode=" + mode);
+    sendRecord(Instant.now().minusSeconds(3600), 1, null);
+    waitUntil(
+        () -> {
+          sendRecord(Instant.now().minusSeconds(survivorAgeSeconds), 2, formatRow(2, now, 20));
+          assertThat(fetchFirstOffset()).isGreaterThanOrEqualTo(2);
+        });
+    setTopicProperty("delete.retention.ms", "600000");
+    startIngester(null);
+    waitUntilWatermarkPasses(Instant.now());
+  }
+
+  @Test
+  @ExpectedToFail("restart-forgets-sparse-rejections")
+  void rejectionsOfOneHourAreAGapAcrossARestartAfterManyValidRecords() throws Exception {
+    createTopic(1, Map.of());
+    for (int round = 1; round <= 2; round++) {
+      for (int index = 0; index < 1060; index++) {
+        producer.send(
+            new ProducerRecord<>(topic, index < 60 ? "not json" : formatRow(index, now, 1)));
+      }
+      try (KafkaIngester _ = startIngester(null)) {
+        waitUntilCaughtUp(1060L * round);
+      }
+    }
+
+    assertThat(getSourceStatus().path("gaps")).isNotEmpty();
   }
 }

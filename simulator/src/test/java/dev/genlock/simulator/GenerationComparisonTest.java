@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployment has moved from stats@1 to stats@2, which does not feed it, and rolls back. */
 class GenerationComparisonTest extends SourceClusterFixture {
@@ -68,6 +69,10 @@ class GenerationComparisonTest extends SourceClusterFixture {
   }
 
   private void loadSnapshot(int number, int keyCount, Instant asOf) {
+    loadSnapshot(number, keyCount, startTime, asOf);
+  }
+
+  private void loadSnapshot(int number, int keyCount, Instant eventTime, Instant asOf) {
     ReplaceLoad load =
         awaitResult(
             client
@@ -75,9 +80,9 @@ class GenerationComparisonTest extends SourceClusterFixture {
                 .beginReplaceAsync(
                     number == 1 ? oldWriter : newWriter,
                     new AdminRequest.BeginReplace(
-                        "stats", number, asOf, startTime, keyCount, 0, null, List.of()),
+                        "stats", number, asOf, eventTime, keyCount, 0, null, List.of()),
                     AdminOptions.DEFAULT));
-    awaitResult(load.writeAsync(createCounts(0, keyCount, startTime)));
+    awaitResult(load.writeAsync(createCounts(0, keyCount, eventTime)));
     awaitResult(load.sealAsync());
   }
 
@@ -185,6 +190,38 @@ class GenerationComparisonTest extends SourceClusterFixture {
     callAdmin(new AdminRequest.RollBackSource("stats", 2, null));
     runForMillis(3000);
 
+    callAdmin(ROLLBACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  @ExpectedToFail("later-load-backdated-rows-not-compared")
+  void backdatedRowsOfALaterLoadAreMissed(int advanceSeconds) {
+    Instant asOf = startTime.plusSeconds(1800);
+    loadSnapshot(1, 100, asOf);
+    loadSnapshot(2, 100, asOf);
+    promoteBothGenerations();
+    Instant eventTime = startTime.plusSeconds(600);
+    loadSnapshot(2, 120, eventTime, asOf.plusSeconds(advanceSeconds));
+    assertRollbackIsRefused();
+
+    loadSnapshot(1, 120, eventTime, asOf.plusSeconds(advanceSeconds));
+    callAdmin(ROLLBACK);
+  }
+
+  @Test
+  @ExpectedToFail("later-load-backdated-rows-not-compared")
+  void backdatedRowsStayMissedAfterAReloadOfTheOldExportUntilTheirLoadIsRolledBack() {
+    Instant asOf = startTime.plusSeconds(1800);
+    loadSnapshot(1, 100, asOf);
+    loadSnapshot(2, 100, asOf);
+    promoteBothGenerations();
+    loadSnapshot(2, 120, asOf.plusSeconds(60));
+    loadSnapshot(1, 100, asOf);
+    assertRollbackIsRefused();
+
+    callAdmin(new AdminRequest.RollBackSource("stats", 2, null));
+    runForMillis(3000);
     callAdmin(ROLLBACK);
   }
 }

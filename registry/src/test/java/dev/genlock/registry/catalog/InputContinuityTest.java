@@ -319,4 +319,59 @@ class InputContinuityTest extends ContinuityFixture {
 
     assertNotMaintained("gap");
   }
+
+  @Test
+  void writerThatResumesWithoutPositionsLongAfterASnapshotLeavesAGap() {
+    checkpointRange(1, "positioned", "0", 0, 10);
+    checkpoint("plain", openWriter(1, "plain"), null);
+    repeatEveryMinute(12, () -> push(1));
+    load(1, getNow(), getNow(), true);
+    assertCanRollBack();
+
+    repeatEveryMinute(12, () -> push(1));
+    checkpoint("positioned", openWriter(1, "positioned"), null);
+    checkpoint("plain", openWriter(1, "plain"), null);
+    assertThat(getStatus().sources().getFirst().gaps()).hasSize(2);
+  }
+
+  private void closeAndEvictWriter(String name) {
+    call(new CloseWriter("stats", 1, name, 0));
+    for (int index = 0; index < 257; index++) {
+      call(new CloseWriter("stats", 1, "job" + index, openWriter(1, "job" + index)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("evicted-writer-hides-expired-records")
+  void evictedKafkaWriterThatResumesAfterItsPositionLeavesAGap() {
+    checkpointRange(1, "kafka", PARTITION, 0, 10);
+    closeAndEvictWriter("kafka");
+    repeatEveryMinute(12, () -> push(1));
+    assertCanRollBack();
+
+    checkpointRange(1, "kafka", PARTITION, 20, 30);
+    assertNotMaintained("positions 10 to 20");
+  }
+
+  @Test
+  @ExpectedToFail("evicted-writer-hides-expired-records")
+  void evictedKafkaWriterThatReplaysItsOutageLeavesNoGap() {
+    checkpointRange(1, "kafka", PARTITION, 0, 10);
+    closeAndEvictWriter("kafka");
+    advanceTime(HOUR);
+
+    checkpointRange(1, "kafka", PARTITION, 5, 30);
+    assertCanRollBack();
+  }
+
+  @Test
+  @ExpectedToFail("evicted-session-resumes-without-gap")
+  void evictedSessionThatResumesAfterItsOwnPositionLeavesAGap() {
+    checkpointRange(1, "task", "0", 0, 10);
+    closeAndEvictWriter("task");
+    repeatEveryMinute(12, () -> push(1));
+
+    checkpointRange(1, "task", "0", 20, 30);
+    assertNotMaintained("gap");
+  }
 }
