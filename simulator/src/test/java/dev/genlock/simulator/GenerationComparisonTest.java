@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployment has moved from stats@1 to stats@2, which does not feed it, and rolls back. */
 class GenerationComparisonTest extends SourceClusterFixture {
@@ -195,7 +194,6 @@ class GenerationComparisonTest extends SourceClusterFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 60})
-  @ExpectedToFail("later-load-backdated-rows-not-compared")
   void backdatedRowsOfALaterLoadAreMissed(int advanceSeconds) {
     Instant asOf = startTime.plusSeconds(1800);
     loadSnapshot(1, 100, asOf);
@@ -210,7 +208,6 @@ class GenerationComparisonTest extends SourceClusterFixture {
   }
 
   @Test
-  @ExpectedToFail("later-load-backdated-rows-not-compared")
   void backdatedRowsStayMissedAfterAReloadOfTheOldExportUntilTheirLoadIsRolledBack() {
     Instant asOf = startTime.plusSeconds(1800);
     loadSnapshot(1, 100, asOf);

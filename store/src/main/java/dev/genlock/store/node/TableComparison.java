@@ -89,6 +89,7 @@ final class TableComparison {
             || newTarget.olderFloorMicros() != target.olderFloorMicros()
             || newTarget.loadNumber() != target.loadNumber()
             || newOther.loadNumber() != other.loadNumber()
+            || newOther.replacedMicros() != other.replacedMicros()
             || newOther.historyMicros() != other.historyMicros()
             || newOther.deletionMicros() != other.deletionMicros();
     target = newTarget;
@@ -177,9 +178,9 @@ final class TableComparison {
     long missedMicros = newestMissed == null ? NONE : newestMissed.row.eventMicros();
     return new GenerationComparison.Difference(
         other.sourceId(),
-        oldestMissedMicros,
-        missedMicros,
-        Math.max(missedMicros, newestQueuedMicros),
+        raiseAboveSnapshot(oldestMissedMicros),
+        raiseAboveSnapshot(missedMicros),
+        raiseAboveSnapshot(Math.max(missedMicros, newestQueuedMicros)),
         matchedMicros,
         phase == ScanPhase.FINISHED && queuedScannedRowCount == 0);
   }
@@ -229,7 +230,7 @@ final class TableComparison {
     }
     boolean isLacked =
         isAhead(otherRow.eventMicros(), targetRow.eventMicros())
-            || (otherRow.eventMicros() >= target.missedFromMicros()
+            || (raiseAboveSnapshot(otherRow.eventMicros()) >= target.missedFromMicros()
                 && !replacesRow(targetRow, otherRow));
     if (!isLacked || !isRequired(targetRow, otherRow)) {
       return;
@@ -286,10 +287,25 @@ final class TableComparison {
     long eventMicros = otherRow.eventMicros();
     return !(targetRow.deleted() && otherRow.deleted())
         && !(targetRow.corrected() && otherRow.corrected())
-        && eventMicros > Math.max(target.replacedMicros(), target.expiredMicros())
+        && eventMicros > target.expiredMicros()
+        && (eventMicros > target.replacedMicros()
+            || (isOtherLoadLater() && eventMicros <= other.replacedMicros()))
         && (other.sourceId() < target.sourceId()
             ? eventMicros > target.olderFloorMicros()
             : targetRow.isPresent() || eventMicros > other.historyMicros());
+  }
+
+  private boolean isOtherLoadLater() {
+    return other.loadNumber() > target.loadNumber()
+        || other.replacedMicros() > target.replacedMicros();
+  }
+
+  /**
+   * Dates a backdated row of a later load after the target's snapshot, because the registry counts
+   * every earlier row as decided by that snapshot.
+   */
+  private long raiseAboveSnapshot(long eventMicros) {
+    return eventMicros == NONE ? NONE : Math.max(eventMicros, target.replacedMicros() + 1);
   }
 
   private StoredRow findTargetRow(byte[] key) {
