@@ -78,6 +78,11 @@ public final class WriterSession implements AutoCloseable {
     return opened.watermark();
   }
 
+  /** Returns {@link WriterReply#storedDataTime}. */
+  public @Nullable Instant getStoredDataTime() {
+    return opened.storedDataTime();
+  }
+
   /** Returns whether a call has failed because a newer session exists. */
   public boolean isFenced() {
     return fenced;

@@ -308,7 +308,6 @@ class KafkaRecordLossEndToEndTest extends KafkaFixture {
 
   @ParameterizedTest
   @CsvSource({"merge, 3600", "replace, 0"})
-  @ExpectedToFail("compacted-delete-after-merge-is-no-gap")
   void compactedDeleteAfterAnOldLoadIsAGap(String mode, int survivorAgeSeconds) throws Exception {
     readCompactedTopicAfterLoad(mode, now.minusSeconds(3600), survivorAgeSeconds);
 

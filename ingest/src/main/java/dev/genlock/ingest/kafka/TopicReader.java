@@ -83,6 +83,7 @@ final class TopicReader implements AutoCloseable {
   private Map<String, List<CreatedTimeBase>> resumeBases = Map.of();
   private Map<String, Long> resumeStarts = Map.of();
   private long resumeWatermarkMillis;
+  private long storedDataMicros;
   private @Nullable String namePrefix;
   private boolean positionsValid;
   private @Nullable Duration deleteRetention;
@@ -102,6 +103,11 @@ final class TopicReader implements AutoCloseable {
 
   void resumeSession(WriterSession session) {
     resumePositions = session.getResumePositions();
+    Instant storedDataTime = session.getStoredDataTime();
+    storedDataMicros =
+        storedDataTime == null
+            ? source.getServedVersion().asOfMicros()
+            : Timestamps.toMicros(storedDataTime);
     resumeStarts = session.getResumeStartPositions();
     resumeBases =
         session.getResumeCreatedTimeBases().stream()
@@ -287,6 +293,12 @@ final class TopicReader implements AutoCloseable {
     Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
         admin.fetchFirstRecords(topic, Objects.requireNonNullElse(startTime, Instant.EPOCH));
     long oldestMillis = Timestamps.toInstant(clusterMicros).toEpochMilli();
+    long expiredMicros =
+        deleteRetention == null
+            ? Long.MIN_VALUE
+            : clusterMicros - TimeUnit.MICROSECONDS.convert(deleteRetention);
+    boolean hasRowsOlderThanDeletes =
+        storedDataMicros != Long.MIN_VALUE && storedDataMicros <= expiredMicros;
     for (Map.Entry<TopicPartition, LogRange> entry : ranges.entrySet()) {
       LogRange range = entry.getValue();
       ListOffsetsResultInfo first = Objects.requireNonNull(firstRecords.get(entry.getKey()));
@@ -307,22 +319,18 @@ final class TopicReader implements AutoCloseable {
       PartitionCursor cursor = addCursor(entry.getKey(), name, offset);
       cursor.setStartOffset(source.projectionIds().isEmpty() ? offset : range.endOffset());
       // The bases tell how far the source's other writers have saved this partition's rows.
-      cursor.setFirstStart(
+      long checkOffset =
           getResumeBases(name).stream()
               .mapToLong(CreatedTimeBase::position)
               .max()
-              .orElse(hasSnapshotOlderThanDeletes(clusterMicros) ? offset : range.endOffset()),
-          clusterMicros);
+              .orElse(hasRowsOlderThanDeletes ? offset : range.endOffset());
+      cursor.setFirstStart(checkOffset, clusterMicros);
+      if (deleteRetention != null && Math.max(offset, checkOffset) < first.offset()) {
+        // The first remaining record does not date those that compaction has removed before it.
+        oldestMillis = Math.min(oldestMillis, TimeUnit.MICROSECONDS.toMillis(expiredMicros));
+      }
     }
     return Instant.ofEpochMilli(Math.max(0, oldestMillis));
-  }
-
-  /** Returns whether compaction may have removed deletes of rows that a replace load saved. */
-  private boolean hasSnapshotOlderThanDeletes(long clusterMicros) {
-    long asOfMicros = source.getServedVersion().asOfMicros();
-    return deleteRetention != null
-        && asOfMicros != Long.MIN_VALUE
-        && asOfMicros <= clusterMicros - TimeUnit.MICROSECONDS.convert(deleteRetention);
   }
 
   private PartitionCursor addCursor(TopicPartition partition, String name, long offset) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param positions where the previous session's last checkpoint left each partition
  * @param createdTimeBases those of all writers of all generations of the source, or null if none
  * @param startPositions as in the last checkpoint that had them, or null
+ * @param storedDataTime for a writer without a checkpoint, the time after which its deletes may
+ *     concern rows of loads or pushes; null if there are none, or below cluster version 3
  */
 public record WriterReply(
     long epoch,
@@ -20,9 +22,10 @@ public record WriterReply(
     Map<String, Long> positions,
     @Nullable Instant watermark,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<CreatedTimeBase> createdTimeBases,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> startPositions) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> startPositions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant storedDataTime) {
   public WriterReply(
       long epoch, long token, Map<String, Long> positions, @Nullable Instant watermark) {
-    this(epoch, token, positions, watermark, null, null);
+    this(epoch, token, positions, watermark, null, null, null);
   }
 }

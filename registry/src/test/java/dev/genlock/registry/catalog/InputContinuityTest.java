@@ -342,7 +342,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("evicted-writer-hides-expired-records")
   void evictedKafkaWriterThatResumesAfterItsPositionLeavesAGap() {
     checkpointRange(1, "kafka", PARTITION, 0, 10);
     closeAndEvictWriter("kafka");
@@ -354,7 +353,6 @@ class InputContinuityTest extends ContinuityFixture {
   }
 
   @Test
-  @ExpectedToFail("evicted-writer-hides-expired-records")
   void evictedKafkaWriterThatReplaysItsOutageLeavesNoGap() {
     checkpointRange(1, "kafka", PARTITION, 0, 10);
     closeAndEvictWriter("kafka");

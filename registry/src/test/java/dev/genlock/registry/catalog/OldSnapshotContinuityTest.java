@@ -6,15 +6,67 @@ import dev.genlock.protocol.admin.AdminRequest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export that was loaded before brings no missing record, so it opens no closed gate. */
 class OldSnapshotContinuityTest extends DataVersionFixture {
   private final List<AdminRequest.BeginReplace> exports = new ArrayList<>();
   private final List<String> steps = new ArrayList<>();
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("genlock.snapshot.seeds", 150));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reloadingAnExportOpensNoGateThatWasClosedUnderTheNewest(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    applyAndBackfill(
+        formatSource("initial_load: none, max_lag: 1h") + formatView("prep", 1, "never"));
+    int streamKind = random.nextInt(3);
+    int delayMinutes = random.nextInt(3) * 100;
+    Instant eventTime = getNow().minus(DAY);
+    for (int step = 0; step < 12; step++) {
+      advanceTime(MINUTE.multipliedBy(1 + random.nextInt(90)));
+      Instant delayedTime = getNow().minus(MINUTE.multipliedBy(random.nextInt(delayMinutes + 1)));
+      eventTime = delayedTime.isAfter(eventTime) ? delayedTime : eventTime.plus(MINUTE);
+      if (exports.isEmpty() || random.nextInt(3) == 0) {
+        exports.add(createExport(eventTime, random.nextBoolean()));
+        loadExport(exports.getLast());
+        saveRow(1, eventTime);
+      } else if (random.nextInt(4) > 0) {
+        writeRow(streamKind, eventTime);
+      }
+      if (!isGateOpen()) {
+        steps.add("closed: " + getStatus().views().getFirst().refusals());
+        for (int reload = 0; reload < 3; reload++) {
+          loadExport(reload == 2 ? exports.getLast() : exports.get(random.nextInt(exports.size())));
+          assertThat(isGateOpen()).as(String.join("\n", steps)).isFalse();
+        }
+      }
+    }
+  }
+
+  private void writeRow(int streamKind, Instant eventTime) {
+    steps.add("%s write of kind %d dated %s".formatted(getNow(), streamKind, eventTime));
+    switch (streamKind) {
+      case 0 -> push(1, eventTime);
+      case 1 -> load(1, eventTime, null, false);
+      default -> {
+        long token = call(new AdminRequest.OpenWriter("stats", 1, "task")).token();
+        saveRow(1, eventTime);
+        call(
+            new AdminRequest.CheckpointWriter(
+                "stats", 1, "task", token, Map.of(), null, List.of(), 0, null));
+      }
+    }
+  }
 
   private void loadExport(AdminRequest.BeginReplace export) {
     steps.add(
@@ -29,7 +81,6 @@ class OldSnapshotContinuityTest extends DataVersionFixture {
   }
 
   @Test
-  @ExpectedToFail("reloaded-export-ends-later-gap")
   void olderExportDoesNotMakeTheServedOneNewAgain() {
     applyAndBackfill(
         formatSource("initial_load: none, max_lag: 1h") + formatView("prep", 1, "never"));

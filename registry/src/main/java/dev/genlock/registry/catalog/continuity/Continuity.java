@@ -36,8 +36,14 @@ public record Continuity(
     long lastProgressMicros = progress.getLastProgressMicros();
     if (lastProgressMicros != NONE && isLate(lastProgressMicros)) {
       lags.add(
-          "source %s is lagging: its last progress was at %s, more than max_lag %s ago"
-              .formatted(getName(), Timestamps.format(lastProgressMicros), formatMaxLag()));
+          "source %s is lagging: its last progress was at %s, more than max_lag %s ago%s"
+              .formatted(
+                  getName(),
+                  Timestamps.format(lastProgressMicros),
+                  formatMaxLag(),
+                  progress.deliveries() == null
+                      ? ""
+                      : "; resume its producer, or load a current snapshot with --mode replace and --as-of"));
     } else if (progress.deliveries() == null) {
       LateWriters.describeLateWriters(this, lags);
     }

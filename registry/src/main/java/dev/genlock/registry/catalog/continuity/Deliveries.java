@@ -10,19 +10,26 @@ import java.util.List;
  * @param pushMicros the last progress by a push, to this generation or one that feeds it
  * @param directWriteMicros the last write of any kind that named this generation
  * @param retentionChangeMicros when a retention that may have removed rows was last lengthened
+ * @param oldestLoadMicros the earliest as-of time, or else newest event time, of any load
  */
 public record Deliveries(
     List<InputState> inputs,
     long pushMicros,
     long directWriteMicros,
     ComparisonState comparison,
-    long retentionChangeMicros) {
+    long retentionChangeMicros,
+    long oldestLoadMicros) {
   public static final Deliveries EMPTY =
-      new Deliveries(List.of(), NONE, NONE, ComparisonState.EMPTY, NONE);
+      new Deliveries(List.of(), NONE, NONE, ComparisonState.EMPTY, NONE, NONE);
 
   Deliveries withInputs(List<InputState> newInputs) {
     return new Deliveries(
-        newInputs, pushMicros, directWriteMicros, comparison, retentionChangeMicros);
+        newInputs,
+        pushMicros,
+        directWriteMicros,
+        comparison,
+        retentionChangeMicros,
+        oldestLoadMicros);
   }
 
   Deliveries withPush(long timeMicros) {
@@ -31,7 +38,8 @@ public record Deliveries(
         Math.max(pushMicros, timeMicros),
         directWriteMicros,
         comparison,
-        retentionChangeMicros);
+        retentionChangeMicros,
+        oldestLoadMicros);
   }
 
   Deliveries withDirectWrite(long timeMicros) {
@@ -40,16 +48,30 @@ public record Deliveries(
         pushMicros,
         Math.max(directWriteMicros, timeMicros),
         comparison,
-        retentionChangeMicros);
+        retentionChangeMicros,
+        oldestLoadMicros);
   }
 
   Deliveries withComparison(ComparisonState newComparison) {
     return new Deliveries(
-        inputs, pushMicros, directWriteMicros, newComparison, retentionChangeMicros);
+        inputs,
+        pushMicros,
+        directWriteMicros,
+        newComparison,
+        retentionChangeMicros,
+        oldestLoadMicros);
   }
 
   Deliveries withRetentionChange(long timeMicros) {
-    return new Deliveries(inputs, pushMicros, directWriteMicros, comparison, timeMicros);
+    return new Deliveries(
+        inputs, pushMicros, directWriteMicros, comparison, timeMicros, oldestLoadMicros);
+  }
+
+  Deliveries withLoad(long dataMicros) {
+    return dataMicros == NONE || (oldestLoadMicros != NONE && oldestLoadMicros <= dataMicros)
+        ? this
+        : new Deliveries(
+            inputs, pushMicros, directWriteMicros, comparison, retentionChangeMicros, dataMicros);
   }
 
   /** Returns whether all streamed rows after a time came from partitions that are still read. */

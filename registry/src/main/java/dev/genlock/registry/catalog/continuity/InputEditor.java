@@ -5,6 +5,7 @@ import static dev.genlock.registry.catalog.continuity.SourceProgress.NONE;
 import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -65,14 +66,25 @@ public final class InputEditor {
     }
   }
 
-  /** Forgets the ended inputs that no writer but {@code evicted} reads, and keeps their gaps. */
-  public void evictWriter(WriterId evicted) {
-    for (InputState input : toInputs()) {
+  /**
+   * Forgets the ended inputs that no writer but {@code evicted} reads, and keeps their gaps. Any
+   * writer may continue a Kafka partition, so the {@code maxPartitionCount} last read ones stay.
+   */
+  public void evictWriter(WriterId evicted, int maxPartitionCount) {
+    int keptPartitionCount = 0;
+    for (InputState input :
+        inputs.values().stream()
+            .sorted(Comparator.comparingLong(InputState::checkpointMicros).reversed())
+            .toList()) {
       List<WriterId> others = listOtherWriters(input, evicted);
       if (!others.isEmpty()) {
         putInput(input.withWriters(others, input.ended()));
       } else if (input.ended()) {
-        removeInput(input);
+        if (input.id().findTopic() != null && keptPartitionCount++ < maxPartitionCount) {
+          putInput(input.withWriters(others, true));
+        } else {
+          removeInput(input);
+        }
       }
     }
   }

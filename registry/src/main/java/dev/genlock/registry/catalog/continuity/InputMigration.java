@@ -40,7 +40,15 @@ public final class InputMigration {
         wasPushed ? progress.streamMicros() : NONE,
         progress.getLastProgressMicros(),
         ComparisonState.EMPTY,
-        NONE);
+        NONE,
+        estimateOldestLoadMicros(progress));
+  }
+
+  /** The first progress was a load if no stream has written. */
+  private static long estimateOldestLoadMicros(SourceProgress progress) {
+    return progress.streamMicros() != NONE || progress.covered().isEmpty()
+        ? progress.snapshotMicros()
+        : progress.covered().getFirst().startMicros();
   }
 
   private void addWriter(int generation, WriterState writer) {

@@ -33,8 +33,11 @@ public record LoadProofs(
   /**
    * Returns what remains proved under a snapshot of {@code asOfMicros}, which undoes later ones.
    * The start of the first interval stays, so that the snapshot does not count as an initial load.
+   *
+   * @param keepsArrivals true from cluster version 3 on, so that data which has arrived before does
+   *     not count as new again
    */
-  public LoadProofs truncate(long asOfMicros) {
+  public LoadProofs truncate(long asOfMicros, boolean keepsArrivals) {
     SourceProgress.Arrival arrival = lastAsOf != null ? lastAsOf : provenEventTime;
     long currentAtMicros = arrival == null ? asOfMicros : arrival.estimateClusterMicros(asOfMicros);
     List<NodeStatus.Interval> remaining = new ArrayList<>();
@@ -53,8 +56,8 @@ public record LoadProofs(
         Math.min(newestEventMicros, asOfMicros),
         Math.min(replacedMicros, asOfMicros),
         successor,
-        truncateArrival(provenEventTime, asOfMicros),
-        truncateArrival(lastAsOf, asOfMicros));
+        keepsArrivals ? provenEventTime : truncateArrival(provenEventTime, asOfMicros),
+        keepsArrivals ? lastAsOf : truncateArrival(lastAsOf, asOfMicros));
   }
 
   /** Keeps the delay between data time and cluster time, by which later loads are dated. */

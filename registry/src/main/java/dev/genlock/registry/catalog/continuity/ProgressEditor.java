@@ -8,6 +8,7 @@ import dev.genlock.protocol.admin.AdminRequest.SealLoad;
 import dev.genlock.protocol.control.NodeStatus.Interval;
 import dev.genlock.protocol.control.SourceComparison;
 import dev.genlock.registry.catalog.continuity.SourceProgress.Arrival;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -260,6 +261,9 @@ public final class ProgressEditor {
     if (load.full() && (successor != null || deliveries != null)) {
       replacedMicros = Math.max(replacedMicros, asOfMicros != NONE ? asOfMicros : eventMicros);
     }
+    if (deliveries != null) {
+      deliveries = deliveries.withLoad(asOfMicros != NONE ? asOfMicros : eventMicros);
+    }
     boolean advanced;
     long currentAtMicros;
     if (asOfMicros != NONE) {
@@ -330,8 +334,25 @@ public final class ProgressEditor {
   public void addReplaceLoad(SealLoad load) {
     List<Interval> written = writtenCovered;
     addLoad(load);
+    if (deliveries != null) {
+      restoreFirstArrival(load);
+    }
     writtenCovered = written;
     endReplacedLag();
+  }
+
+  /** If an older snapshot has undone the newest, its reload proves what its first load had. */
+  private void restoreFirstArrival(SealLoad load) {
+    Instant dataTime = load.asOf() != null ? load.asOf() : load.newestEventTime();
+    Arrival arrival = load.asOf() != null ? lastAsOf : provenEventTime;
+    if (dataTime != null
+        && arrival != null
+        && arrival.dataMicros() == Timestamps.toMicros(dataTime)
+        && arrival.clusterMicros() > getLastProgressMicros()) {
+      long endMicros = arrival.clusterMicros();
+      cover(List.of(new Interval(Math.min(snapshotMicros, endMicros), endMicros)));
+      observedProgressMicros = endMicros;
+    }
   }
 
   /** Takes back what replace loads have proved beyond {@code proofs}. Other writes still count. */

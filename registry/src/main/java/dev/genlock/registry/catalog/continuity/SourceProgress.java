@@ -1,7 +1,9 @@
 package dev.genlock.registry.catalog.continuity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.control.NodeStatus.Interval;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -131,6 +133,32 @@ public record SourceProgress(
         .map(input -> input.id().partition())
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Returns the highest delivered position of each Kafka partition. */
+  public SortedMap<String, Long> getKafkaPositions() {
+    SortedMap<String, Long> positions = new TreeMap<>();
+    for (InputState input : listInputs()) {
+      if (input.id().findTopic() != null && input.positions() != null) {
+        positions.put(input.id().partition(), input.positions().nextPosition());
+      }
+    }
+    return positions;
+  }
+
+  /**
+   * Returns the time after which the rows of loads and pushes may have been deleted at their
+   * origin, or null if there are none. A later merge load does not drop keys, so it does not count.
+   */
+  public @Nullable Instant findStoredDataTime() {
+    if (deliveries == null) {
+      return null;
+    }
+    long micros =
+        Math.max(
+            deliveries.pushMicros(),
+            replacedMicros != NONE ? replacedMicros : deliveries.oldestLoadMicros());
+    return micros == NONE ? null : Timestamps.toInstant(micros);
   }
 
   List<InputState> listInputs() {

@@ -208,7 +208,9 @@ public final class DataSwitcher {
     }
     if (staged.asOfMicros() < source.getServedVersion().asOfMicros()) {
       LoadProofs proofs =
-          LoadProofs.of(editor.getProgress(source.id())).truncate(staged.asOfMicros());
+          LoadProofs.of(editor.getProgress(source.id()))
+              .truncate(
+                  staged.asOfMicros(), editor.image.hasClusterVersion(ClusterVersion.RELEASE_0_3));
       editor.editProgress(source.id(), progress -> progress.restoreProofs(proofs));
     }
     long rowCount = Objects.requireNonNull(load.rowCount());

@@ -13,6 +13,7 @@ import dev.genlock.protocol.admin.CreatedTimeBase;
 import dev.genlock.protocol.admin.WriterReply;
 import dev.genlock.registry.catalog.continuity.CheckpointProof;
 import dev.genlock.registry.catalog.continuity.Gap;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
 import dev.genlock.registry.catalog.continuity.WriterCheckpoint;
 import dev.genlock.registry.catalog.continuity.WriterId;
 import dev.genlock.registry.catalog.continuity.WriterState;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Owns writer sessions. A token is the epoch that issued it, and the image carries the newest one
@@ -55,13 +57,38 @@ public final class WriterManager {
     WriterState.Checkpoint checkpoint = writer.checkpoint();
     List<CreatedTimeBase> bases = new ArrayList<>(listCreatedTimeBases(editor, request.source()));
     bases.addAll(RestoreGaps.listUnsavedBaseMarkers(editor, writer));
+    List<SourceProgress> fedProgress =
+        checkpoint != null
+            ? List.of()
+            : SourceManager.getFedIds(editor.getSource(sourceId)).stream()
+                .map(editor::getProgress)
+                .toList();
+    bases.addAll(listMissingBases(fedProgress, bases));
     return new WriterReply(
         editor.getEpoch(),
         token,
         writer.getPositions(),
         checkpoint == null ? null : checkpoint.watermark(),
         bases.isEmpty() ? null : bases,
-        checkpoint == null ? null : checkpoint.startPositions());
+        checkpoint == null ? null : checkpoint.startPositions(),
+        fedProgress.stream()
+            .map(SourceProgress::findStoredDataTime)
+            .filter(Objects::nonNull)
+            .min(Comparator.naturalOrder())
+            .orElse(null));
+  }
+
+  /** A base of 0 bounds nothing, but tells a new writer how far an evicted one has read. */
+  private static List<CreatedTimeBase> listMissingBases(
+      List<SourceProgress> generations, List<CreatedTimeBase> bases) {
+    Set<String> partitions =
+        bases.stream().map(CreatedTimeBase::partition).collect(Collectors.toSet());
+    return generations.stream()
+        .flatMap(progress -> progress.getKafkaPositions().entrySet().stream())
+        .filter(position -> !partitions.contains(position.getKey()))
+        .map(position -> new CreatedTimeBase(position.getKey(), position.getValue(), 0))
+        .distinct()
+        .toList();
   }
 
   /** A new writer of a partition must order its rows after those that other writers have saved. */
@@ -207,7 +234,8 @@ public final class WriterManager {
     editor.editProgress(sourceId, progress -> progress.removeWriter(name));
     SourceGeneration source = editor.getSource(sourceId);
     WriterId writerId = new WriterId(source.number(), name);
-    InputManager.editFedInputs(editor, source, inputs -> inputs.evictWriter(writerId));
+    InputManager.editFedInputs(
+        editor, source, inputs -> inputs.evictWriter(writerId, MAX_PARTITION_COUNT));
   }
 
   private static WriterState getWriter(CatalogEditor editor, int sourceId, String name) {
