@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RatisLogTest {
@@ -416,6 +417,72 @@ class RatisLogTest {
       MemberDirectory.quarantine(group.getDirectory(0));
       group.start(0, false);
       group.waitUntilAllApplied("second");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("old-founder-of-two-voters")
+  void copyOfTheFounderOfTwoVotersStopsAndNamesTheRemedy() throws IOException {
+    assertThatCopyOfTheFounderStops(2);
+  }
+
+  @Test
+  @ExpectedToFail("old-founder-of-two-voters")
+  void copyOfTheFounderThatListsOnlyItselfIsStoppedByTheSecondVoter() throws IOException {
+    assertThatCopyOfTheFounderStops(1);
+  }
+
+  private void assertThatCopyOfTheFounderStops(int addressCount) throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS)) {
+      group.commit("first");
+      copyDirectory(group.getDirectory(0), root.resolve("copy"));
+      group.start(group.addAddress(), false);
+      group.waitUntilAllVote();
+      // The final list of voters follows the commit of the joint one.
+      group.commit("second");
+      group.commit("third");
+      group.stop(0);
+      FileUtils.deleteFully(group.getDirectory(0));
+      Files.move(root.resolve("copy"), group.getDirectory(0));
+
+      TestGroup.Node restored = group.start(0, false, addressCount);
+
+      waitUntil(restored.fatalError::isDone);
+      assertThat(restored.fatalError.join()).hasMessageContainingAll("is an old copy", "salvage");
+      assertThat(DiskFailures.isDamage(restored.fatalError.join())).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("two-old-disks-of-five-lose-entries")
+  void twoOldDisksOfFiveDoNotConfirmEachOther() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5, NO_SNAPSHOTS)) {
+      group.commit("first");
+      group.waitUntilAllApplied("first");
+      group.stop(3);
+      group.stop(4);
+      for (int index : List.of(1, 2)) {
+        copyDirectory(group.getDirectory(index), root.resolve("copy-" + index));
+      }
+      group.commit("acknowledged");
+      group.stop(0);
+      for (int index : List.of(1, 2)) {
+        group.stop(index);
+        FileUtils.deleteFully(group.getDirectory(index));
+        Files.move(root.resolve("copy-" + index), group.getDirectory(index));
+      }
+
+      // The lagging disks really are current.
+      for (int index = 1; index < 5; index++) {
+        group.start(index, index >= 3);
+      }
+      await()
+          .during(ELECTION_WINDOW.plusNanos(RestartGate.SETTLING_NANOS))
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> group.findLeaderIndex() < 0);
+
+      group.start(0, false);
+      group.waitUntilAllApplied("acknowledged");
     }
   }
 

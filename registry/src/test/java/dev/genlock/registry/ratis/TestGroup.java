@@ -73,7 +73,12 @@ final class TestGroup implements AutoCloseable {
   }
 
   Node start(int index, boolean vouchForDisk) throws IOException {
-    Node node = new Node(index, vouchForDisk);
+    return start(index, vouchForDisk, addresses.size());
+  }
+
+  /** Starts a member whose settings list only the first {@code addressCount} addresses. */
+  Node start(int index, boolean vouchForDisk, int addressCount) throws IOException {
+    Node node = new Node(index, vouchForDisk, addressCount);
     nodes.put(index, node);
     return node;
   }
@@ -135,13 +140,13 @@ final class TestGroup implements AutoCloseable {
     private final EventLoop loop = network.createLoop("test-member");
     private volatile Address leader;
 
-    private Node(int index, boolean vouchForDisk) throws IOException {
+    private Node(int index, boolean vouchForDisk, int addressCount) throws IOException {
       this.index = index;
       address = addresses.get(index);
       RatisLog.Settings settings =
           new RatisLog.Settings(
               address,
-              List.copyOf(addresses),
+              List.copyOf(addresses.subList(0, addressCount)),
               consensusPorts.get(index),
               getDirectory(index),
               true,
