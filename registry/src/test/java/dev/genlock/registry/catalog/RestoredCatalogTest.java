@@ -10,12 +10,14 @@ import dev.genlock.core.image.ViewGeneration;
 import dev.genlock.protocol.admin.AdminOptions;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.protocol.admin.CreatedTimeBase;
+import dev.genlock.protocol.admin.DataChangeReply;
 import dev.genlock.protocol.control.NodeMessage;
 import dev.genlock.registry.catalog.generation.ErasureManager;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
@@ -72,6 +74,35 @@ class RestoredCatalogTest extends RestoreFixture {
     target.call(createRollback("eta"), options);
 
     assertThat(target.getActiveManifest("eta")).isEqualTo(getActiveManifest("eta"));
+  }
+
+  @Test
+  @ExpectedToFail("restored-key-skips-unrestored-change")
+  void drainUnderItsOldKeyActsOnTheNewCluster() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    call(new AdminRequest.DrainNode("store-1", false), options);
+    restoreCatalog(target, exportCatalog(this));
+
+    target.call(new AdminRequest.DrainNode("store-1", false), options);
+
+    assertThat(target.host.getImage().nodes().get("store-1").draining()).isTrue();
+  }
+
+  @Test
+  void unfinishedRollbackOfDataUnderItsOldKeyIsNeverReportedAsServed() {
+    AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
+    var rollback = new AdminRequest.RollBackSource("stats", 1, null);
+    replace(1, getNow());
+    call(rollback, options);
+    restoreCatalog(target, exportCatalog(this));
+
+    DataChangeReply repeated = target.call(rollback, options);
+
+    assertThat(repeated.state()).isEqualTo(DataChangeReply.State.MERGING);
+    target
+        .assertRefused(
+            ErrorCode.NOT_FOUND, new AdminRequest.GetDataChange("stats", 1, repeated.changeId()))
+        .contains("`source versions` shows what is served");
   }
 
   @Test

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.protocol.admin.AdminRequest;
 import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -50,6 +52,39 @@ class SalvagedCatalogTest extends RestoreFixture {
     checkpointWriter(target, openWriter(target), "a", 2);
 
     assertThat(listGaps(target)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("reshard-hides-recovery-from-salvage")
+  void recoveryBeforeAReshardLeavesAGapThatNoWriterEnds() {
+    checkpointWriter(this, openWriter(this), "a", 1);
+    byte[] catalog = exportCatalog(this);
+    call(new AdminRequest.RecoverShard(1));
+    call(new AdminRequest.PinKeyspace(1, new Keyspace.Pin(3, null)));
+    host.editImage(
+        editor -> {
+          Keyspace keyspace = editor.keyspaces.find(1);
+          editor.keyspaces.put(keyspace.withShards(host.createShards(editor, 1), null));
+          keyspace.shardIds().forEach(editor.rosters::remove);
+        });
+
+    restoreWithCurrentLayout(catalog);
+    checkpointWriter(target, openWriter(target), "a", 2);
+
+    assertThat(listGaps(target)).isNotEmpty();
+  }
+
+  @Test
+  void recoveryThatALoadRepairedBeforeTheCatalogLeavesNoGap() {
+    checkpointWriter(this, openWriter(this), "a", 1);
+    call(new AdminRequest.RecoverShard(1));
+    advanceTime(MINUTE);
+    replace(1, getNow());
+
+    restoreWithCurrentLayout(exportCatalog(this));
+    checkpointWriter(target, openWriter(target), "a", 2);
+
+    assertThat(listGaps(target)).isEmpty();
   }
 
   @Test
