@@ -11,4 +11,4 @@ Requiring all four reports was rejected: five voters would then tolerate no more
 
 **Test.** `RestartGateTest.timeAloneDoesNotOpenTheGateWhileTheLeaderIsSilent`, `opensWithoutTheLeaderOnceThreeVotersHaveFencedItsTerm`, and `RpcGuardTest.deposesALeaderThatARestartedVoterHasFenced`. `RatisLogTest.fourOfFiveRestartedVotersEndTheTermOfALeaderThatStaysDown` shows that the gates still open. The older test of the settling time now has the leader among its reports.
 
-**Cost.** One election when a voter restarts and cannot reach the leader. Voters of 0.2.0 ignore the fence, so beside them the gate waits for a leader's report. Votes of the previous process are still covered by the 3 s alone.
+**Cost.** One election when a voter restarts and cannot reach the leader. Voters of 0.2.0 ignore the fence, so beside them the gate waits for a leader's report. [Votes of the previous process](bug-forgotten-vote-elects-second-leader.md) and [a second old disk](bug-two-old-disks-of-five-lose-entries.md) needed fixes of their own.

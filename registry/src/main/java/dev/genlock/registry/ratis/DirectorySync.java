@@ -40,7 +40,10 @@ final class DirectorySync {
 
   /** Replaces {@code file} atomically and durably. */
   static void writeFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    writeFile(file, file.resolveSibling(file.getFileName() + ".tmp"), content);
+  }
+
+  static void writeFile(Path file, Path temporaryFile, byte[] content) throws IOException {
     Files.write(temporaryFile, content);
     force(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

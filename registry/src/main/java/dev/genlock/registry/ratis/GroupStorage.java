@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -36,6 +35,7 @@ final class GroupStorage implements AutoCloseable {
           Thread.ofPlatform().name("genlock-registry-files-", 0).daemon().factory());
 
   private final GroupFiles files;
+  private final VotersFile votersFile;
   private final LogBounds bounds;
   private final DirectorySync logDirectorySync;
   private final Consumer<Throwable> onFatalError;
@@ -50,6 +50,7 @@ final class GroupStorage implements AutoCloseable {
   private GroupStorage(GroupFiles files, LogBounds bounds, Consumer<Throwable> onFatalError) {
     this.files = files;
     this.bounds = bounds;
+    votersFile = new VotersFile(files.getVotersFile());
     this.onFatalError = onFatalError;
     logDirectorySync = new DirectorySync(files.getLogDirectory());
     boundsThread.scheduleWithFixedDelay(
@@ -130,16 +131,11 @@ final class GroupStorage implements AutoCloseable {
     unsavedTerm = unsaved ? term : -1;
   }
 
-  /** Fails if Ratis could not save the voters of entry {@code index}, which a purge would lose. */
+  /** See {@link VotersFile#addChecksum}. */
   void checkVotersSaved(long index) {
-    Path file = files.getVotersFile();
-    runOrFail(
-        () -> {
-          if (!Files.exists(file)
-              || LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex() < index) {
-            throw new UnsavedMetadataException(file);
-          }
-        });
+    synchronized (votersFile) {
+      runOrFail(() -> votersFile.addChecksum(index));
+    }
   }
 
   /** Makes a snapshot durable whose chunks have all arrived. */

@@ -56,6 +56,29 @@ public final class GuardedGrpc implements RpcType {
     return new Factory(parameters);
   }
 
+  /** Returns {@code server} as the other voters reach it. */
+  static RaftServer guardServer(RaftServer server, RpcGuard guard) {
+    FollowerCorrections corrections = new FollowerCorrections(server);
+    RaftServer corrected =
+        createProxy(
+            RaftServer.class,
+            (_, method, arguments) ->
+                switch (getRequest(arguments)) {
+                  case AppendEntriesRequestProto append -> corrections.appendEntries(append);
+                  case InstallSnapshotRequestProto chunk -> corrections.installSnapshot(chunk);
+                  case null, default -> forward(server, method, arguments);
+                });
+    return createProxy(
+        RaftServer.class,
+        (_, method, arguments) ->
+            switch (getRequest(arguments)) {
+              case RequestVoteRequestProto vote -> guard.receiveVoteRequest(server, vote);
+              case AppendEntriesRequestProto append -> guard.receiveAppend(corrected, append);
+              case InstallSnapshotRequestProto chunk -> guard.receiveSnapshot(corrected, chunk);
+              case null, default -> forward(server, method, arguments);
+            });
+  }
+
   private static @Nullable Object forward(Object target, Method method, Object[] arguments)
       throws Throwable {
     try {
@@ -90,23 +113,14 @@ public final class GuardedGrpc implements RpcType {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-      RaftServer guardedServer =
-          createProxy(
-              RaftServer.class,
-              (_, method, arguments) ->
-                  switch (getRequest(arguments)) {
-                    case RequestVoteRequestProto vote -> guard.receiveVoteRequest(server, vote);
-                    case AppendEntriesRequestProto append -> guard.receiveAppend(server, append);
-                    case InstallSnapshotRequestProto chunk -> guard.receiveSnapshot(server, chunk);
-                    case null, default -> forward(server, method, arguments);
-                  });
-      GrpcServicesImpl created = (GrpcServicesImpl) grpc.newRaftServerRpc(guardedServer);
+      GrpcServicesImpl created =
+          (GrpcServicesImpl) grpc.newRaftServerRpc(guardServer(server, guard));
       services = created;
       return createProxy(
           RaftServerRpc.class,
           (_, method, arguments) ->
               getRequest(arguments) instanceof RequestVoteRequestProto vote
-                  ? guard.sendVoteRequest(created, vote)
+                  ? guard.collectVote(server, created, vote)
                   : forward(created, method, arguments));
     }
 

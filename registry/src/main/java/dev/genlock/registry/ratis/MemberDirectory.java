@@ -14,11 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.RaftConfiguration;
-import org.apache.ratis.server.raftlog.LogProtoUtils;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
  * The data directory of a registry node: the file that holds its identity, and the Ratis storage.
@@ -88,38 +84,8 @@ final class MemberDirectory {
           "the log %s is missing; empty %s and start with --format to rejoin under a new id"
               .formatted(opened.getGroupDirectory(), directory));
     }
-    checkConfiguration(opened.getGroupFiles().getVotersFile());
+    new VotersFile(opened.getGroupFiles().getVotersFile()).checkContent();
     return opened;
-  }
-
-  /**
-   * Ratis keeps its list of voters without a checksum, and falls back to the founders if it cannot
-   * parse it. Each voter's id repeats its address, which reveals most damage.
-   */
-  private static void checkConfiguration(Path file) throws IOException {
-    if (!Files.exists(file)) {
-      return;
-    }
-    byte[] bytes = Files.readAllBytes(file);
-    boolean valid;
-    try {
-      RaftConfiguration configuration =
-          LogProtoUtils.toRaftConfiguration(LogEntryProto.parseFrom(bytes));
-      valid =
-          !configuration.getCurrentPeers().isEmpty()
-              && configuration.getAllPeers().stream()
-                  .allMatch(
-                      peer ->
-                          Member.fromPeerId(peer.getId())
-                              .toPeer()
-                              .getAddress()
-                              .equals(peer.getAddress()));
-    } catch (InvalidProtocolBufferException | RuntimeException e) {
-      valid = false;
-    }
-    if (!valid) {
-      throw new DamagedDataException(file + " is corrupt: it is no valid list of voters");
-    }
   }
 
   /** Returns true if this process created the identity, so that it has promised nothing before. */

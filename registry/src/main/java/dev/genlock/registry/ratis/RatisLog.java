@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -265,6 +266,8 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     loop.schedule(POLL_INTERVAL_NANOS, () -> poll(listener));
     if (!confirmedAsVoter) {
       advanceMembership(listener);
+    } else {
+      reportToSoleFounder();
     }
     if (running != null) {
       running.recordCommitIndexes(lagMonitor, loop.getNanoTime());
@@ -286,25 +289,37 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
   }
 
   /**
-   * Stops a sole voter whose group has grown. Voters are added one at a time, so this node had
-   * saved the second before any log listed a third.
+   * Stops a sole voter whose group has grown. This node had saved the second voter before any node
+   * reported two. It can rejoin only if the others form a majority without it.
    */
   private boolean stopIfOldCopy(List<MemberReport> reports) {
     for (MemberReport report : reports) {
-      if (report.voters().size() > 2
-          && report.founders().equals(directory.getFounders())
-          && isSoleVoter()) {
+      int voterCount = report.voters().size();
+      if (voterCount > 1 && report.founders().equals(directory.getFounders()) && isSoleVoter()) {
+        String message =
+            "%s is an old copy: it lists one voter, but the registry node at %s lists %d"
+                .formatted(settings.dataDirectory(), report.member().address(), voterCount);
         onFatalError.accept(
-            new DamagedDataException(
-                "%s is an old copy: it lists one voter, but the registry node at %s lists %d"
-                    .formatted(
-                        settings.dataDirectory(),
-                        report.member().address(),
-                        report.voters().size())));
+            voterCount > 2
+                ? new DamagedDataException(message + "; it rejoins if --registry lists all of them")
+                : new IOException(
+                    message
+                        + " and is no majority alone; start this node from its current disk, or"
+                        + " run 'genlock salvage' with that node's directory"));
         return true;
       }
     }
     return false;
+  }
+
+  /** An old copy of a sole founder asks nobody if its settings list no other address. */
+  private void reportToSoleFounder() {
+    List<Address> founders = directory.getFounders().stream().map(Member::address).toList();
+    if (founders.size() == 1
+        && !founders.contains(settings.address())
+        && pollCount++ % POLLS_PER_PROBE == 0) {
+      probe.sendRequests(founders, Objects.requireNonNull(createReport()));
+    }
   }
 
   private void advanceMembership(LogListener listener) {
@@ -330,8 +345,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
     if (stopIfOldCopy(related)) {
       return;
     }
-    boolean lacksVoters = isSoleVoter() && related.stream().anyMatch(r -> r.voters().size() > 1);
-    if (group != null && !gate.isOpen() && !lacksVoters) {
+    if (group != null && !gate.isOpen()) {
       gate.tryOpen(others, related, loop.getNanoTime() - startNanos);
     }
     boolean listed =
@@ -424,7 +438,7 @@ public final class RatisLog implements ConsensusLog, AutoCloseable {
           directory.getMember(),
           addresses,
           directory.getFounders(),
-          running.getReportedVoters(),
+          gate.filterReportedVoters(directory.getMember(), running.getReportedVoters()),
           running.getPosition().merge(gate.getFloor()),
           running.isLeading());
     }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestartGate {
   /**
-   * How long the gate waits for every voter before it accepts fewer. Elections that counted the
-   * previous process have completed or timed out by then, so the reports show them.
+   * How long the gate waits for every voter before it accepts fewer, which may end a leader's term.
+   * Safety depends on it only beside candidates of release 0.2.0; see {@link RpcGuard#collectVote}.
    */
   static final long SETTLING_NANOS = 3_000_000_000L;
 
@@ -77,6 +77,17 @@ final class RestartGate {
         floor = highest;
       }
     }
+  }
+
+  /**
+   * A report that lists its sender counts as that of an intact disk. Where a minority is more than
+   * one voter, two old copies would confirm each other, so a node omits itself until its gate
+   * opens.
+   */
+  List<Member> filterReportedVoters(Member self, List<Member> voters) {
+    return isOpen() || (voters.size() - 1) / 2 <= 1
+        ? voters
+        : voters.stream().filter(voter -> !voter.equals(self)).toList();
   }
 
   /** Makes this node refuse the leaders of the terms before {@code term}. */

@@ -38,9 +38,17 @@ record RpcGuard(
     GroupStorage storage,
     AppendQueue appends,
     AtomicLong leaderCommitIndex,
-    VoteFailures voteFailures) {
+    VoteFailures voteFailures,
+    GrantedVotes grantedVotes) {
   RpcGuard(RaftPeerId ownId, RestartGate gate, GroupStorage storage) {
-    this(ownId, gate, storage, new AppendQueue(), new AtomicLong(), new VoteFailures());
+    this(
+        ownId,
+        gate,
+        storage,
+        new AppendQueue(),
+        new AtomicLong(),
+        new VoteFailures(),
+        new GrantedVotes());
   }
 
   RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
@@ -54,6 +62,24 @@ record RpcGuard(
     return reply;
   }
 
+  /**
+   * Returns a vote only if it was granted while a majority had saved its term. If the voter then
+   * returns with an old disk, its {@link RestartGate} learns the term from that majority.
+   */
+  RequestVoteReplyProto collectVote(
+      RaftServer server, GrpcServicesImpl services, RequestVoteRequestProto request)
+      throws IOException {
+    RaftRpcRequestProto header = request.getServerRequest();
+    int peerCount = getDivision(server, header).getRaftConf().getCurrentPeers().size() / 2;
+    RequestVoteReplyProto reply = sendVoteRequest(services, request);
+    if (request.getPreVote() || !reply.getServerReply().getSuccess() || peerCount <= 1) {
+      return reply;
+    }
+    grantedVotes.recordVote(RaftPeerId.valueOf(header.getReplyId()), request.getCandidateTerm());
+    grantedVotes.awaitVotes(request.getCandidateTerm(), peerCount);
+    return callVoter(services, request);
+  }
+
   /** A candidate votes for itself, so the gate also applies to its own requests. */
   RequestVoteReplyProto sendVoteRequest(GrpcServicesImpl services, RequestVoteRequestProto request)
       throws IOException {
@@ -61,6 +87,11 @@ record RpcGuard(
       return createVoteRefusal(request);
     }
     storage.syncLogDirectory();
+    return callVoter(services, request);
+  }
+
+  private RequestVoteReplyProto callVoter(
+      GrpcServicesImpl services, RequestVoteRequestProto request) throws IOException {
     RaftPeerId peer = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
     long sentNanos = System.nanoTime();
     RequestVoteReplyProto reply;
@@ -122,8 +153,7 @@ record RpcGuard(
       return reply;
     }
     try {
-      RaftServer.Division division =
-          server.getDivision(ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+      RaftServer.Division division = getDivision(server, request.getServerRequest());
       TermIndex lastEntry = TermIndex.valueOf(request.getEntriesList().getLast());
       if (!storage.recordAppended(division.getRaftLog(), lastEntry)) {
         throw new IOException(ownId + " has not flushed entry " + lastEntry);
@@ -180,6 +210,11 @@ record RpcGuard(
                 chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1))
             .build();
     return server.installSnapshot(end).toBuilder().setRequestIndex(chunk.getRequestIndex()).build();
+  }
+
+  static RaftServer.Division getDivision(RaftServer server, RaftRpcRequestProto header)
+      throws IOException {
+    return server.getDivision(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
   }
 
   private boolean permitsVote(RequestVoteRequestProto request) {

@@ -36,7 +36,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real Ratis servers of a group of five, for which the test writes each request. */
 class GuardedRatisTest {
@@ -71,7 +70,6 @@ class GuardedRatisTest {
   }
 
   @Test
-  @ExpectedToFail("truncation-forgets-new-voters")
   void appendThatTruncatesTheLogKeepsItsListOfVoters() throws IOException {
     Voter follower = new Voter(0);
     follower.appendEntries(1, null, 0, createVotersEntry(1, 0, 3), createEntry(1, 1));
@@ -83,7 +81,6 @@ class GuardedRatisTest {
   }
 
   @Test
-  @ExpectedToFail("truncation-forgets-new-voters")
   void lateCopyOfAnAppendKeepsALaterListOfVoters() throws IOException {
     Voter follower = new Voter(0);
     follower.appendEntries(
@@ -95,7 +92,6 @@ class GuardedRatisTest {
   }
 
   @Test
-  @ExpectedToFail("truncation-forgets-new-voters")
   void snapshotOfADeposedLeaderKeepsALaterListOfVoters() throws IOException {
     Voter follower = new Voter(0);
     follower.appendEntries(2, null, 1, createVotersEntry(1, 0, 3), createVotersEntry(2, 1, 5));
@@ -107,7 +103,6 @@ class GuardedRatisTest {
 
   /** As a leader it would send them to a follower, which would apply them. */
   @Test
-  @ExpectedToFail("snapshot-keeps-uncommitted-entries")
   void snapshotRemovesTheUncommittedEntriesThatItReplaces() throws Exception {
     Voter follower = new Voter(0);
     LogEntryProto voters = createVotersEntry(1, 0, 5);
@@ -124,7 +119,6 @@ class GuardedRatisTest {
   }
 
   @Test
-  @ExpectedToFail("first-append-commits-unchecked-entry")
   void requestWithoutAPreviousEntryCommitsOnlyItsOwnEntries() throws IOException {
     Voter follower = new Voter(0);
     follower.appendEntries(1, null, -1, createVotersEntry(1, 0, 5), createEntry(1, 1));
@@ -136,7 +130,6 @@ class GuardedRatisTest {
   }
 
   @Test
-  @ExpectedToFail("forgotten-vote-elects-second-leader")
   void voteThatWasForgottenBeforeAMajorityHadSavedTheTermDoesNotCount() throws Exception {
     Voter candidate = new Voter(0);
     Voter restored = new Voter(1);
@@ -157,7 +150,6 @@ class GuardedRatisTest {
   }
 
   @Test
-  @ExpectedToFail("flipped-bit-in-list-of-voters")
   void everyFlippedBitInTheFileOfVotersIsReported() throws IOException {
     Voter follower = new Voter(0);
     follower.appendEntries(1, null, 1, createEntry(1, 0), createVotersEntry(1, 1, 3));
@@ -250,7 +242,7 @@ class GuardedRatisTest {
       if (previous != null) {
         request.setPreviousLog(previous.toProto());
       }
-      var reply = guard.receiveAppend(server, request.build()).join();
+      var reply = GuardedGrpc.guardServer(server, guard).appendEntriesAsync(request.build()).join();
       assertThat(reply.getServerReply().getSuccess()).isTrue();
       assertThat(reply.getIsHearbeat()).isEqualTo(entries.length == 0);
       assertThat(reply.getMatchIndex())
@@ -278,7 +270,7 @@ class GuardedRatisTest {
                       .addFileChunks(file)
                       .setDone(true))
               .build();
-      return guard.receiveSnapshot(server, request).getResult();
+      return GuardedGrpc.guardServer(server, guard).installSnapshot(request).getResult();
     }
 
     /** Asks as an election of Ratis does. The result is whether that would count the vote. */
