@@ -1,5 +1,6 @@
 package dev.genlock.core.image;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.core.definition.EntityDefinition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param cancelledReshard why the last reshard was abandoned, until another one starts
  * @param shardIds the shard of each equal slot of the hash space. A shard may own several slots,
  *     and repeating every element twice describes the same mapping.
+ * @param forcedRecoveryEpoch the newest {@link Roster#forcedRecoveryEpoch} of its present and
+ *     former shards; from cluster version 3
  */
 public record Keyspace(
     int id,
@@ -18,7 +21,8 @@ public record Keyspace(
     List<Integer> shardIds,
     @Nullable Reshard reshard,
     Reshard.@Nullable Cancellation cancelledReshard,
-    @Nullable Pin pin) {
+    @Nullable Pin pin,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long forcedRecoveryEpoch) {
 
   /**
    * The parts of the layout that an operator has chosen. The registry chooses those that are null.
@@ -34,15 +38,19 @@ public record Keyspace(
   }
 
   public Keyspace(int id, List<EntityDefinition> entities, List<Integer> shardIds) {
-    this(id, entities, shardIds, null, null, null);
+    this(id, entities, shardIds, null, null, null, 0);
   }
 
   public Keyspace withShards(List<Integer> newShardIds, @Nullable Reshard newReshard) {
-    return new Keyspace(id, entities, newShardIds, newReshard, null, pin);
+    return new Keyspace(id, entities, newShardIds, newReshard, null, pin, forcedRecoveryEpoch);
   }
 
   public Keyspace withCancelledReshard(Reshard.Cancellation cancellation) {
-    return new Keyspace(id, entities, shardIds, null, cancellation, pin);
+    return new Keyspace(id, entities, shardIds, null, cancellation, pin, forcedRecoveryEpoch);
+  }
+
+  public Keyspace withForcedRecovery(long epoch) {
+    return new Keyspace(id, entities, shardIds, reshard, cancelledReshard, pin, epoch);
   }
 
   public Pin getPinOrNone() {

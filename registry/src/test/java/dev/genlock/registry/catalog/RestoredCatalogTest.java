@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the old cluster issued or lost must not be mistaken in the restored one. */
 class RestoredCatalogTest extends RestoreFixture {
@@ -77,7 +76,6 @@ class RestoredCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("restored-key-skips-unrestored-change")
   void drainUnderItsOldKeyActsOnTheNewCluster() {
     AdminOptions options = AdminOptions.DEFAULT.withIdempotencyKey("key");
     call(new AdminRequest.DrainNode("store-1", false), options);

@@ -11,7 +11,6 @@ import dev.genlock.registry.catalog.machine.SalvagedCatalog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores an old catalog with the newest layout, as a salvage does. */
 class SalvagedCatalogTest extends RestoreFixture {
@@ -55,7 +54,6 @@ class SalvagedCatalogTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("reshard-hides-recovery-from-salvage")
   void recoveryBeforeAReshardLeavesAGapThatNoWriterEnds() {
     checkpointWriter(this, openWriter(this), "a", 1);
     byte[] catalog = exportCatalog(this);

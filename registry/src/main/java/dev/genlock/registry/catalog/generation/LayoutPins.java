@@ -30,7 +30,8 @@ public final class LayoutPins {
             keyspace.shardIds(),
             keyspace.reshard(),
             pin.shardCount() == null ? keyspace.cancelledReshard() : null,
-            pin.equals(Keyspace.Pin.NONE) ? null : pin));
+            pin.equals(Keyspace.Pin.NONE) ? null : pin,
+            keyspace.forcedRecoveryEpoch()));
     editor.recordChange(
         "pin keyspace", "keyspace " + keyspace.id() + ": " + pin.describe(), List.of());
   }

@@ -6,6 +6,7 @@ import dev.genlock.core.image.ClusterImage;
 import dev.genlock.core.image.ClusterLayout;
 import dev.genlock.core.image.DataVersion;
 import dev.genlock.core.image.GenerationState;
+import dev.genlock.core.image.Keyspace;
 import dev.genlock.core.image.Roster;
 import dev.genlock.core.image.SourceGeneration;
 import dev.genlock.core.image.ViewGeneration;
@@ -118,19 +119,24 @@ public final class SalvageManager {
   private static void recordLostWrites(
       CatalogEditor editor, ClusterImage image, List<Integer> incompleteShardIds) {
     for (SourceGeneration source : image.sources().values()) {
-      for (int shardId :
-          Objects.requireNonNull(image.keyspaces().get(source.keyspaceId())).shardIds()) {
-        Roster roster = image.rosters().get(shardId);
-        if (incompleteShardIds.contains(shardId)
-            || (roster != null && roster.forcedRecoveryEpoch() > editor.image.getFromEpoch())) {
-          addGap(
-              editor,
-              source.id(),
-              "shard " + shardId + " was salvaged without all its acknowledged writes");
-          break;
-        }
+      Keyspace keyspace = Objects.requireNonNull(image.keyspaces().get(source.keyspaceId()));
+      String loss = describeLoss(image, keyspace, editor.image.getFromEpoch(), incompleteShardIds);
+      if (loss != null) {
+        addGap(editor, source.id(), loss + " without all its acknowledged writes");
       }
     }
+  }
+
+  private static @Nullable String describeLoss(
+      ClusterImage image, Keyspace keyspace, long catalogEpoch, List<Integer> incompleteShardIds) {
+    for (int shardId : keyspace.shardIds()) {
+      Roster roster = image.rosters().get(shardId);
+      if (incompleteShardIds.contains(shardId)
+          || (roster != null && roster.forcedRecoveryEpoch() > catalogEpoch)) {
+        return "shard " + shardId + " was salvaged";
+      }
+    }
+    return keyspace.forcedRecoveryEpoch() > catalogEpoch ? "a former shard was recovered" : null;
   }
 
   private static void adoptSource(

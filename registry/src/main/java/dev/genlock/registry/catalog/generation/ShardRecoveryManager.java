@@ -28,6 +28,9 @@ public final class ShardRecoveryManager {
       CatalogEditor editor, int shardId, @Nullable Survivor survivor) {
     SourceManager.recordDataLoss(editor, shardId);
     int keyspaceId = Objects.requireNonNull(editor.image.rosters.find(shardId)).keyspaceId();
+    editor.image.keyspaces.put(
+        Objects.requireNonNull(editor.image.keyspaces.find(keyspaceId))
+            .withForcedRecovery(editor.image.getNextEpoch()));
     List<SourceGeneration> sources =
         editor.image.sources.getAll().values().stream()
             .filter(source -> source.keyspaceId() == keyspaceId)

@@ -3,6 +3,7 @@ package dev.genlock.registry.catalog.machine;
 import dev.genlock.core.error.ErrorCode;
 import dev.genlock.core.error.GenlockException;
 import dev.genlock.core.image.ClusterImage;
+import dev.genlock.core.image.ClusterVersion;
 import dev.genlock.core.image.ImageEditor;
 import dev.genlock.core.row.Timestamps;
 import dev.genlock.protocol.admin.AdminCodec;
@@ -115,6 +116,8 @@ public final class CatalogStateMachine {
     }
     CatalogEditor editor =
         new CatalogEditor(state, image, nowMicros, command.rollbackWindowMicros(), false);
+    boolean concernsNodes =
+        image.hasClusterVersion(ClusterVersion.RELEASE_0_3) && concernsNodes(command.operation());
     byte[] reply;
     try {
       reply = AdminCodec.encodeChangeReply(executeCommand(command, editor));
@@ -122,17 +125,21 @@ public final class CatalogStateMachine {
       // A delayed attempt of the same call must not succeed after the caller was refused.
       if (key != null && !e.getCode().isRetryable()) {
         Refusal refusal = new Refusal(e.getCode(), e.getMessage());
-        replies.add(new SavedReply(key, command.requestHash(), nowMicros, new byte[0], refusal));
+        replies.add(
+            new SavedReply(
+                key, command.requestHash(), nowMicros, new byte[0], refusal, concernsNodes));
       }
       throw e;
     }
     state = editor.toState();
     editor.restoredRetryRecords.replies().stream()
+        .filter(restored -> !restored.concernsNodes())
         .filter(restored -> !restored.key().equals(key) && !replies.containsKey(restored.key()))
         .forEach(replies::add);
     editor.restoredRetryRecords.writes().forEach(writes::addEntry);
     if (key != null) {
-      replies.add(new SavedReply(key, command.requestHash(), nowMicros, reply, null));
+      replies.add(
+          new SavedReply(key, command.requestHash(), nowMicros, reply, null, concernsNodes));
     }
     editor.restoredHistory.forEach(auditLog::add);
     for (CatalogEditor.Change change : editor.getChanges()) {
@@ -301,6 +308,12 @@ public final class CatalogStateMachine {
       editor.recordChange("upgrade cluster", "version " + version, List.of());
     }
     return new UpgradeReply(editor.getEpoch(), previousVersion, editor.image.getClusterVersion());
+  }
+
+  private static boolean concernsNodes(Command.Operation operation) {
+    return operation instanceof Command.RecoverShard
+        || (operation instanceof Command.Execute(AdminRequest.MembershipChange change)
+            && !(change instanceof AdminRequest.PinKeyspace));
   }
 
   private static boolean isAllowedDuringRestore(Command.Operation operation) {

@@ -1,12 +1,23 @@
 package dev.genlock.registry.catalog.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.genlock.protocol.admin.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/** The reply to the first change with an idempotency key, or its refusal. */
+/**
+ * The reply to the first change with an idempotency key, or its refusal.
+ *
+ * @param concernsNodes true for a change of nodes or shards, which no backup holds; from cluster
+ *     version 3
+ */
 @SuppressWarnings("ArrayRecordComponent")
 public record SavedReply(
-    String key, String requestHash, long timeMicros, byte[] reply, @Nullable Refusal refusal) {
+    String key,
+    String requestHash,
+    long timeMicros,
+    byte[] reply,
+    @Nullable Refusal refusal,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean concernsNodes) {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   public long getByteCount() {
