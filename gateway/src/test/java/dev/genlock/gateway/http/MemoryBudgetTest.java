@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   private static final int CAPACITY_BYTES = 1 << 20;
@@ -57,6 +58,27 @@ class MemoryBudgetTest {
     assertRefused(ErrorCode.OVERLOADED, request::markAsWrite);
     writes.forEach(MemoryBudget.Reservation::release);
     assertDoesNotThrow(() -> request.growTo(1 << 30));
+  }
+
+  @Test
+  @ExpectedToFail("large-write-refuses-small-writes")
+  void largeWriteLeavesAnEighthOfThePartForWritesToTheSmallOnes() {
+    MemoryBudget.Reservation large = startWrite(1 << 30);
+
+    for (int total = 0; total < CAPACITY_BYTES / 4 * 3 / 8; total += 1024) {
+      startWrite(1024);
+    }
+    assertRefused(ErrorCode.OVERLOADED, () -> startWrite(1));
+    assertDoesNotThrow(() -> budget.createReservation().growTo(1024));
+    large.release();
+    assertDoesNotThrow(() -> startWrite(1 << 30));
+  }
+
+  private MemoryBudget.Reservation startWrite(long byteCount) {
+    MemoryBudget.Reservation write = budget.createReservation();
+    write.markAsWrite();
+    write.growTo(byteCount);
+    return write;
   }
 
   @Test

@@ -1,0 +1,120 @@
+package dev.genlock.registry.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.genlock.protocol.admin.AdminRequest;
+import dev.genlock.protocol.admin.AdminRequest.SkippedPositions;
+import dev.genlock.registry.catalog.continuity.ProgressEditor;
+import dev.genlock.registry.catalog.continuity.SourceProgress;
+import dev.genlock.registry.catalog.continuity.WriterCheckpoint;
+import dev.genlock.registry.catalog.continuity.WriterId;
+import dev.genlock.registry.catalog.continuity.WriterState;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No lease is granted while a command is applied. These tests count work, and never time. */
+class CommandCostTest extends CatalogFixture {
+  private static final int PARTITION_COUNT = 1024;
+
+  @BeforeEach
+  void applySource() {
+    host.checkReplica = false;
+    call(new AdminRequest.UpgradeCluster());
+    apply(formatSource("initial_load: none, max_lag: never"));
+  }
+
+  @Test
+  @ExpectedToFail("skipped-partitions-stall-registry")
+  void checkpointLooksUpEachSkippedPartitionAFewTimes() {
+    AdminRequest.CheckpointWriter request = createCheckpoint("stream", PARTITION_COUNT, true);
+    SourceProgress progress =
+        host.catalog.getStateMachine().getState().progress().get(findSource(1).id());
+    WriterState writer = progress.writers().get("stream");
+    long nowMicros = host.getClusterTimeMicros();
+    AtomicLong lookupCount = new AtomicLong();
+    TreeSet<String> partitions =
+        new TreeSet<>(request.positions().keySet()) {
+          @Override
+          public boolean contains(Object partition) {
+            lookupCount.incrementAndGet();
+            return super.contains(partition);
+          }
+        };
+    var saved = writer.withCheckpoint(request, request.positions(), nowMicros).checkpoint();
+    var checkpoint =
+        new WriterCheckpoint(
+            new WriterId(1, "stream"), writer, saved, partitions, request.skipped());
+
+    ProgressEditor editor = new ProgressEditor(progress, Long.MAX_VALUE, nowMicros, false);
+    editor.editInputs(1, _ -> true, inputs -> inputs.addCheckpoint(checkpoint));
+
+    assertThat(editor.toProgress().getGaps(Long.MAX_VALUE)).hasSize(PARTITION_COUNT);
+    assertThat(lookupCount).hasValueLessThan(10 * PARTITION_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("skipped-partitions-stall-registry")
+  void checkpointDoesNotDescribeEarlierGaps() {
+    var small = createCheckpoint("small", 1, false);
+    call(createCheckpoint("complete", PARTITION_COUNT, false));
+    call(small);
+    long bytesWithoutGaps = measureAllocation(small);
+    call(createCheckpoint("lossy", PARTITION_COUNT, true));
+    advanceTime(SECOND);
+
+    assertThat(measureAllocation(small)).isLessThan(4 * bytesWithoutGaps);
+  }
+
+  @Test
+  @ExpectedToFail("mass-promotion-stalls-registry")
+  void promotionReadsItsManifestOnceForAllDeployments() {
+    String features =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "{name: f" + index + ", type: float64, expression: seconds}")
+            .collect(Collectors.joining(", "));
+    applyAndBackfill(
+        "views: [{name: wide, source: stats, max_staleness: never, features: [" + features + "]}]");
+
+    long narrowBytes =
+        measureAllocation(createMassPromotion("narrow", createManifest("wide@1:f0")));
+    long wideBytes = measureAllocation(createMassPromotion("wide", createManifest("wide@1:*")));
+
+    assertThat(wideBytes).isLessThan(2 * narrowBytes);
+  }
+
+  private static AdminRequest<?> createMassPromotion(String prefix, String manifestId) {
+    return new AdminRequest.PromoteDeployments(createMap(prefix, 1000, manifestId), null);
+  }
+
+  private AdminRequest.CheckpointWriter createCheckpoint(
+      String writer, int partitionCount, boolean skips) {
+    long token = call(new AdminRequest.OpenWriter("stats", 1, writer)).token();
+    Map<String, Long> positions = createMap("partition", partitionCount, 3L);
+    List<SkippedPositions> skipped =
+        positions.keySet().stream().map(name -> new SkippedPositions(name, 1, 2)).toList();
+    return new AdminRequest.CheckpointWriter(
+        "stats", 1, writer, token, positions, null, skips ? skipped : List.of(), 0, null);
+  }
+
+  private static <V> Map<String, V> createMap(String keyPrefix, int keyCount, V value) {
+    return IntStream.range(0, keyCount)
+        .boxed()
+        .collect(Collectors.toMap(index -> keyPrefix + index, _ -> value));
+  }
+
+  private long measureAllocation(AdminRequest<?> request) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    call(request);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+}
